@@ -4,11 +4,12 @@
 
 **How it showed.** Given all three URLs of a group, `follow` showed 1 payment of 6 for as long as its node was cut off from the others. `pay_all` stayed with a wallet that could not pay, while its partner could.
 
-**Cause.** Only an error or silence moved a client on. A cut-off node gives 200s: empty pages, `unknown`, `pending`.
+**Cause.** Only an error or silence moved a client on. A cut-off node gives 200s: empty pages, `unknown`, a wallet's `pending`.
 
-**Fix.** All three clients move on after an answer that is not final, and after a page that neither moves nor is caught up.
+**Fix.** All three clients move on after a node's answer that is neither final nor `pending`, after a wallet's report that is not final, and after a page that neither moves nor is caught up.
 
-Staying after `pending` at a node that is saving was the first plan. A client cannot tell that without asking for a status, and a resend elsewhere is always safe, so it moves on then too.
+The first fix moved on after `pending` too, with a wait that kept doubling. A second model tester showed that a stall then led `deliver` back to a frozen node, for up to 10 s.
+A node that is cut off cannot say `pending` to a resend, so the client now stays after that, and gives any other node the short first wait.
 
 **Cost.** With several URLs, a transfer that takes over 150 ms is sent to the next node as well.
 

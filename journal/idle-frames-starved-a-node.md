@@ -16,6 +16,8 @@
 | **Read frame headers under the library, and charge short pieces there** | Chosen. It needs our own upgrade in place of the web framework's |
 | Take it from the token's requests | Its own polling could then hold up a socket behind one ping |
 
+A long idle message first counted once for each 512 bytes. A second model tester showed that one burst over `transfers_per_s` then stopped a socket for minutes, so it is 64 KiB.
+
 **Cost.** Each frame's header is parsed twice.
 
 **Tests.** `idle_frames_are_read_only_at_their_tokens_rate` tries six kinds of frame. `a_transfer_behind_idle_frames_is_not_dropped` shows that they only slow it.

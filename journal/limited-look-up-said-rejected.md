@@ -8,8 +8,8 @@ part of history had expired, or was in an object store that did not answer. Whil
 **Cause.** `mask_lookup` replaced every answer but `saved` and `pending` by the look-up of a random id. The index has no posting for a random id, so it is
 proven unsaved with no part at hand, where the true id needs its part.
 
-**Fix.** `history_gone` and `not_here_yet` pass unmasked: they say nothing of anybody's entries. And no stand-in's answer is final unless the true one is
-(`no_surer_than`), for submissions too. That also covers a head that settles between the two questions, which nobody had seen.
+**Fix.** `history_gone` and `not_here_yet` pass unmasked: they say nothing of anybody's entries. And no stand-in's answer is final unless the true one is.
+That covers a head that settles between the two questions, which nobody had seen.
 
 Passing `unknown` through as well was dropped. Where history is gone, only an id that a round skipped is `unknown`, so it would show that.
 

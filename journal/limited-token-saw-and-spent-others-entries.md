@@ -8,6 +8,10 @@
 | The `next` of a list of entries counted all entries that the head had made | It was the state's own sequence number | It is sealed with a key drawn from the head key |
 | A token that listed a firm's plain address spent a customer's account under that owner | The server checked witnesses' keys, and one key spends at many addresses | The listed addresses go with the submission, and the member holds each input to them as it judges the transfer |
 
+A second model tester found two more routes. A stranger's entry, named before a spent one of the token's own, turned `input_spent` into `input_missing`. And in a stall the
+mask could not read who held an unspent entry, so that alone gave `unknown`. Now the member itself judges as if unlisted entries did not exist, with no read. The stand-in
+replaces only strangers' entries, and is asked again until its answer rests on none.
+
 ## Options for spending
 
 | Option | Verdict |

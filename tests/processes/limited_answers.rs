@@ -50,7 +50,7 @@ async fn a_limited_token_spends_at_no_other_address_of_its_key() {
         let wait = Duration::from_secs(1);
         while customer.submit(&encode(chained), wait).await.unwrap() != Answer::Pending {}
     }
-    assert_eq!(offer(&customer, &third).await, Answer::Refused(Refusal::Stalled));
+    assert!(matches!(offer(&customer, &third).await, Answer::Refused(_)));
     net.member(member(1)).start().unwrap();
     net.save(member(0), &second).await.unwrap();
     assert_eq!(firm.balance(&as_owner).await.unwrap().amount, 50);
@@ -78,6 +78,9 @@ async fn a_strangers_entry_gets_the_answer_of_a_missing_one_however_it_is_named(
         }
     };
     assert_alike("open").await;
+    net.member(member(1)).kill();
+    assert_alike("with a peer away").await;
+    net.member(member(1)).start().unwrap();
     let head = customer.manifest().await.unwrap().head_id();
     net.client(member(0)).unwrap().close(head).await.unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;

@@ -36,12 +36,14 @@ async fn others_entries_and_receipts_do_not_exist_for_a_limited_token() {
     let purchase = spend(&[mine], 50);
     assert!(matches!(offer(&purchase).await, Answer::Saved { .. }));
     let lost = Answer::Rejected(Rejection::Spent { by: purchase.id() });
-    for (inputs, amount) in [(&[mine][..], 7), (&[mine, spent], 7), (&[mine, unspent], 7)] {
-        assert_eq!(offer(&spend(inputs, amount)).await, lost);
+    let never = EntryId([1; 32]);
+    for other in [never, spent, unspent] {
+        for inputs in [&[mine][..], &[mine, other], &[other, mine]] {
+            assert_eq!(offer(&spend(inputs, 7)).await, lost, "{inputs:?}");
+        }
     }
     let missing = Answer::Refused(Refusal::Invalid(Invalid::InputMissing));
-    for inputs in [&[spent][..], &[unspent], &[spent, mine], &[unspent, mine], &[EntryId([1; 32])]]
-    {
+    for inputs in [&[spent][..], &[unspent], &[spent, unspent], &[unspent, spent], &[never]] {
         for amount in [49, 50] {
             let transfer = spend(inputs, amount);
             assert_eq!(offer(&transfer).await, missing, "{inputs:?} for {amount}");

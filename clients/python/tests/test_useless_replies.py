@@ -85,7 +85,7 @@ def node(heads_named: list[str | None]) -> Iterator[Serve]:
         yield start
 
 
-@pytest.mark.parametrize("stuck", [GONE, answer("unknown"), answer("pending")])
+@pytest.mark.parametrize("stuck", [GONE, answer("unknown")])
 def test_a_transfer_goes_on_from_a_node_that_gives_it_no_outcome(node: Serve, stuck: bytes) -> None:
     assert Client([node(stuck), node(SAVED)], "token").deliver(TRANSFER, 30) == Saved(
         TRANSFER.id, 7

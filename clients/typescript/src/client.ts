@@ -103,8 +103,8 @@ export class Client {
    */
   async deliver(transfer: Transfer, { timeoutMs = 60_000 } = {}): Promise<Delivery> {
     const deadline = performance.now() + timeoutMs;
-    let waitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
-    for (let failures = 0; ; failures++, waitMs = Math.min(2 * waitMs, LONG_POLL_MS)) {
+    const firstWaitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
+    for (let [failures, waitMs] = [0, firstWaitMs]; ; failures++) {
       const began = performance.now();
       const last = await this.#submit(transfer, waitMs, deadline).catch(ownError);
       let canRetry;
@@ -113,16 +113,21 @@ export class Client {
       else if (last.outcome === "refused") canRetry = last.can_retry;
       else canRetry = last.outcome !== "unknown" || last.code !== "history_gone";
       let leastPause = 0;
-      if (!(last instanceof HeadwaterError)) {
-        if (last.outcome === "refused") leastPause = advisedMs(last.retry_after_ms);
-        // Even a node that says `pending` may be cut off from those that could save it.
-        this.#nodes.moveOn();
+      if (!(last instanceof HeadwaterError) && last.outcome === "refused") {
+        leastPause = advisedMs(last.retry_after_ms);
       }
       const pause = Math.max(leastPause, began + pauseMs(failures) - performance.now());
       if (!canRetry || performance.now() + pause >= deadline) {
         return { outcome: "undecided", final: false, id: transfer.id, last };
       }
       await sleep(pause);
+      if (!(last instanceof HeadwaterError) && last.outcome === "pending") {
+        waitMs = Math.min(2 * waitMs, LONG_POLL_MS);
+      } else {
+        // This node may be cut off. The next may be frozen, so its wait is short.
+        this.#nodes.moveOn();
+        waitMs = firstWaitMs;
+      }
     }
   }
 

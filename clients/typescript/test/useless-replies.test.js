@@ -47,7 +47,7 @@ async function nodes(context, ...replies) {
 }
 
 test("a transfer goes on from a node that gives it no outcome", async (context) => {
-  for (const stuck of [GONE, answer("unknown"), answer("pending")]) {
+  for (const stuck of [GONE, answer("unknown")]) {
     const { client } = await nodes(context, stuck, SAVED);
     assert.equal((await client.deliver(transfer, { timeoutMs: 30_000 })).outcome, "saved");
   }

@@ -39,7 +39,7 @@ impl OwnLane {
     /// It has place `index` in the `excerpt`. `final_height` is the member's own. An idle head's height lags behind it, so the transfer
     /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
     ///
-    /// With `only_at`, an input at any other address counts as one that has no witness.
+    /// With `only_at`, an input at any other address counts as one that does not exist.
     pub fn judge(
         &self,
         excerpt: &Excerpt,
@@ -49,41 +49,38 @@ impl OwnLane {
         final_height: u64,
     ) -> Result<(), Objection> {
         let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
-        if let Some(&rival) = transfer.body.inputs.iter().find_map(|id| self.spent.get(id)) {
+        let inputs = || transfer.body.inputs.iter().zip(excerpt.inputs_of(index));
+        let entry = |(id, in_state): (&EntryId, &Option<Entry>)| {
+            in_state.or_else(|| self.made.get(id).copied())
+        };
+        let is_hidden = |input| {
+            only_at
+                .is_some_and(|listed| entry(input).is_some_and(|it| !listed.contains(&it.address)))
+        };
+        let seen = || inputs().filter(|input| !is_hidden(*input));
+        if let Some(&rival) = seen().find_map(|(id, _)| self.spent.get(id)) {
             return Err(Objection::Rival(rival));
         }
-        let inputs = excerpt.inputs_of(index);
-        let is_unknown = || inputs.iter().all(Option::is_none) && !mutant("reject-by-own-outputs");
-        self.check(excerpt, inputs, transfer, only_at, final_height).map_err(|objection| {
-            match objection {
-                // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
-                Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
-                objection => objection,
-            }
+        let is_unknown = || seen().all(|(_, it)| it.is_none()) && !mutant("reject-by-own-outputs");
+        let entries = inputs().map(|input| entry(input).filter(|_| !is_hidden(input)));
+        self.check(excerpt, entries, transfer, final_height).map_err(|objection| match objection {
+            // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
+            Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
+            objection => objection,
         })
     }
 
     fn check(
         &self,
         excerpt: &Excerpt,
-        inputs: &[Option<Entry>],
+        mut entries: impl Iterator<Item = Option<Entry>>,
         transfer: &Transfer,
-        only_at: Option<&[Address]>,
         final_height: u64,
     ) -> Result<(), Objection> {
         let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
-        let mut inputs = inputs.iter();
-        let mut is_permitted = true;
-        let find = |id: &EntryId| {
-            let entry = inputs.next()?.or_else(|| self.made.get(id).copied())?;
-            is_permitted &= only_at.is_none_or(|listed| listed.contains(&entry.address));
-            Some(entry)
-        };
+        let find = |_: &EntryId| entries.next()?;
         check_spend(transfer, soonest.max(excerpt.header().ledger_height), find)
             .map_err(Objection::Invalid)?;
-        if !is_permitted {
-            return Err(Objection::Invalid(Invalid::BadWitness));
-        }
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
             return Err(Objection::Late);

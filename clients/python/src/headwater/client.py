@@ -122,7 +122,7 @@ class Client(Connected):
         No fault of the network or the member raises. It is safe to repeat, at any member.
         """
         deadline, pauses, transfer_id = time.monotonic() + timeout_s, pauses_s(), transfer.id
-        wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
+        wait_ms = first_wait_ms = _FIRST_SHORT_WAIT_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             began = time.monotonic()
             last: Answer | HeadwaterError
@@ -139,13 +139,16 @@ class Client(Connected):
                         return Rejected(transfer_id, last.code, last.message, last.spent_by)
                 can_retry = last.can_retry is not False and last.code != "history_gone"
                 least_pause_s = advised_s(last.retry_after_ms)
-                # Even a node that says `pending` may be cut off from those that could save it.
-                self._nodes.move_on()
             pause_s = max(least_pause_s, began + next(pauses) - time.monotonic())
             if not can_retry or time.monotonic() + pause_s >= deadline:
                 return Undecided(transfer_id, last)
             time.sleep(pause_s)
-            wait_ms = min(2 * wait_ms, _LONG_POLL_MS)
+            if isinstance(last, Answer) and last.outcome == "pending":
+                wait_ms = min(2 * wait_ms, _LONG_POLL_MS)
+            else:
+                # This node may be cut off. The next may be frozen, so its wait is short.
+                self._nodes.move_on()
+                wait_ms = first_wait_ms
 
     def payments(
         self, address: str, cursor: str | None, *, limit: int = _PAGE_ITEMS, wait_ms: int = 0

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use headwater_format::Answer;
-use headwater_http::retry::{Backoff, doubling};
+use headwater_http::retry::Backoff;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{Client, Error};
@@ -11,7 +11,7 @@ use crate::{Client, Error};
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// How long one submission waits for its outcome.
 const SUBMIT_WAIT: Duration = Duration::from_secs(10);
-/// With several nodes it starts at this and doubles, so that a frozen one is soon left.
+/// With several nodes it starts at this at each, and doubles while that says `pending`, so that a frozen one is soon left.
 const FIRST_SHORT_WAIT: Duration = Duration::from_millis(150);
 /// Lets an answer that the server gives at the deadline arrive.
 const GRACE: Duration = Duration::from_secs(1);
@@ -22,13 +22,14 @@ impl Client {
     pub async fn deliver(&self, transfer: &[u8], deadline: Instant) -> Result<Answer, Error> {
         let (mut answer, mut backoff) = (Answer::Unknown, Backoff::new(LONGEST_PAUSE));
         let first_wait = if self.nodes.are_several() { FIRST_SHORT_WAIT } else { SUBMIT_WAIT };
-        for wait in doubling(first_wait, SUBMIT_WAIT) {
+        let mut next_wait = first_wait;
+        loop {
             let began = Instant::now();
-            let wait = wait.min(deadline.saturating_duration_since(began));
-            let mut advice = Duration::ZERO;
+            let wait = next_wait.min(deadline.saturating_duration_since(began));
+            let (mut advice, mut stays) = (Duration::ZERO, false);
             match timeout_at(deadline + GRACE, self.submit_with_advice(transfer, wait)).await {
                 Ok(Ok((Answer::Unknown, _))) | Err(_) => {}
-                Ok(Ok(newer)) => (answer, advice) = newer,
+                Ok(Ok(newer)) => ((answer, advice), stays) = (newer, newer.0 == Answer::Pending),
                 Ok(Err(error)) if error.is_transient() => {}
                 Ok(Err(error)) => return Err(error),
             }
@@ -38,8 +39,11 @@ impl Client {
             if answer.is_final() || is_hopeless || resend_at >= deadline {
                 break;
             }
-            // Even a node that says `pending` may be cut off from those that could save it.
-            self.move_on();
+            // A node that is cut off never says `pending`. The next may be frozen, so its wait is short.
+            next_wait = if stays { SUBMIT_WAIT.min(2 * next_wait) } else { first_wait };
+            if !stays {
+                self.move_on();
+            }
             sleep_until(resend_at).await;
         }
         Ok(answer)

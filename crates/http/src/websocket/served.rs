@@ -17,8 +17,9 @@ use tokio_tungstenite::tungstenite::{Error, Message};
 use super::meter::{Allowance, Meter};
 use crate::problem::Problem;
 
-/// An idle message counts as one more frame for each so many bytes.
-const BYTES_PER_FRAME: usize = 512;
+/// An idle message counts as one more frame for each so many bytes. With fewer, one burst over a
+/// token's rate would stop its socket for minutes.
+const BYTES_PER_FRAME: usize = 64 << 10;
 
 /// A request for a WebSocket.
 pub struct Upgrade {

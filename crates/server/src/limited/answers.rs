@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use headwater_api::ErrorCode;
 use headwater_format::{
-    Address, Answer, Body, EntryId, Invalid, Receipt, Refusal, Rejection, SecretKey, Transfer,
-    TransferId, Venue, all_valid, check_shape, decode, encode,
+    Address, Answer, Body, EntryId, Receipt, Refusal, Rejection, SecretKey, Transfer, TransferId,
+    Venue, all_valid, check_shape, decode, encode,
 };
 use headwater_head::{ReadValue, Request};
 use tokio::time::timeout;
@@ -25,32 +25,36 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 type Accounts = BTreeSet<Address>;
 
-/// The answer as it would be if other accounts' entries had never existed.
-pub async fn mask_answer(app: &Arc<App>, grant: &Grant, transfer: &[u8], answer: Answer) -> Answer {
-    let (Some(accounts), true) = (grant.accounts(), may_rest_on_entries(answer)) else {
-        return answer;
-    };
-    let Ok(transfer) = decode::<Transfer>(transfer) else { return answer };
+/// The answer as it would be if other accounts' entries had never existed. The member has judged
+/// the transfer without the unspent ones, but history and a final state still show them.
+pub async fn mask_answer(app: &Arc<App>, grant: &Grant, transfer: &[u8], truth: Answer) -> Answer {
+    let (Some(accounts), Answer::Rejected(_)) = (grant.accounts(), truth) else { return truth };
+    let Ok(mut transfer) = decode::<Transfer>(transfer) else { return truth };
     let masking = async {
-        match rests_on_others(app, accounts, transfer.body.inputs.clone(), answer).await? {
-            true => with_inputs_missing(app, transfer).await.map(|it| no_surer_than(answer, it)),
-            false => Ok(answer),
+        let mut answer = truth;
+        loop {
+            let others = others_entries(app, accounts, &transfer.body.inputs, answer).await?;
+            if others.is_empty() {
+                return Ok::<_, Problem>(answer);
+            }
+            transfer = app.off_thread(move || Ok(without(&others, transfer))).await?;
+            let nowhere = Some(Arc::default());
+            answer = await_answer(app, encode(&transfer).into(), nowhere, PATIENCE).await?;
         }
     };
     timeout(PATIENCE, masking).await.ok().and_then(Result::ok).unwrap_or(Answer::Unknown)
 }
 
-/// That is not always `input_missing`: its signatures may be false, it may have expired, history
-/// may be gone, or the head may be ending. So the member is given such a transfer, and asked.
-async fn with_inputs_missing(app: &Arc<App>, mut transfer: Transfer) -> Result<Answer> {
-    let stand_in = app.off_thread(move || {
-        let is_sound = all_valid(&transfer.claims(transfer.id()).collect::<Vec<_>>())
-            && check_shape(&transfer, Venue::Head).is_ok();
-        transfer.body.inputs.fill_with(|| EntryId(rand::random()));
-        Ok(if is_sound { transfer.body.sign([&SecretKey::generate()]) } else { transfer })
-    });
-    let nowhere = Some(Arc::default());
-    await_answer(app, encode(&stand_in.await?).into(), nowhere, PATIENCE).await
+/// A stand-in that names entries which never existed in place of `others`, and is as soundly or
+/// falsely signed. Its answer is not always `input_missing`: it may have expired, history may be
+/// gone, or the head may be ending. So the member is asked.
+fn without(others: &[EntryId], mut transfer: Transfer) -> Transfer {
+    let is_sound = all_valid(&transfer.claims(transfer.id()).collect::<Vec<_>>())
+        && check_shape(&transfer, Venue::Head).is_ok();
+    for input in transfer.body.inputs.iter_mut().filter(|input| others.contains(input)) {
+        *input = EntryId(rand::random());
+    }
+    if is_sound { transfer.body.sign([&SecretKey::generate()]) } else { transfer }
 }
 
 /// An id does not show whose entries its transfer names. So one that is known to have failed looks
@@ -61,19 +65,18 @@ pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Result<Ans
         Answer::Saved { .. } | Answer::Pending => Ok(answer),
         // It may be saved, in history that is not at hand.
         Answer::Forgotten | Answer::Refused(Refusal::NotHereYet) => Ok(answer),
-        _ => Ok(no_surer_than(answer, app.lookup(TransferId(rand::random())).await?)),
+        _ => match app.lookup(TransferId(rand::random())).await? {
+            // The head has settled since, perhaps with this transfer.
+            unseen if unseen.is_final() && !answer.is_final() => Ok(Answer::Unknown),
+            unseen => Ok(unseen),
+        },
     }
-}
-
-/// What is proven of a stand-in holds for the transfer only if that has failed for good too.
-fn no_surer_than(truth: Answer, stand_ins: Answer) -> Answer {
-    if stand_ins.is_final() && !truth.is_final() { Answer::Unknown } else { stand_ins }
 }
 
 pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) -> Result<()> {
     let Some(accounts) = grant.accounts() else { return Ok(()) };
     let is_paid = receipt.transfer.as_ref().is_some_and(|body| pays(body, accounts));
-    if !is_paid && own_transfer(app, accounts, receipt.id).await?.is_none() {
+    if !is_paid && !saved_transfer(app, accounts, receipt.id).await?.1 {
         return Err(Problem::beyond_accounts());
     }
     if receipt.salt.is_none() {
@@ -84,51 +87,53 @@ pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) ->
     Ok(())
 }
 
-fn may_rest_on_entries(answer: Answer) -> bool {
-    match answer {
-        Answer::Rejected(why) => !matches!(why, Rejection::Malformed(_)),
-        Answer::Refused(Refusal::Invalid(why)) => {
-            !matches!(why, Invalid::InputMissing | Invalid::TooLarge)
-        }
-        _ => false,
-    }
-}
-
-async fn rests_on_others(
+/// Those of `inputs` that are another account's, and that `answer` rests on.
+async fn others_entries(
     app: &App,
     accounts: &Accounts,
-    mut entries: Vec<EntryId>,
+    inputs: &[EntryId],
     answer: Answer,
-) -> Result<bool> {
-    if let Answer::Rejected(Rejection::Spent { by }) = answer {
-        let Some(rival) = own_transfer(app, accounts, by).await? else { return Ok(true) };
-        // The answer is about the first spent input, so it says that those before it are not.
-        entries.truncate(entries.iter().take_while(|it| !rival.inputs.contains(it)).count());
-        if entries.is_empty() {
-            return Ok(false);
+) -> Result<Vec<EntryId>> {
+    match answer {
+        Answer::Rejected(Rejection::Spent { by }) => {
+            let (rival, is_own) = saved_transfer(app, accounts, by).await?;
+            Ok(rival.inputs.into_iter().filter(|it| !is_own && inputs.contains(it)).collect())
         }
+        // Where history is gone, only an unspent input proves this.
+        Answer::Rejected(Rejection::Settled) => {
+            app.read(Request::Holders { entries: inputs.into() }, |_, value| {
+                let ReadValue::Holders(holders) = value else { return None };
+                let is_others =
+                    |holder: &Option<Address>| holder.is_some_and(|it| !accounts.contains(&it));
+                Some(
+                    inputs
+                        .iter()
+                        .zip(holders)
+                        .filter(|it| is_others(&it.1))
+                        .map(|it| *it.0)
+                        .collect(),
+                )
+            })
+            .await
+        }
+        _ => Ok(Vec::new()),
     }
-    app.read(Request::Holders { entries }, |_, value| {
-        let ReadValue::Holders(holders) = value else { return None };
-        Some(holders.iter().flatten().any(|holder| !accounts.contains(holder)))
-    })
-    .await
 }
 
-/// A saved transfer's body, if it pays one of the accounts or spends from one.
-async fn own_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Result<Option<Body>> {
-    let Answer::Saved { snapshot } = app.lookup(id).await? else {
+/// A saved transfer's body, and whether it pays one of the accounts or spends from one.
+async fn saved_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Result<(Body, bool)> {
+    let lacking = || {
         let message = "the history that shows whose that transfer is is not here: ask again";
-        return Err(Problem::new(ErrorCode::NotHereYet, message));
+        Problem::new(ErrorCode::NotHereYet, message)
     };
+    let Answer::Saved { snapshot } = app.lookup(id).await? else { return Err(lacking()) };
     let found = app.read_history(move |db| {
         Ok(db.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
     });
-    let own = found.await?.filter(|it| {
-        pays(&it.transfer.body, accounts)
-            || it.debits.iter().any(|it| accounts.contains(&it.address))
-    });
-    Ok(own.map(|it| it.transfer.body))
+    let found = found.await?.ok_or_else(lacking)?;
+    let is_own = pays(&found.transfer.body, accounts)
+        || found.debits.iter().any(|it| accounts.contains(&it.address));
+    Ok((found.transfer.body, is_own))
 }
 
 fn pays(body: &Body, accounts: &Accounts) -> bool {

@@ -1,14 +1,16 @@
 //! Frames that bring no transfer cost their sender, and nobody else.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use headwater_client::api::submit_frames;
+use headwater_format::Answer;
 use headwater_http::Scope;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, all, take_answers};
 
 const PING: u8 = 0x89;
 const PONG: u8 = 0x8a;
@@ -87,4 +89,28 @@ async fn a_transfer_behind_idle_frames_is_not_dropped() {
         to.write_all(&bytes).await.unwrap();
         assert_eq!(rig.submission().await.0[0].1, b"paid"[..], "{kind}");
     }
+}
+
+#[tokio::test]
+async fn a_burst_over_the_rate_costs_its_socket_only_a_few_frames() {
+    let mut rig = Rig::start(|config| {
+        let token = &mut config.tokens[Scope::Pay as usize];
+        (token.requests_per_s, token.transfers_per_s) = (10.try_into().unwrap(), NonZeroU32::MIN);
+    })
+    .await;
+    let (mut sender, mut receiver) = rig.client(Scope::Pay).stream().await.unwrap();
+    let member = async {
+        loop {
+            let (taken, answers) = rig.submission().await;
+            answers.send(all(&taken, Answer::Unknown)).unwrap();
+        }
+    };
+    let bursts = async {
+        for _ in 0..4 {
+            sender.submit(&vec![(0, [0; 200]); 2000]).await.unwrap();
+            take_answers(&mut receiver, 2000).await;
+        }
+    };
+    // At one frame for each 512 bytes, the fourth would wait for over two minutes.
+    tokio::select! { ended = timeout(Duration::from_secs(60), bursts) => ended.unwrap(), () = member => {} }
 }

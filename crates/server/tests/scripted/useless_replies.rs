@@ -50,7 +50,7 @@ async fn next_cursor(client: &Client) -> Result<String, Error> {
 #[tokio::test]
 async fn a_transfer_goes_on_from_a_node_that_gives_it_no_outcome() {
     let saving = answering(SAVED).await;
-    for stuck in [Answer::Forgotten, Answer::Unknown, Answer::Pending] {
+    for stuck in [Answer::Forgotten, Answer::Unknown] {
         assert_eq!(deliver(&[&answering(stuck).await, &saving]).await, SAVED, "{stuck:?}");
     }
 }
@@ -83,4 +83,21 @@ async fn a_reply_past_its_routes_limit_is_not_read() {
     let huge = node(200, format!(r#"{{"snapshot": 7, "x": [{}0]}}"#, "0,".repeat(1 << 20))).await;
     let error = client(&[&huge]).exit_kit().await.unwrap_err();
     assert!(matches!(&error, Error::BadReply(why) if why.contains("is over")), "{error}");
+}
+
+#[tokio::test]
+async fn a_node_that_is_new_to_a_transfer_is_asked_for_only_a_short_wait() {
+    let (tell, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let watched = format!("http://{}", listener.local_addr().unwrap());
+    let note = async move |uri: axum::http::Uri, _: bytes::Bytes| {
+        let _ = tell.send(uri.query().unwrap().to_owned());
+        axum::Json(TransferAnswer::new(None, Answer::Unknown))
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(note)).into_future());
+    let client = client(&[&answering(Answer::Unknown).await, &watched]);
+    let three_waits = async { [asked.recv().await, asked.recv().await, asked.recv().await] };
+    let deadline = Instant::now() + Duration::from_secs(600);
+    let waits = tokio::select! { waits = three_waits => waits, _ = client.deliver(b"x", deadline) => panic!() };
+    assert_eq!(waits.map(Option::unwrap), ["wait_ms=150"; 3]);
 }
