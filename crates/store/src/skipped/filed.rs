@@ -126,3 +126,33 @@ fn if_sound<T>(read: io::Result<T>) -> io::Result<Option<T>> {
         other => other.map(Some),
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use headwater_format::{Invalid, hash_bytes};
+
+    use super::*;
+    use crate::FakeDisk;
+
+    #[test]
+    #[should_panic(expected = "known issue: every skipped transfer stays in memory")]
+    fn memory_does_not_grow_with_the_skipped_transfers_in_files() {
+        const PER_FILE: u32 = 5_000;
+        let filed = Filed::open(&FakeDisk::new(1)).unwrap();
+        let skipped = |number: u32| SkippedTransfer {
+            id: TransferId(hash_bytes("test", &[&number.to_le_bytes()]).0),
+            reason: Invalid::InputMissing,
+            bytes: Vec::new(),
+        };
+        let ids_in_memory_after = |files: std::ops::Range<u32>| {
+            for file in files {
+                let all: Vec<_> = (file * PER_FILE..(file + 1) * PER_FILE).map(skipped).collect();
+                filed.file(all.iter(), &Skipped::default()).unwrap();
+            }
+            filed.index.lock().file_of.len()
+        };
+        let (early, late) = (ids_in_memory_after(0..20), ids_in_memory_after(20..40));
+        assert_eq!(filed.get(&skipped(0).id).unwrap(), Some(skipped(0)));
+        assert!(late <= early, "known issue: every skipped transfer stays in memory");
+    }
+}
