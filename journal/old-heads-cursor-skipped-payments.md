@@ -10,7 +10,7 @@
 |---|---|
 | Refuse a cursor past the barrier | Misses a reader who comes back late. Kept for the cursors of 0.6.0, which have nothing else |
 | Add the head's id to the text | Breaks the documented form, and readers that order cursors by their two numbers |
-| **Put 21 bits of the head's id above the position** | Chosen. The form and the order stay, and the number is exact as a float |
+| **Put 21 bits of the head's id above the position** | Chosen. The form and the order stay. They sit [above bit 64](old-nodes-skipped-with-new-cursors.md) |
 
 Two heads have the same mark once in two million. A bare snapshot number is the caller's own choice, and is taken as before.
 

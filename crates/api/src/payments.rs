@@ -12,9 +12,9 @@ pub const FROM_NOW: &str = "now";
 pub struct HeadMark(u64);
 
 impl HeadMark {
-    /// More than any round has positions.
-    const UNIT: u64 = 1 << 32;
-    /// A marked position stays exact as a floating-point number.
+    /// Release 0.6.0 then cannot read the number, and refuses it. Any that it could read would be a
+    /// late position to it, and it would skip the rest of the snapshot.
+    const SHIFT: u32 = u64::BITS;
     const MARKS: u64 = (1 << 21) - 1;
 
     pub fn of(head: HeadId) -> Self {
@@ -22,13 +22,23 @@ impl HeadMark {
         Self(1 + drawn % Self::MARKS)
     }
 
-    pub fn put_on(self, position: u64) -> u64 {
-        self.0 * Self::UNIT + position
+    pub fn put_on(self, position: u64) -> u128 {
+        u128::from(self.0) << Self::SHIFT | u128::from(position)
     }
 
     /// The mark, and the plain position. Cursors that release 0.6.0 gave have none.
-    pub fn take_off(marked: u64) -> (Option<Self>, u64) {
-        ((marked >= Self::UNIT).then_some(Self(marked / Self::UNIT)), marked % Self::UNIT)
+    pub fn take_off(marked: u128) -> (Option<Self>, u64) {
+        let mark = (marked >> Self::SHIFT) as u64;
+        ((mark > 0).then_some(Self(mark)), marked as u64)
+    }
+
+    /// A cursor's mark, and its text without. What is no `snapshot.position` stays as it is.
+    pub fn take_off_cursor(cursor: &str) -> (Option<Self>, String) {
+        let parts = cursor.split_once('.').and_then(|(at, rest)| Some((at, rest.parse().ok()?)));
+        parts.map_or((None, cursor.into()), |(snapshot, marked)| {
+            let (mark, position) = Self::take_off(marked);
+            (mark, format!("{snapshot}.{position}"))
+        })
     }
 }
 

@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{Condition, ErrorCode, MAX_LIMIT, PaymentsQuery, SnapshotsQuery};
+use headwater_client::api::{
+    Condition, ErrorCode, HeadMark, MAX_LIMIT, PaymentsQuery, SnapshotsQuery,
+};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Header, Manifest};
 use headwater_store::{Cursor, Party};
@@ -148,7 +150,8 @@ impl Source {
             let near = stretches.pop_if(|near| snapshot <= near.end() + NEAR_ROUNDS);
             stretches.push(near.map_or(snapshot, |near| *near.start())..=snapshot);
         }
-        let next: Cursor = page.next.parse().map_err(anyhow::Error::msg)?;
+        let (_, next) = HeadMark::take_off_cursor(&page.next);
+        let next: Cursor = next.parse().map_err(anyhow::Error::msg)?;
         let through = next.snapshot.saturating_sub(1);
         ensure!(
             through > after || !stretches.is_empty(),

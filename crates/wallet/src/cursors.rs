@@ -17,19 +17,19 @@ fn unreadable() -> ApiError {
     ApiError::new(ErrorCode::BadRequest, "`from`: give a snapshot number, or an earlier `next`")
 }
 
-fn unmarked(position: u64, head: HeadId) -> Result<u64, ApiError> {
-    let (mark, position) = HeadMark::take_off(position);
-    mark.is_none_or(|it| it == HeadMark::of(head)).then_some(position).ok_or_else(of_other_head)
+fn check_mark(mark: Option<HeadMark>, head: HeadId) -> Result<(), ApiError> {
+    mark.is_none_or(|it| it == HeadMark::of(head)).then_some(()).ok_or_else(of_other_head)
 }
 
 /// As a node's feed has it.
 pub fn write_incoming(cursor: Cursor, head: HeadId) -> String {
-    Cursor { position: HeadMark::of(head).put_on(cursor.position), ..cursor }.to_string()
+    format!("{}.{}", cursor.snapshot, HeadMark::of(head).put_on(cursor.position))
 }
 
 pub fn read_incoming(text: &str, head: HeadId) -> Result<Cursor, ApiError> {
-    let cursor: Cursor = text.parse().map_err(|_| unreadable())?;
-    Ok(Cursor { position: unmarked(cursor.position, head)?, ..cursor })
+    let (mark, plain) = HeadMark::take_off_cursor(text);
+    let cursor = plain.parse().map_err(|_| unreadable())?;
+    check_mark(mark, head).map(|()| cursor)
 }
 
 /// A snapshot, the first hash in it, and the mark.
@@ -45,5 +45,6 @@ pub fn read_ended(text: &str, head: HeadId) -> Result<Place, ApiError> {
     else {
         return Err(unreadable());
     };
-    unmarked(mark, head).map(|_| Place { snapshot, key: IdHash(hash.to_be_bytes()) })
+    check_mark(HeadMark::take_off(mark).0, head)?;
+    Ok(Place { snapshot, key: IdHash(hash.to_be_bytes()) })
 }

@@ -160,6 +160,22 @@ async fn feeds_go_on_from_their_old_cursors_and_receipts_are_the_same() -> Resul
     check_feed(&old, &Client::new(&url, &read_secret(&token)?, None)?, &told.limited_feed).await
 }
 
+/// A reader may take a cursor to a node that is not upgraded yet. Release 0.6.0 reads two 64-bit
+/// numbers, and skips all in that snapshot before the second.
+#[tokio::test]
+async fn a_node_of_the_last_release_refuses_a_new_cursor() -> Result<()> {
+    let old = upgrade(Release::V0_6).await?;
+    let (client, guest) = (old.net.client(member(BOLT))?, old.facts().addresses["guest"]);
+    let read = || async { Ok(client.payments(&guest, &PaymentsQuery::default()).await?) };
+    let page = wait_for(None, read).await?;
+    assert!(!page.payments.is_empty());
+    for cursor in page.payments.iter().map(|item| &item.cursor).chain([&page.next]) {
+        let (_, position) = cursor.split_once('.').unwrap();
+        assert!(position.parse::<u64>().is_err(), "0.6.0 would misread {cursor}");
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn the_ledger_keeps_a_setting_that_its_operator_changed() -> Result<()> {
     let old = Upgraded::start(Release::V0_6, "settled").await?;

@@ -90,9 +90,9 @@ impl Delivered {
 
     /// Where posts go on for that address.
     pub(super) fn place(&self, address: Address) -> Cursor {
-        let cursor: Cursor = self.get(address).and_then(|it| it.parse().ok()).unwrap_or_default();
         // Release 0.6.0 kept what its node gave it.
-        Cursor { position: HeadMark::take_off(cursor.position).1, ..cursor }
+        let plain = self.get(address).map(|it| HeadMark::take_off_cursor(&it).1);
+        plain.and_then(|it| it.parse().ok()).unwrap_or_default()
     }
 
     pub(super) fn advance(&self, addresses: impl Iterator<Item = Address>, to: Cursor) {

@@ -80,7 +80,8 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Cursor { snapshot, position } = self.cursor;
         let dot = if self.is_counted && position > 0 { COUNTED } else { "." };
-        write!(f, "{snapshot}{dot}{}", self.mark.map_or(position, |mark| mark.put_on(position)))
+        let position = self.mark.map_or(position.into(), |mark| mark.put_on(position));
+        write!(f, "{snapshot}{dot}{position}")
     }
 }
 
@@ -88,8 +89,7 @@ impl FromStr for Place {
     type Err = <Cursor as FromStr>::Err;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let Cursor { snapshot, position } = text.replace(COUNTED, ".").parse()?;
-        let (mark, position) = HeadMark::take_off(position);
-        Ok(Self { cursor: Cursor { snapshot, position }, is_counted: text.contains(COUNTED), mark })
+        let (mark, plain) = HeadMark::take_off_cursor(&text.replace(COUNTED, "."));
+        Ok(Self { cursor: plain.parse()?, is_counted: text.contains(COUNTED), mark })
     }
 }
