@@ -1,6 +1,6 @@
 # A node that was not upgraded yet skipped payments, given a new cursor
 
-**Found by** the promise checker, in an upgrade of real processes under load. It was never in a release.
+**Found by** the promise checker, in an upgrade of real processes under load, and separately by a model tester. It was never in a release.
 
 **How it showed.** A reader took one page of a feed from an upgraded node, and the next from one that was not. The rest of a snapshot
 was missing, with no error. A reader that lists all three nodes of a group does that in any upgrade.
@@ -16,4 +16,6 @@ was missing, with no error. A reader that lists all three nodes of a group does 
 
 **Cost.** The position is no longer exact as a float, and does not fit 64 bits. The wallet and `statement` of 0.6.0 read it as that, so they fail with a new node until they are upgraded.
 
-**Test.** `a_node_of_the_last_release_refuses_a_new_cursor`.
+The tester also saw that an unmarked cursor ahead of a stalled head got its empty page at once. That now waits for `wait_ms`.
+
+**Tests.** `a_node_of_the_last_release_refuses_a_new_cursor` and `a_reader_waits_with_an_old_cursor_that_is_ahead_of_a_stalled_head`.

@@ -201,6 +201,13 @@ async fn every_mistake_gets_a_json_error_with_its_code() {
     let foreign = format!("/v1/payments?from={max}.{max}&wait_ms=1");
     let reply = checker.send(Method::GET, &foreign, &checker.token, String::new()).await;
     checker.assert_error(reply, (409, "conflict"));
+    let last = headwater_client::api::HeadMark::of(net.plan().manifests[0].head_id()).put_on(max);
+    for from in [format!("1.{last}"), format!("{max}.{last}"), format!("{max}.n{last}")] {
+        checker.call("/v1/payments", &format!("/v1/payments?from={from}&wait_ms=1"), &null).await;
+    }
+    let never_given = format!("/v1/payments?from=1.n{last}");
+    let reply = checker.send(Method::GET, &never_given, &checker.token, String::new()).await;
+    checker.assert_error(reply, bad);
     let entries = format!("/v1/addresses/{own}/entries?after={max}");
     checker.call("/v1/addresses/{address}/entries", &entries, &null).await;
     net.send(0, 1, 1).await;

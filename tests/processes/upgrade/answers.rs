@@ -1,5 +1,7 @@
 //! What 0.6.0 told its clients and its operators still holds.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Payment, Payments, PaymentsQuery};
@@ -173,6 +175,20 @@ async fn a_node_of_the_last_release_refuses_a_new_cursor() -> Result<()> {
         let (_, position) = cursor.split_once('.').unwrap();
         assert!(position.parse::<u64>().is_err(), "0.6.0 would misread {cursor}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reader_waits_with_an_old_cursor_that_is_ahead_of_a_stalled_head() -> Result<()> {
+    let old = upgrade(Release::V0_6).await?;
+    old.net.member(member(2)).kill();
+    let (wait, began) = (Duration::from_secs(4), Instant::now());
+    let (from, wait_ms) = (Some("1000000.0".into()), Some(wait.as_millis() as u64));
+    let query = PaymentsQuery { from, wait_ms, limit: None };
+    let page =
+        old.net.client(member(BOLT))?.payments(&old.facts().addresses["guest"], &query).await?;
+    assert!(page.payments.is_empty() && !page.caught_up);
+    assert!(began.elapsed() >= wait, "it would poll without a pause");
     Ok(())
 }
 

@@ -68,6 +68,8 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         return Err(Problem::new(ErrorCode::Conflict, message));
     }
     if is_early {
+        let left = deadline.saturating_duration_since(Instant::now());
+        app.wait_past(from.cursor.snapshot - 2, left).await;
         let page = Payments { payments: Vec::new(), next: from.to_string(), caught_up: false };
         return Ok(Json(page).into_response());
     }
