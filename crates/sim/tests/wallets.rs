@@ -41,7 +41,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 /// Each found a hole that the first seeds miss.
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
-    for seed in [12_279, 19_438, 20_840, 25_228, 27_435, 33_685, 50_809, 55_321] {
+    for seed in [12_279, 19_438, 20_840, 25_228, 27_435, 33_685, 50_809, 55_321, 64_036] {
         simulate_wallets(seed).verdict.unwrap();
     }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{Address, Answer, Entry, HeadId, Refusal, SecretKey, Transfer, decode};
+use headwater_format::{
+    Address, Answer, Entry, HeadId, Invalid, Refusal, SecretKey, Transfer, decode,
+};
 use headwater_wallet_engine::{
     Cache, Config, Effects, Engine, Event, HeadStatus, IdHash, Memory, Notice, Question, Reply,
     Request, Role, Signer, State, order_log,
@@ -319,7 +321,9 @@ impl World {
     fn answer(&mut self, sender: Option<(Run, u64)>, answer: Answer) {
         if let Some((run, tag)) = sender {
             // A connection that breaks takes its answers with it.
-            let is_lost = !self.is_calm && self.dice.percent(3);
+            // Not one that is given again and again, or each resend of many would cause more than one.
+            let recurs = answer == Answer::for_invalid(Invalid::NotYetValid);
+            let is_lost = !self.is_calm && self.dice.percent(3) && !recurs;
             let event = if is_lost { Event::Linked } else { Event::Answers(vec![(tag, answer)]) };
             self.send(Action::Deliver(run, event));
         }
