@@ -7,4 +7,4 @@ Reading the code, a tester saw that a dead ledger also held back what a certific
 
 **Cost.** A file without the line needs it before the upgrade.
 
-**Tests.** `a_wallet_needs_the_ledger_in_its_file`, and two in `lies.rs` whose wallets have a dead ledger.
+**Tests.** `a_wallet_needs_the_ledger_in_its_file`, and `a_dead_ledger_hides_no_withdrawal_that_a_certificate_shows_paid`.

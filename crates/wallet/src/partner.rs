@@ -196,3 +196,34 @@ async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Stat
     }
     outcome
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_partner_that_has_work_and_ends_none_is_not_paying_while_the_head_saves() {
+        let mut status = Status {
+            head: HeadId([1; 32]),
+            role: "paying".into(),
+            condition: Some(Condition::Saving),
+            pending: 1,
+            saved: 0,
+            cancelled: 0,
+            failed: 0,
+            accounts: BTreeMap::new(),
+        };
+        let (mut idle, mut verdicts) = (Idle::default(), Vec::new());
+        for (saved, own) in [
+            (0, Condition::Saving),
+            (1, Condition::Saving),
+            (1, Condition::Saving),
+            (1, Condition::Stalled),
+        ] {
+            status.saved = saved;
+            verdicts.push(status.require_paying(own, &mut idle).is_ok());
+            sleep(LONGEST_IDLE_TURN).await;
+        }
+        assert_eq!(verdicts, [true, true, false, true]);
+    }
+}

@@ -33,3 +33,4 @@ mod format_2;
 mod lied_to;
 mod open;
 mod pruned;
+mod wallet;

@@ -109,7 +109,7 @@ async fn a_firm_that_lost_its_disk_in_the_upgrade_catches_up_from_the_old_checkp
 pub struct Wallet {
     url: String,
     token: String,
-    process: Process,
+    pub process: Process,
 }
 
 impl Wallet {

@@ -119,9 +119,11 @@ async fn a_used_address_is_swept_to_only_on_purpose_and_then_keeps_its_former() 
     // The first of these reads no history, and the second journal's cache is lost.
     desk.run(&format!("pay {payee} 1 --key new.key --former {old} --journal a")).unwrap();
     desk.run(&format!("pay --csv wages.csv --key new.key --former {old} --journal b")).unwrap();
-    for scope in at.join("b").read_dir().unwrap() {
-        let _ = std::fs::write(scope.unwrap().path().join("cache/damage"), "a flipped bit");
-    }
+    let scope = at.join("b").read_dir().unwrap().next().unwrap().unwrap().path();
+    // As release 0.6.0 left it, only the cache knows. The next run notes it again.
+    let _ = std::fs::remove_file(scope.join("formers"));
+    desk.run("pay --csv wages.csv --key new.key --journal b").unwrap();
+    std::fs::write(scope.join("cache/damage"), "a flipped bit").unwrap();
     for journal in ["a", "b"] {
         desk.run(&format!("pay --csv wages.csv --key new.key --journal {journal}")).unwrap();
     }

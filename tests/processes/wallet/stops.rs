@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, dead_url};
 use super::liar::{Liar, Lie};
 use super::lies::firm_with_liar;
 use crate::support::*;
@@ -159,4 +159,18 @@ async fn cancellations_of_new_ids_count_towards_the_rate_limit() {
     let cancel = async |number| firm.cancel(&format!("unused-{number}")).await;
     let replies = futures_util::future::join_all((0..200).map(cancel)).await;
     assert!(replies.iter().any(|it| it["error"]["code"] == "rate_limited"));
+}
+
+#[tokio::test]
+async fn a_dead_ledger_hides_no_withdrawal_that_a_certificate_shows_paid() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    firm.config["ledger"] = json!(dead_url().await);
+    let (desk, own) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let withdraw =
+        |rest| desk.run(&format!("withdraw 7 --key desk.key --from {own} {rest}")).unwrap();
+    assert_eq!(withdraw("--id paid")["final"], true);
+    firm.net.ledger_admin().unwrap().set_block_ms(60_000).await.unwrap();
+    withdraw("--id unpaid --no-wait");
+    let firm = firm.started().await;
+    firm.until(Method::GET, "/v1/payments/paid", &Value::Null, |it| it["final"] == true).await;
 }
