@@ -13,7 +13,8 @@ without reading history again. `not_former` disowns it.
 | Stop and ask | A stranger halts a wallet for one unit. |
 | Refuse only its ids | Chosen. |
 
-A stranger must not halt a wallet by its history either. That is read on a member's word if it is long, and what is gone of it puts ids in doubt only once it is listed.
+A stranger must not halt a wallet by its history either. That is read on a member's word if it is long, and if it swept to an account
+that a whole journal was using already, what is gone of it puts ids in doubt only once it is listed. A first try did so for every unlisted address, and 5 of 124,000 seeds paid twice: history expired while a new journal was reading it.
 
 **One exception.** If the unlisted address was a service's, a command refuses every id until it is told. That service may have paid any id from another account, which the command cannot see.
 A stranger can so stop a new account's commands, until `--not-former` is given, but never its service.

@@ -41,7 +41,10 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 /// Each found a hole that the first seeds miss.
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
-    for seed in [12_279, 19_438, 20_840, 25_228, 27_435, 33_685, 50_809, 55_321, 64_036] {
+    for seed in [
+        12_279, 13_043, 19_438, 20_840, 25_228, 27_435, 33_019, 33_685, 50_809, 55_321, 62_445,
+        64_036, 93_528, 112_526,
+    ] {
         simulate_wallets(seed).verdict.unwrap();
     }
 }

@@ -36,9 +36,11 @@ pub struct Memory {
 pub(crate) struct Notes {
     /// For each address, those that were swept to it before it first spent. Anyone can do that.
     pub swept_in: BTreeMap<Address, BTreeSet<Address>>,
-    /// The endings of these addresses are kept apart until the user lists them, and so is how late
-    /// their history reaches that is gone.
-    pub unlisted: BTreeMap<Address, Option<u64>>,
+    /// The endings of these addresses are kept apart, until the user lists them.
+    pub unlisted: BTreeSet<Address>,
+    /// Those of them that were swept to an account that was in use already, with a journal that lacked
+    /// nothing. Each has how late its history reaches that is gone, which counts only once it is listed.
+    pub latecomers: BTreeMap<Address, Option<u64>>,
     pub skimmed: BTreeMap<Address, Skimmed>,
     /// History that is gone may have been stepped over, and a withdrawal's number with it.
     pub has_skipped: bool,

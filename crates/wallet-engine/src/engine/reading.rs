@@ -6,7 +6,7 @@ use std::io;
 use headwater_format::TransferId;
 use headwater_mutants::mutant;
 
-use super::{Account, Engine, Phase};
+use super::{Engine, Phase};
 use crate::memo::Spend;
 use crate::*;
 
@@ -198,7 +198,7 @@ impl<R: Rows> Engine<R> {
                 self.on_spend(index, Spend { from, transfer, snapshot, inputs, outputs })?;
             }
             ItemKind::MovedIn(coin, from) => {
-                self.on_moved_in(index, from);
+                self.on_moved_in(index, from, snapshot);
                 self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
             }
             ItemKind::Borrowed(coin, lender) => {
@@ -294,15 +294,16 @@ impl<R: Rows> Engine<R> {
     pub(super) fn on_gone(&mut self, index: usize, first: u64, until_ms: u64) {
         let Some(read) = self.end_read(index) else { return };
         let (account, last) = (&self.accounts[index], first.saturating_sub(1));
-        let Account { address, is_listed, .. } = *account;
+        let address = account.address;
         if self.has_swept() && last > account.swept_at {
             // It has missed what became of its own entries.
             return self.start_again();
         }
         let is_unknown = last > self.bookmark(address).known_through;
-        if is_unknown && !is_listed {
-            // Or any stranger could put all ids in doubt.
-            self.memory.notes.unlisted.insert(address, Some(until_ms));
+        let is_latecomer = self.memory.notes.latecomers.contains_key(&address);
+        if is_unknown && is_latecomer {
+            // Or a stranger could halt a wallet whose callers have never needed `created_at`.
+            self.memory.notes.latecomers.insert(address, Some(until_ms));
         } else if is_unknown {
             if self.has_held_entries() && !matches!(self.phase, Phase::Ended) {
                 // The next listing may show that nothing was paid in that time.
@@ -314,7 +315,7 @@ impl<R: Rows> Engine<R> {
         self.memory.notes.skimmed.remove(&address);
         self.recall_before(index, first, until_ms);
         self.tally(index).restart(Some(first.to_string()));
-        self.tally(index).skipped_until_ms = Some(until_ms).filter(|_| is_listed);
+        self.tally(index).skipped_until_ms = Some(until_ms).filter(|_| !is_latecomer);
         self.bookmark(address).cursor = Some(first.to_string());
         // What is gone may have repaid them.
         self.lineage(address).lenders.clear();

@@ -26,7 +26,7 @@ impl<R: Rows> Engine<R> {
                     self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
                 if self.heir_of(from).is_none() && !is_disowned && !is_full {
                     self.add_account(from, heir, false);
-                    self.memory.notes.unlisted.entry(from).or_default();
+                    self.memory.notes.unlisted.insert(from);
                     self.effects.notices.push(Notice::Succeeds(Move { from, to: address }));
                 }
             }
@@ -35,14 +35,21 @@ impl<R: Rows> Engine<R> {
     }
 
     /// It counts only for an address that is still new, or strangers could block ids at any time.
-    pub(super) fn on_moved_in(&mut self, index: usize, from: Address) {
+    pub(super) fn on_moved_in(&mut self, index: usize, from: Address, snapshot: u64) {
         let (to, count) = (self.accounts[index].address, self.accounts.len());
         if self.lineage(to).has_spent || mutant("wallet-ignores-moves-in") {
             return;
         }
         let is_known = self.heir_of(from).is_some();
+        let was_in_use =
+            !self.is_former(index) && (1..snapshot).contains(&self.bookmark(to).known_through);
+        let is_late = (was_in_use && self.memory.gone_until_ms.is_none())
+            || self.memory.notes.latecomers.contains_key(&to);
         let swept_in = self.memory.notes.swept_in.entry(to).or_default();
         if (is_known || swept_in.len() < MAX_FORMERS) && swept_in.insert(from) {
+            if is_late && !is_known {
+                self.memory.notes.latecomers.insert(from, None);
+            }
             self.add_unlisted();
         }
         if self.accounts.len() > count && self.has_swept() {
@@ -78,7 +85,8 @@ impl<R: Rows> Engine<R> {
     pub(super) fn take_over_listed_endings(&mut self) -> io::Result<()> {
         for index in 0..self.accounts.len() {
             let Account { address, is_listed, .. } = self.accounts[index];
-            if is_listed && let Some(gone_until_ms) = self.memory.notes.unlisted.remove(&address) {
+            if is_listed && self.memory.notes.unlisted.remove(&address) {
+                let gone_until_ms = self.memory.notes.latecomers.remove(&address).flatten();
                 gone_until_ms.into_iter().for_each(|until_ms| self.note_gap(until_ms));
                 for (key, record) in self.cache.unlisted_records(address)? {
                     if self.believes(index, key, &record)? {
