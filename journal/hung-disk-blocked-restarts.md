@@ -5,7 +5,7 @@
 **Cause.** A starting node must hear from both others, unless it is half of a pair. The hung node's greeting waits for its disk. But its
 reports did not, so it never counted as away, and no pair formed.
 
-**Fix.** A node reports when its disk has synced nothing for 5 s. If both others have for as long had an entry that it lacks, they form a pair.
+**Fix.** A node reports when its disk has synced nothing for 5 s. If both others have for as long, and two of the leader's own syncs, had an entry that it lacks, they form a pair.
 It keeps its links, answers clients, and counts again once its disk moves. The rules for pairs and for starting are unchanged.
 
 | Option | Result |

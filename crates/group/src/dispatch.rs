@@ -18,6 +18,7 @@ pub(crate) struct Dispatch {
     durable: u64,
     /// When the disk last synced anything, or was given work after a rest.
     disk_busy_us: u64,
+    last_sync_us: u64,
     /// Each with the count of records that it waits for.
     held: VecDeque<(u64, LinkId, Body)>,
 }
@@ -64,6 +65,11 @@ impl Dispatch {
         if self.durable < self.appended { self.now_us - self.disk_busy_us } else { 0 }
     }
 
+    /// How long a sync takes here at present.
+    pub fn sync_us(&self) -> u64 {
+        self.last_sync_us.max(self.disk_wait_us())
+    }
+
     pub fn append(&mut self, record: Record) {
         if self.durable == self.appended {
             self.disk_busy_us = self.now_us;
@@ -74,6 +80,7 @@ impl Dispatch {
 
     pub fn on_durable(&mut self, records: u64) {
         if records > self.durable {
+            self.last_sync_us = self.disk_wait_us();
             (self.durable, self.disk_busy_us) = (records, self.now_us);
         }
         while let Some((_, link, body)) = self.held.pop_front_if(|(at, ..)| *at <= self.durable) {

@@ -84,6 +84,8 @@ pub enum Message {
     Retires(Vec<Retirement>),
     /// Those of the receiver's group. It opens each greeting, and each call.
     Retired(Vec<Retirement>),
+    /// The receiver's transfers are arriving, so a ping of its may be waiting behind them.
+    Hearing,
     /// As `Fetched`, but in a call, which has no connection for bulk data.
     Served {
         asked: Fetch,

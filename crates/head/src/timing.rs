@@ -48,6 +48,8 @@ pub const GROUP_PING_US: u64 = 20_000;
 pub const QUIET_US: u64 = 200_000;
 /// For the pong, on top of the link's round trip.
 pub const PONG_US: u64 = 200_000;
+/// How often a member tells a group that its transfers are arriving.
+pub const HEARING_US: u64 = PONG_US / 2;
 /// Longer than the waits between two dials.
 pub const UNLINKED_US: u64 = 2_000_000;
 /// How long a call from a node that does not lead may last.

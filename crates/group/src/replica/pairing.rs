@@ -57,8 +57,10 @@ impl Replica {
             (acknowledged.min(leader.persisted()), leader.acknowledged(third));
         let mut lacked = self.pairing.lacked.into_iter().chain([(at_both, self.now.mono_us)]);
         self.pairing.lacked = lacked.find(|(index, _)| at_third < Some(*index));
+        // If all three are slow, one may be a sync behind, and have another before it.
+        let patience_us = HUNG_DISK_US + 2 * self.out.sync_us();
         let has_been_hung = is_hung
-            && self.pairing.lacked.is_some_and(|(_, at_us)| self.out.is_due(at_us + HUNG_DISK_US));
+            && self.pairing.lacked.is_some_and(|(_, at_us)| self.out.is_due(at_us + patience_us));
 
         let (now, logged) = (self.pair(), self.log.standing().pair);
         let is_away =

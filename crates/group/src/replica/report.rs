@@ -2,9 +2,8 @@
 
 use std::collections::VecDeque;
 
-use headwater_head::{
-    self as head, Condition, GroupLog, LedgerStatus, NodeRole, NodeTrouble, Status,
-};
+use headwater_head::{self as head, Condition, LedgerStatus, NodeRole, NodeTrouble, Status};
+use headwater_mutants::mutant;
 
 use super::Replica;
 use crate::consensus::Seat;
@@ -130,7 +129,11 @@ impl Replica {
         self.reports
             .look(others.map(|it| it.certified).fold(health.certified, u64::max), self.now.mono_us);
         self.mates.report(standing, health, !self.has_log_failed, &mut self.out);
-        let best = self.log.content().facts().best.as_ref().filter(|_| self.stage.is_leading());
+        // It contests with each at once, and liars can show certificates one by one after a close.
+        let outlook = self.member.outlook();
+        let best =
+            if mutant("give-the-tower-any-certificate") { outlook.best } else { outlook.own };
+        let best = best.filter(|_| self.stage.is_leading());
         if let Some(best) = best.filter(|best| Some(best.number()) > self.reports.at_tower) {
             self.reports.at_tower = Some(best.number());
             self.out.pass_on(head::Effect::ToTower(head::Contact::of(best.clone()).into()));

@@ -9,13 +9,16 @@ use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;
-use crate::timing::{KNOCK_GAP_US, PONG_US, QUIET_US, UNLINKED_US};
+use crate::timing::{HEARING_US, KNOCK_GAP_US, PONG_US, QUIET_US, UNLINKED_US};
 
 #[derive(Default, Clone)]
 struct Path {
     link: Option<LinkId>,
     /// When the ping went that is still unanswered.
     asked_us: Option<u64>,
+    /// When the peer last said that this member's transfers are arriving, and when it was last told so.
+    heard_by_us: u64,
+    told_us: u64,
     /// The shortest on this link.
     round_trip_us: Option<u64>,
     /// While there is no link, when that will have lasted too long.
@@ -45,6 +48,19 @@ impl Silence {
         path.round_trip_us = Some(path.round_trip_us.unwrap_or(u64::MAX).min(round_trip_us));
     }
 
+    /// On a slow link a group's leader would take its own backlog for a cut path.
+    pub fn on_transfers(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
+        let path = &mut self.paths[peer];
+        if links.is_group(peer) && path.told_us + HEARING_US <= out.now_us() {
+            path.told_us = out.now_us();
+            links.send(peer, Message::Hearing, out);
+        }
+    }
+
+    pub fn on_hearing(&mut self, peer: usize, now_us: u64) {
+        self.paths[peer].heard_by_us = now_us;
+    }
+
     pub fn ask(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
         let path = &mut self.paths[peer];
         if path.asked_us.is_none() && path.link.is_some() && path.link == links.link_to(peer) {
@@ -64,7 +80,9 @@ impl Silence {
         }
         let path = &mut self.paths[peer];
         let due_us = match link {
-            Some(_) => path.asked_us.map(|it| it + PONG_US + path.round_trip_us.unwrap_or(PONG_US)),
+            Some(_) => (path.asked_us).map(|it| {
+                it.max(path.heard_by_us) + PONG_US + path.round_trip_us.unwrap_or(PONG_US)
+            }),
             None => Some(*path.unlinked_by_us.get_or_insert(out.now_us() + UNLINKED_US)),
         };
         let is_silent = due_us.is_some_and(|due_us| out.reached_or_wake(due_us));
@@ -75,5 +93,42 @@ impl Silence {
             path.knock_at_us = out.now_us() + KNOCK_GAP_US;
             out.push(Effect::Knock { peer });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::config::tests::{process, two_members};
+    use crate::config::{Identity, Now};
+
+    /// Whether a leader takes its peer for silent, while its ping waits 5 s behind other bytes.
+    fn is_ever_silent(do_bytes_arrive: bool) -> bool {
+        let (config, head) = two_members();
+        let (identity, out) = (Arc::new(Identity::new(&config)), &mut Outbox::new(Now::default()));
+        let leader = process(&head, 1, 0).in_term(2, identity.head, &head.members[1].head);
+        let mut links = Links::new(identity);
+        links.accept(1, 1, leader, out).unwrap();
+        let (mut own, mut peers) = (Silence::new(2), Silence::new(2));
+        (0..5_000_000).step_by(20_000).any(|mono_us| {
+            out.set_now(Now { mono_us, ..Now::default() });
+            if do_bytes_arrive {
+                peers.on_transfers(1, &links, out);
+            }
+            let is_told =
+                |it: &Effect| matches!(it, Effect::Send { message: Message::Hearing, .. });
+            if out.take_effects().iter().any(is_told) {
+                own.on_hearing(1, mono_us);
+            }
+            own.watch(1, true, &links, out);
+            own.silent() != 0
+        })
+    }
+
+    #[test]
+    fn a_path_is_not_silent_while_the_peer_gets_its_bytes() {
+        assert!(is_ever_silent(false) && !is_ever_silent(true));
     }
 }

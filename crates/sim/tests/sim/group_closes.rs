@@ -164,3 +164,20 @@ fn the_last_node_gets_the_rounds_that_it_lacks_from_a_peer() {
         world.finish()
     });
 }
+
+#[test]
+fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
+    assert_script_catches("give-the-tower-any-certificate", || {
+        let (mut world, leader, _) = grouped(Setup { towers: 3, ..setup() })?;
+        let saved = world.saved();
+        (0..2).try_for_each(|node| world.inject(Fault::SlowDisk { node }))?;
+        let payment = world.payment();
+        world.send_transfer(leader, &payment);
+        world.run_us(50_000)?;
+        world.ask(leader, Request::Close);
+        world.run_us(450_000)?;
+        assert!(world.status_of(leader)?.certified > Some(saved));
+        assert_eq!(world.number_at_tower(leader), saved);
+        Ok(())
+    });
+}

@@ -53,7 +53,7 @@ fn three_slow_disks_form_no_pair() -> Verdict {
     {
         world.nodes[node].sync_us = Some(sync_us);
     }
-    for _ in 0..10 {
+    for _ in 0..60 {
         world.pay(leader, 10)?;
     }
     assert_eq!(world.paths.count("group: two nodes went on as a pair"), 0);
