@@ -235,7 +235,9 @@ fn a_member_whose_disks_all_filled_up_settles_and_answers_every_transfer() -> Ve
         let (mut nodes, leader) = (world.machines(GROUP), world.leader_of(GROUP));
         nodes.sort_by_key(|&node| Some(node) == leader);
         for &full in &nodes {
+            // One failed sync might strike a checkpoint or history, and spare the log.
             world.inject(Fault::FailedSync { node: full })?;
+            world.nodes[full].disk.fail_after_writes(0);
             for &node in nodes.iter().cycle().take(6) {
                 world.pay(node, 1)?;
             }
