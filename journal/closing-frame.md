@@ -7,7 +7,7 @@
 **Cause.** Only a later frame shows that an append was synced, and an idle or stopped node wrote none.
 
 **Fix.** When its queue is empty, the log's thread writes a closing frame, after it has reported the append as durable. The frame is not synced at once,
-as the next append would wait behind that, and the page cache outlives a killed process. It is synced after a second of quiet, and at a stop. The next append
+as the next append would wait behind that, and the page cache outlives a killed process. After a second of quiet, and at a stop, [another file](the-logs-lost-end.md) says the same durably. The next append
 overwrites it, so it takes no room, and spans and indexes never see it. Logs of 0.6.0 have none, and open as before.
 
 A broken end with no closing frame is what every power cut under load leaves, so it is not treated as loss: that would publish a header after each.

@@ -90,7 +90,9 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
         let (path, mut bytes, at) = logged(&net.data_folder(member(0)), &transfer);
         bytes[at + transfer.len() / 2] ^= 1;
         if !has_closing_frame {
+            // As after a power cut just after the sync.
             bytes[at + transfer.len()..].fill(0);
+            fs::remove_file(net.data_folder(member(0)).join("rested-at")).unwrap();
         }
         fs::write(path, bytes).unwrap();
         node.start().unwrap();

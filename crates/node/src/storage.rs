@@ -25,7 +25,7 @@ const GROUP_BYTES: usize = 4 << 20;
 /// An error may pass, but the guard must not wait long for that.
 const OPENING_TRIES: ConstantBuilder =
     ConstantBuilder::new().with_delay(Duration::from_millis(100)).with_max_times(3);
-/// The log syncs its closing frame after this long with no append, so few appends wait behind that.
+/// The log notes its end durably after this long with no append, so few appends wait behind that.
 const CLOSING_PAUSE: Duration = Duration::from_secs(1);
 const UPGRADE_FILE: &str = "upgraded-at";
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
@@ -199,6 +199,12 @@ fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> io::Result<Option<Vec<R
     log.write_closing_frame()?;
     match queue.recv_timeout(CLOSING_PAUSE) {
         Ok(records) => Ok(Some(records)),
-        Err(_) => log.sync_closing_frame().map(|()| queue.recv().ok()),
+        Err(_) => {
+            // The log itself is sound, and an error that lasts fails its next append too.
+            if let Err(error) = log.note_rest() {
+                tracing::warn!(%error, "cannot note where the log ends");
+            }
+            Ok(queue.recv().ok())
+        }
     }
 }

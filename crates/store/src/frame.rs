@@ -108,11 +108,13 @@ pub struct Scan {
     pub frames: Vec<Frame>,
     /// A frame was begun after the last whole one.
     pub has_broken_tail: bool,
+    /// Why some of `bytes` are zeros in place of the file's own.
+    pub unreadable: Option<io::Error>,
 }
 
 impl Scan {
     pub fn of(file: &dyn DiskFile, tag: u64) -> io::Result<Self> {
-        let bytes = read_all(file)?;
+        let (bytes, unreadable) = read_all(file)?;
         let tag_bytes = tag.to_le_bytes();
         let finder = memchr::memmem::Finder::new(&tag_bytes);
         let (mut frames, mut from, mut has_broken_tail) = (Vec::new(), 0, false);
@@ -126,20 +128,24 @@ impl Scan {
             from = whole.map_or(offset + 1, |(frame, _)| frame.end as usize);
             frames.extend(whole.map(|(frame, _)| frame));
         }
-        Ok(Self { bytes, frames, has_broken_tail })
+        Ok(Self { bytes, frames, has_broken_tail, unreadable })
     }
 }
 
 /// A block that cannot be read comes back as zeros, so that the rest can still be used.
-fn read_all(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
+fn read_all(file: &dyn DiskFile) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+    let mut unreadable = None;
     let mut bytes = vec![0; file.size()?.min(u32::MAX.into()) as usize];
     if file.read_at(0, &mut bytes).is_err() {
         for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
             match file.read_at(offset, block) {
-                Err(error) if is_damage(&error) => block.fill(0),
+                Err(error) if is_damage(&error) => {
+                    block.fill(0);
+                    unreadable = Some(error);
+                }
                 other => other?,
             }
         }
     }
-    Ok(bytes)
+    Ok((bytes, unreadable))
 }

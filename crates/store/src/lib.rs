@@ -18,6 +18,7 @@ mod movement;
 mod payments;
 mod record;
 mod recover;
+mod rest;
 mod search;
 mod segment;
 mod skipped;
@@ -91,10 +92,11 @@ fn damaged(what: impl Into<String>) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, what.into())
 }
 
+const EIO: i32 = 5;
+
 /// Whether data is lost, as against a passing trouble such as too many open files.
 fn is_damage(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    const EIO: i32 = 5;
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
         || error.raw_os_error() == Some(EIO)
 }

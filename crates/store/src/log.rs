@@ -11,7 +11,7 @@ use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
 use crate::skipped::Carried;
 use crate::spans::Opening;
-use crate::{Database, DiskFile, Record, Skipped, Summary, misuse};
+use crate::{Database, DiskFile, Record, Skipped, Summary, misuse, rest};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -75,13 +75,17 @@ impl Log {
     }
 
     /// Writes a closing frame, without which damage in the last append would pass for a crash. It
-    /// waits for no disk, so the next append is not held up. [`Log::sync_closing_frame`] makes it last.
+    /// waits for no disk, so the next append is not held up.
     pub fn write_closing_frame(&mut self) -> io::Result<()> {
         self.unless_failed(|log| log.writer.as_mut().map_or(Ok(()), Writer::write_closing_frame))
     }
 
-    pub fn sync_closing_frame(&mut self) -> io::Result<()> {
-        self.unless_failed(|log| log.writer.as_ref().map_or(Ok(()), |writer| writer.file.sync()))
+    /// Says the same durably, and in another file. Call it when no append is expected soon.
+    pub fn note_rest(&mut self) -> io::Result<()> {
+        let Some(writer) = self.writer.as_ref().filter(|_| self.failure.is_none()) else {
+            return Ok(());
+        };
+        rest::note(&*self.db.shared.disk, (writer.id, writer.synced))
     }
 
     fn unless_failed(&mut self, write: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {

@@ -12,7 +12,10 @@ use crate::history::History;
 use crate::skipped::Carried;
 use crate::spans::{Opening, Spans};
 use crate::upkeep::Stock;
-use crate::{Database, Disk, Log, Record, StoreConfig, Summary, is_damage, unsure};
+use crate::{Database, Disk, Log, Record, StoreConfig, Summary, aside, is_damage, rest, unsure};
+
+/// A start reads so many of the segments that were set aside.
+const NEWEST_ASIDE: usize = 4;
 
 /// Reads only the newest segment, unless its opening is damaged.
 ///
@@ -29,7 +32,10 @@ pub fn open(
 
     let mut recovery = Recovery::default();
     let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
-    let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
+    recovery.look_beyond(&*disk, head, &names);
+    let unreadable = std::mem::take(&mut recovery.unreadable);
+    let written = tails.iter().map(|tail| tail.id).chain(unreadable.iter().map(|(id, _)| *id));
+    let written: Vec<_> = written.collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
     let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
@@ -44,6 +50,9 @@ pub fn open(
     } else {
         files::write_identity(&*disk, head)
     })
+    .and_then(|()| {
+        unreadable.iter().try_for_each(|(id, read)| aside::replace_segment(&*disk, *id, read))
+    })
     .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
     .and_then(|()| disk.sync_directory())
     .err();
@@ -57,12 +66,13 @@ pub fn open(
 }
 
 /// The facts of whatever can be read of the log, for the guard of a folder that does not open.
-/// Changes nothing, and reads no other file.
+/// Changes nothing, and needs no other file.
 pub fn read_log_alone(disk: &dyn Disk, head: HeadId) -> io::Result<Summary> {
     use io::ErrorKind::{InvalidInput, Unsupported};
     let is_unreadable = |error: &io::Error| !matches!(error.kind(), InvalidInput | Unsupported);
-    let mut recovery = Recovery::default();
-    recovery.read_newest(disk, head, &segment_ids(&disk.list()?), is_unreadable)?;
+    let (mut recovery, names) = (Recovery::default(), disk.list()?);
+    recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
+    recovery.look_beyond(disk, head, &names);
     let Recovery { facts, repairs, is_damaged, .. } = recovery;
     Ok(Summary { repairs, is_damaged, ..facts })
 }
@@ -85,6 +95,10 @@ struct Recovery {
     is_damaged: bool,
     /// Frames were dropped that nothing shows to have been synced.
     has_cut_tail: bool,
+    /// Segments that gave errors, each with what could be read of it.
+    unreadable: Vec<(SegmentId, Vec<u8>)>,
+    /// Of the newest whole frame.
+    end: Option<rest::Place>,
     repairs: Vec<String>,
 }
 
@@ -94,6 +108,8 @@ struct Contents {
     frames: Vec<(Frame, Option<Record>)>,
     has_broken_tail: bool,
     tail: Tail,
+    /// Why not all of it could be read, and what could.
+    unreadable: Option<(io::Error, Vec<u8>)>,
 }
 
 /// The end of a segment, from where no frame shows that a sync succeeded.
@@ -124,14 +140,15 @@ impl Recovery {
     ) -> io::Result<Vec<Tail>> {
         let mut segments = Vec::new();
         for &id in ids.iter().rev() {
-            let (opening, contents) = match read_segment(disk, head, id) {
+            let (opening, mut contents) = match read_segment(disk, head, id, &id.log_name()) {
                 Err(error) if is_lost(&error) => {
-                    self.repairs.push(format!("{id} cannot be read: {error}"));
-                    self.is_damaged = true;
+                    self.note_unreadable(id, (error, Vec::new()));
                     continue;
                 }
                 other => other?,
             };
+            contents.unreadable.take().into_iter().for_each(|it| self.note_unreadable(id, it));
+            self.end = self.end.max(contents.frames.last().map(|(frame, _)| (id, frame.end)));
             segments.push(contents);
             if let Some(Opening { facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
@@ -153,7 +170,32 @@ impl Recovery {
         Ok(written.map(|contents| contents.tail).collect())
     }
 
-    fn replay(&mut self, Contents { id, frames, has_broken_tail, tail }: &Contents) {
+    fn note_unreadable(&mut self, id: SegmentId, (error, readable): (io::Error, Vec<u8>)) {
+        self.repairs.push(format!("{id} cannot be read, and is set aside: {error}"));
+        self.unreadable.push((id, readable));
+        self.is_damaged = true;
+    }
+
+    /// Other files can show that the log has lost its end, or have the certificates that it lost.
+    fn look_beyond(&mut self, disk: &dyn Disk, head: HeadId, names: &[String]) {
+        if let Some((id, _)) = rest::recall(disk).filter(|rested| Some(*rested) > self.end) {
+            self.repairs.push(format!("{id} has lost its last records"));
+            self.is_damaged = true;
+        }
+        for (id, name) in aside::segments(names).take(NEWEST_ASIDE) {
+            let Ok((opening, contents)) = read_segment(disk, head, id, name) else { continue };
+            let logged = contents.frames.into_iter().filter_map(|(_, record)| match record? {
+                Record::Certified(certificate) | Record::Best(certificate) => Some(certificate),
+                _ => None,
+            });
+            let opened = opening.into_iter().flat_map(|it| [it.facts.first, it.facts.best]);
+            for certificate in opened.flatten().chain(logged).filter(|it| it.header.head == head) {
+                self.facts.salvage(&Record::Best(certificate));
+            }
+        }
+    }
+
+    fn replay(&mut self, Contents { id, frames, has_broken_tail, tail, .. }: &Contents) {
         // A hole below this was once synced, so it is damage. One above is a write cut short.
         let synced = tail.offset;
         let (mut expected, mut torn) = (0, false);
@@ -231,8 +273,9 @@ fn read_segment(
     disk: &dyn Disk,
     head: HeadId,
     id: SegmentId,
+    name: &str,
 ) -> io::Result<(Option<Opening>, Contents)> {
-    let mut scan = Scan::of(&*disk.open(&id.log_name())?, id.tag)?;
+    let mut scan = Scan::of(&*disk.open(name)?, id.tag)?;
     let (mut opening, mut frames) = (None, Vec::new());
     let offset = scan.frames.iter().map(|frame| frame.synced).max().unwrap_or(0);
     scan.frames.retain(|frame| frame.kind != Kind::Synced);
@@ -252,7 +295,8 @@ fn read_segment(
         };
         frames.push((frame, record));
     }
-    Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail, tail }))
+    let unreadable = scan.unreadable.map(|error| (error, scan.bytes));
+    Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail, tail, unreadable }))
 }
 
 /// The checksum has passed, so a failure is no damage, and nothing may be cut for it.

@@ -31,6 +31,7 @@ struct Medium {
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
     unopenable: Option<(String, io::ErrorKind)>,
+    unreadable: Option<Inode>,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
     clock_ms: u64,
@@ -193,6 +194,7 @@ impl FakeDisk {
             fail_from_write: None,
             fail_next_sync: false,
             unopenable: None,
+            unreadable: None,
             capacity_bytes: None,
             is_read_only: false,
             clock_ms: 0,
@@ -291,6 +293,12 @@ impl FakeDisk {
     /// Opening a file whose name starts so fails with that error, until this is given None.
     pub fn fail_to_open(&self, files: Option<(&str, io::ErrorKind)>) {
         self.0.lock().unopenable = files.map(|(prefix, kind)| (prefix.to_owned(), kind));
+    }
+
+    /// Reading that file fails as on a bad cable, whatever it is renamed to, until this is given None.
+    pub fn fail_to_read(&self, name: Option<&str>) {
+        let mut medium = self.0.lock();
+        medium.unreadable = name.and_then(|name| medium.inode(name).ok());
     }
 
     /// Lets `count` more writes, syncs and directory changes through, then fails all until a crash.
@@ -417,7 +425,10 @@ impl DiskFile for FakeFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with(|medium| medium.contents[&self.inode].read_at(offset, buffer))
+        self.with(|medium| match medium.unreadable == Some(self.inode) {
+            true => Err(io::Error::from_raw_os_error(crate::EIO)),
+            false => medium.contents[&self.inode].read_at(offset, buffer),
+        })
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

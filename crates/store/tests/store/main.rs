@@ -10,6 +10,7 @@ mod faults;
 mod forecasts;
 mod head;
 mod history;
+mod lost_ends;
 mod model;
 mod object_store;
 mod other_files;
