@@ -9,4 +9,6 @@
 **Fix.** The deadline goes down to each attempt, with a second's grace for an answer that a node gives just then. The wallet service's calls had the same mistake.
 Each batch of `pay_all` gets that second, so a short time-out still hands over every order. If the last try fails, the reports of the one before are returned.
 
+A second model tester held Python past its deadline with headers that trickle in, as the HTTP library's time-out is for each read. The deadline now sits under the reply's buffer.
+
 **Tests.** "A call's own time-out ends its wait for frozen nodes", for each client.

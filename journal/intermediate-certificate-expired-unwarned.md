@@ -9,4 +9,6 @@
 **Fix.** The earliest end in the chain counts. The HTTP client reports only a server's own certificate, so the probe notes the chain in a verifier that then trusts nothing.
 It sends no request, and can read a chain that has expired already, which the old probe could not.
 
+A second model tester showed that a spare, expired issue of an intermediate then failed `node --check`. So each subject counts with its latest end.
+
 **Test.** `an_intermediate_that_ends_first_is_reported_in_a_file_and_at_a_server`.

@@ -1,6 +1,8 @@
 //! What was made for one head is refused by another, and not answered as if it were its own.
 
-use headwater_client::api::{BINARY as OCTETS, ErrorCode, HEAD_HEADER, PaymentsQuery};
+use std::time::Duration;
+
+use headwater_client::api::{ErrorCode, PaymentsQuery};
 use headwater_devnet::MemberId;
 use headwater_format::{Output, encode};
 
@@ -43,11 +45,9 @@ async fn a_transfer_that_names_its_head_gets_no_answer_from_another() {
     let net = two_heads().await;
     let transfer = net.prepare(member(0), Output::new(5, net.address(member(1)))).await.unwrap();
     let head = net.client(member(0)).unwrap().manifest().await.unwrap().head_id();
-    for (at, status) in [(NEXT, 409), (member(0), 200)] {
-        let (url, token) = (net.plan().member(at).api_url(), &net.plan().member(at).token);
-        let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
-        let request = http.post(format!("{url}/v1/transfers")).bearer_auth(token);
-        let request = request.header("content-type", OCTETS).header(HEAD_HEADER, head.to_string());
-        assert_eq!(request.body(encode(&transfer)).send().await.unwrap().status(), status);
-    }
+    let submit = async |at| {
+        net.client(at).unwrap().for_head(head).submit(&encode(&transfer), Duration::ZERO).await
+    };
+    assert_eq!(submit(NEXT).await.unwrap_err().code(), Some(ErrorCode::Conflict));
+    submit(member(0)).await.unwrap();
 }

@@ -148,8 +148,9 @@ def test_a_calls_own_time_out_ends_its_wait_for_frozen_nodes(urls: int) -> None:
         [b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: x\r\nConnection: upgrade\r\n\r\n"],
         [answer("refused", code="busy", can_retry=True, retry_after_ms=10**400)],
         [OK + b"\r\n", b" " * 65_536],
+        [b"", b"HTTP/1.1 100 Continue\r\n\r\n"],
     ],
-    ids=["length", "chunk", "upgrade", "advice", "endless"],
+    ids=["length", "chunk", "upgrade", "advice", "endless", "endless headers"],
 )
 def test_a_damaged_reply_is_undecided_and_the_next_node_is_asked(
     node: Serve, damaged: list[bytes]

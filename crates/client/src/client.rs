@@ -22,6 +22,7 @@ use crate::{Error, sizes};
 pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
     token: Arc<str>,
+    head: Option<HeadId>,
 }
 
 impl Client {
@@ -32,7 +33,13 @@ impl Client {
     pub fn new(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self, Error> {
         let nodes =
             Nodes::new(urls, ca_file).map_err(|error| Error::Setup(format!("{error:#}")))?;
-        Ok(Self { nodes: Arc::new(nodes), token: token.trim().into() })
+        Ok(Self { nodes: Arc::new(nodes), token: token.trim().into(), head: None })
+    }
+
+    /// A client whose submissions a member of any other head refuses, where it would in time call
+    /// them expired.
+    pub fn for_head(&self, head: HeadId) -> Self {
+        Self { head: Some(head), ..self.clone() }
     }
 
     /// The node that the next call tries first.
@@ -83,7 +90,10 @@ impl Client {
         wait: Duration,
     ) -> Result<(Answer, Duration), Error> {
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
-        let request = waiting(self.post("/v1/transfers"), wait_ms)
+        let request = self.head.iter().fold(self.post("/v1/transfers"), |request, head| {
+            request.header(HEAD_HEADER, head.to_string())
+        });
+        let request = waiting(request, wait_ms)
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());

@@ -30,19 +30,19 @@ pub struct Dependency {
 }
 
 impl Expiry {
-    pub(crate) fn of(certificate: &[u8]) -> Result<Self> {
-        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
-        Ok(Self(parsed.validity().not_after.timestamp()))
+    /// Of the first link to end. A client needs each subject, and takes any issue of it that is valid.
+    fn of_chain(chain: &[CertificateDer]) -> Result<Self> {
+        by_subject(chain)?.into_values().min().context("it has no certificate")
     }
 
-    /// Of the first to end in a server's chain, as a client checks them all.
+    /// Of a server's own certificate and its intermediates.
     pub fn of_certificate_file(path: &Path) -> Result<Self> {
-        Ok(Self::all_in(path)?.into_iter().fold(Self(i64::MAX), Self::min))
+        in_file(path, Self::of_chain)
     }
 
     /// Of the one that lasts longest: the file may hold an old certificate beside its successor.
     pub fn of_ca_file(path: &Path) -> Result<Self> {
-        Ok(Self::all_in(path)?.into_iter().fold(Self(i64::MIN), Self::max))
+        in_file(path, |all| by_subject(all)?.into_values().max().context("it has no certificate"))
     }
 
     /// None while it has long to go.
@@ -62,16 +62,27 @@ impl Expiry {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         self.0.saturating_sub(now.as_secs() as i64)
     }
+}
 
-    fn all_in(path: &Path) -> Result<Vec<Self>> {
-        let read = || {
-            let all = CertificateDer::pem_file_iter(path)?.map(|one| Self::of(&one?));
-            let all = all.collect::<Result<Vec<_>>>()?;
-            ensure!(!all.is_empty(), "it holds no PEM certificate");
-            Ok(all)
-        };
-        read().with_context(|| format!("cannot read {}", path.display()))
+/// The latest end for each subject. The first certificate counts apart, as it alone has the key.
+fn by_subject(all: &[CertificateDer]) -> Result<BTreeMap<(bool, Vec<u8>), Expiry>> {
+    let mut ends = BTreeMap::new();
+    for (place, one) in all.iter().enumerate() {
+        let (_, parsed) = x509_parser::parse_x509_certificate(one)?;
+        let end = Expiry(parsed.validity().not_after.timestamp());
+        let latest = ends.entry((place == 0, parsed.subject().as_raw().to_vec())).or_insert(end);
+        *latest = end.max(*latest);
     }
+    Ok(ends)
+}
+
+fn in_file(path: &Path, end_of: fn(&[CertificateDer]) -> Result<Expiry>) -> Result<Expiry> {
+    let read = || {
+        let all: Vec<_> = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+        ensure!(!all.is_empty(), "it holds no PEM certificate");
+        end_of(&all)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl Dependency {
@@ -80,8 +91,8 @@ impl Dependency {
         let (shown, ca_file) = (shown_chain(&self.url).await?, self.ca_file.clone());
         // The file's disk may hang, and this thread has other work.
         let trusted = spawn_blocking(move || ca_file.as_deref().map(Expiry::of_ca_file)).await?;
-        let mut all = shown.iter().map(|one| Expiry::of(one)).chain(trusted);
-        all.try_fold(Expiry(i64::MAX), |first, next| Ok(first.min(next?)))
+        let shown = Expiry::of_chain(&shown)?;
+        Ok(trusted.transpose()?.map_or(shown, |trusted| trusted.min(shown)))
     }
 
     /// Keeps its entry in `expiries` current. One that cannot be reached keeps its last.

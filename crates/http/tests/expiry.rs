@@ -23,7 +23,9 @@ async fn an_intermediate_that_ends_first_is_reported_in_a_file_and_at_a_server()
     let [root_key, middle_key, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
     let (root, middle) = (authority("root", 2300), authority("middle", 2100));
     let ca_file = Some(write("ca.pem", root.self_signed(&root_key).unwrap().pem()));
-    let middle_pem = middle.signed_by(&middle_key, &Issuer::new(root, root_key)).unwrap().pem();
+    let root = Issuer::new(root, root_key);
+    let earlier_issue = authority("middle", 2001).signed_by(&middle_key, &root).unwrap().pem();
+    let middle_pem = middle.signed_by(&middle_key, &root).unwrap().pem() + &earlier_issue;
     let own = CertificateParams::new(["127.0.0.1".into()]).unwrap();
     let own_pem = own.signed_by(&key, &Issuer::new(middle, middle_key)).unwrap().pem();
     let certificate = write("chain.pem", own_pem + &middle_pem);

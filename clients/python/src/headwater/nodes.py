@@ -9,15 +9,15 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import TypeVar
 
-from urllib3 import PoolManager, Timeout
+from urllib3 import Timeout
 from urllib3.exceptions import HTTPError, NewConnectionError
 from urllib3.exceptions import TimeoutError as TimedOut
 from urllib3.util import parse_url
 
 from .errors import ApiError, HeadwaterError, Unreachable
+from .pools import new_pools
 
 _FIRST_PATIENCE_S = 0.25
-_KEPT_CONNECTIONS = 64
 # Lets an answer arrive that a node gives at the caller's deadline.
 _GRACE_S = 1
 # Once one node lacks some history, a slow one gets this long. It may be asking its object store.
@@ -69,12 +69,7 @@ class Nodes:
         self.are_several = len(self._urls) > 1
         self._current, self._timeout_s = 0, timeout_s
         self._headers = {"Authorization": f"Bearer {token}"}
-        # It follows no redirect and uses no proxy, so only these nodes see the token.
-        self._http = PoolManager(
-            maxsize=_KEPT_CONNECTIONS,
-            retries=False,
-            ssl_context=ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)),
-        )
+        self._http = new_pools(ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)))
 
     def close(self) -> None:
         self._http.clear()
@@ -121,7 +116,7 @@ class Nodes:
             patience_s *= 2
 
     def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
-        url, deadline, data = self._urls[index], time.monotonic() + timeout_s, bytearray()
+        url, data = self._urls[index], bytearray()
         try:
             with self._http.urlopen(
                 "GET" if request.body is None else "POST",
@@ -137,8 +132,6 @@ class Nodes:
                     data += piece
                     if len(data) > _MOST_REPLY_BYTES:
                         raise Unreachable(f"the reply from {url} is too long: check the URL")
-                    if time.monotonic() > deadline:
-                        raise TimedOut("the reply is still arriving")
                 return response.status, bytes(data)
         # The HTTP library lets a ValueError out for some damaged replies.
         except (HTTPError, ValueError) as error:

@@ -1,0 +1,61 @@
+"""Connections whose time-out is for a whole reply. The library's own is for each read."""
+
+import io
+import socket
+import ssl
+import time
+from http.client import HTTPResponse
+from typing import Any
+
+from urllib3 import HTTPConnectionPool, HTTPSConnectionPool, PoolManager
+from urllib3.connection import HTTPConnection, HTTPSConnection
+
+_KEPT_CONNECTIONS = 64
+
+
+class _UntilDeadline(io.RawIOBase):
+    def __init__(self, raw: io.RawIOBase, source: socket.socket) -> None:
+        self._raw, self._source = raw, source
+        self._deadline = time.monotonic() + (source.gettimeout() or 0)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int | None:
+        if (left_s := self._deadline - time.monotonic()) <= 0:
+            raise TimeoutError("the reply is still arriving")
+        self._source.settimeout(left_s)
+        return self._raw.readinto(buffer)
+
+    def close(self) -> None:
+        self._raw.close()
+        super().close()
+
+
+class _Response(HTTPResponse):
+    def __init__(self, source: socket.socket, *arguments: Any, **named: Any) -> None:
+        super().__init__(source, *arguments, **named)
+        self.fp = io.BufferedReader(_UntilDeadline(self.fp.detach(), source))
+
+
+class _Plain(HTTPConnection):
+    response_class = _Response
+
+
+class _Secure(HTTPSConnection):
+    response_class = _Response
+
+
+class _PlainPool(HTTPConnectionPool):
+    ConnectionCls = _Plain
+
+
+class _SecurePool(HTTPSConnectionPool):
+    ConnectionCls = _Secure
+
+
+def new_pools(trust: ssl.SSLContext) -> PoolManager:
+    """They follow no redirect and use no proxy, so only the URLs given see the token."""
+    pools = PoolManager(maxsize=_KEPT_CONNECTIONS, retries=False, ssl_context=trust)
+    pools.pool_classes_by_scheme = {"http": _PlainPool, "https": _SecurePool}
+    return pools
