@@ -40,6 +40,7 @@ pub(crate) fn router(sentry: Arc<Sentry>, token: watch::Receiver<Token>) -> Rout
         .route("/v1/exit-kit", get(exit_kit))
         .route("/v1/status", get(status))
         .route_layer(middleware::from_fn_with_state(token, authorize))
+        .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics))
         .layer(DefaultBodyLimit::max(MAX_MEMORY_BYTES))
@@ -143,6 +144,12 @@ async fn exit_kit(State(sentry): Shared) -> impl IntoResponse {
 
 async fn status(State(sentry): Shared) -> Json<TowerStatus> {
     Json(sentry.status())
+}
+
+/// An obstacle is no reason for a restart. A watchtower that cannot say how it stands is one.
+async fn health(State(sentry): Shared) -> StatusCode {
+    sentry.status();
+    StatusCode::OK
 }
 
 async fn readiness(State(sentry): Shared) -> StatusCode {

@@ -199,6 +199,16 @@ async fn a_watchtower_keeps_only_its_members_highest_valid_certificate() {
 }
 
 #[tokio::test]
+async fn a_watchtower_that_is_not_ready_is_still_healthy_to_its_supervisor() {
+    let stage = Stage::new().await;
+    let tower = stage.start_tower_with(SecretKey::generate(), None).await;
+    for (probe, status) in [("healthz", 200), ("readyz", 503)] {
+        let reply = tower.http.get(format!("{}/{probe}", tower.url)).send().await;
+        assert_eq!(reply.unwrap().status(), status, "{probe}");
+    }
+}
+
+#[tokio::test]
 async fn a_watchtower_keeps_marks_through_a_restart_and_refuses_a_second_hash() {
     let stage = Stage::new().await;
     let next = stage.newest.number() + 1;
