@@ -114,7 +114,7 @@ pub struct LedgerStatus {
     pub has_dispute_reserve: bool,
     /// The member waits for a payment to the fuel key, and not just for blocks.
     pub needs_fuel: bool,
-    /// Locked on the ledger for this head, and not yet absorbed.
+    /// Locked on the ledger for this head, not yet absorbed, and still in time for that.
     #[serde_as(as = "DisplayFromStr")]
     pub deposits_waiting: u128,
     /// Deposits absorbed, and not yet credited.

@@ -99,8 +99,8 @@ pub enum CloseHold {
     #[error("a newer process has taken its place")]
     Replaced,
     #[error(
-        "its disk is new, damaged or a copy, so it may lack the newest snapshot until every peer, \
-         its watchtower or its group has been heard"
+        "its data is new, damaged, copied or just upgraded, so it may lack the newest snapshot until \
+         every peer, its watchtower or its group has been heard"
     )]
     Unvouched,
     #[error("it has yet to read its own log")]

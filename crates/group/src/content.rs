@@ -195,6 +195,8 @@ impl Content {
             vouched,
             stall,
             retirements,
+            closers,
+            settled,
             group: _,
             is_damaged: _,
             repairs: _,
@@ -212,6 +214,8 @@ impl Content {
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
         records.push(Record::Stall(stall));
         records.extend(retirements.map(Record::Retirements));
+        records
+            .extend(closers.map(Record::Closers).into_iter().chain(settled.map(Record::Settled)));
         Some(records)
     }
 
@@ -245,6 +249,8 @@ impl Content {
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
+            Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
+            Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),
             _ => Admitted::New,

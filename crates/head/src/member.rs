@@ -69,7 +69,9 @@ impl Member {
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
         self.recover();
-        self.keeper.votes.end_doubt_if_vouched(&self.keeper.links, &mut self.keeper.out);
+        if !self.is_fenced() {
+            self.keeper.votes.end_doubt_if_vouched(&self.keeper.links, &mut self.keeper.out);
+        }
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {
             voter.tend_links(&mut self.keeper);

@@ -30,6 +30,8 @@ pub enum Notice {
     #[error("the head is closing, because {0}")]
     Closing(CloseReason),
 
+    #[error("the head has ended on snapshot {snapshot}, which undoes later ones that were saved")]
+    Undone { snapshot: u64 },
     #[error("the log was repaired: {0}")]
     LogRepaired(String),
     #[error("damage has cut the log off from its checkpoint")]
@@ -106,6 +108,8 @@ pub enum Halt {
     FinalityBroken,
     #[error("all members have signed a snapshot {number} that is not on its chain")]
     Rival { number: u64 },
+    #[error("it found before its last start that {0}")]
+    Alarmed(CloseReason),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

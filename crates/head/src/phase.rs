@@ -10,7 +10,7 @@ use std::mem::discriminant;
 
 use headwater_mutants::mutant;
 
-use crate::notice::{Halt, Notice};
+use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub(crate) struct Lifecycle {
     phase: Phase,
     /// At most one of each kind, the oldest first.
     halts: Vec<Halt>,
+    has_ever_caught_up: bool,
 }
 
 impl Lifecycle {
@@ -40,7 +41,7 @@ impl Lifecycle {
             true => Phase::Closing { is_caught_up: false },
             false => Phase::Loading,
         };
-        Self { phase, halts: Vec::new() }
+        Self { phase, halts: Vec::new(), has_ever_caught_up: false }
     }
 
     pub fn phase(&self) -> Phase {
@@ -74,8 +75,18 @@ impl Lifecycle {
         self.halts.iter().any(|halt| matches!(halt, Halt::Superseded { .. }))
     }
 
-    pub fn has_met_rival(&self) -> bool {
-        self.halts.iter().any(|halt| matches!(halt, Halt::Rival { .. }))
+    /// Why the head cannot go on at all.
+    pub fn alarm(&self) -> Option<CloseReason> {
+        self.halts.iter().find_map(|halt| match *halt {
+            Halt::FinalityBroken => Some(CloseReason::FinalityBroken),
+            Halt::Rival { .. } => Some(CloseReason::Rival),
+            Halt::Alarmed(why) => Some(why),
+            _ => None,
+        })
+    }
+
+    pub fn has_ever_caught_up(&self) -> bool {
+        self.has_ever_caught_up
     }
 
     pub fn has_lost_final_state(&self) -> bool {
@@ -112,6 +123,7 @@ impl Lifecycle {
     pub fn finish_catching_up(&mut self) {
         assert_ne!(self.phase, Phase::Loading, "a member votes only on a loaded state");
         self.step_to(Phase::Voting);
+        self.has_ever_caught_up = true;
     }
 
     pub fn begin_closing(&mut self) {

@@ -16,7 +16,7 @@ use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::Reads;
-use crate::stall::{Debts, OwedProposals, Stalls};
+use crate::stall::{Closers, Debts, OwedProposals, Stalls};
 use crate::sync::Filling;
 use crate::timing::{QUIET_US, STALL_US};
 use crate::votes::Votes;
@@ -35,6 +35,7 @@ pub(crate) struct Report<'a> {
     pub duties: &'a Duties,
     pub countdown: &'a Countdown,
     pub proposals: &'a OwedProposals,
+    pub closers: &'a Closers,
     /// A follower has neither.
     pub lanes: Option<&'a Lanes>,
     pub stalls: Option<&'a Stalls>,
@@ -195,7 +196,8 @@ impl Report<'_> {
         }
         let reason = |member| match member == me {
             true => self.duties.own_reason(),
-            false => self.stalls?.standings.closed_because(member),
+            false => (self.closers.reason_of(member))
+                .or_else(|| self.stalls?.standings.closed_because(member)),
         };
         let closer = |member| Some(Closer { member, why: reason(member)? });
         (0..self.identity.members()).filter_map(closer).collect()

@@ -19,7 +19,9 @@ impl World {
         };
         require!(P5, !process.core.is_fenced(), "node {node} closed after it was replaced");
         let height = self.ledger.tip().height;
-        let is_postponed = height < this.postponed_to && self.rollbacks == 0;
+        let is_postponed = height < this.postponed_to
+            && self.rollbacks == 0
+            && matches!(why, Ok(CloseReason::Stalled));
         require!(P5, !is_postponed, "node {node} closed at {height}, within its postponement");
         // Otherwise those who vouched for it may have known no better.
         let head = &self.heads[this.head];

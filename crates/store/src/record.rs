@@ -54,6 +54,10 @@ pub enum Record {
     Stall(Option<Stall>),
     /// The nodes that peers' groups have retired. Replaces the last.
     Retirements(Vec<u8>),
+    /// Why peers have said that they close. Replaces the last.
+    Closers(Vec<u8>),
+    /// What the head ended on, by a `Settle` that is final.
+    Settled(Arc<Certificate>),
 }
 
 /// An operator's order that the member start no close.
@@ -81,6 +85,8 @@ pub enum Vouched {
     NotYet,
     /// Those who would know have shown that its key had signed nothing above this round.
     Through(u64),
+    /// Another process has taken this one's place, perhaps with another watchtower.
+    NotByPeers,
 }
 
 /// What has been counted of a stall. Time in which nobody ran does not count.
@@ -127,6 +133,10 @@ pub struct Summary {
     pub stall: Option<Stall>,
     #[borsh(skip)]
     pub retirements: Option<Vec<u8>>,
+    #[borsh(skip)]
+    pub closers: Option<Vec<u8>>,
+    #[borsh(skip)]
+    pub settled: Option<Arc<Certificate>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -173,11 +183,15 @@ impl Summary {
                     self.best = Some(certificate.clone());
                 }
             }
+            Record::Closers(all) => self.closers = Some(all.clone()),
+            Record::Settled(last) => self.settled = Some(last.clone()),
             Record::Retirements(all) => self.retirements = Some(all.clone()),
             Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Postponed(postponed) => self.postponed = *postponed,
-            Record::Vouched(Vouched::NotYet) => self.vouched = Vouched::NotYet,
+            Record::Vouched(doubt @ (Vouched::NotYet | Vouched::NotByPeers)) => {
+                self.vouched = *doubt
+            }
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

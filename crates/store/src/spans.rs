@@ -27,7 +27,8 @@ impl BorshSerialize for Opening {
         let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
         (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
-        (&self.facts.retirements, self.carried).serialize(writer)
+        (&self.facts.retirements, self.carried).serialize(writer)?;
+        (&self.facts.closers, &self.facts.settled).serialize(writer)
     }
 }
 
@@ -43,7 +44,8 @@ impl BorshDeserialize for Opening {
         let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
         let (postponed, vouched, stall) = added_later(rest)?;
         let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
-        let carried = added_later(rest)?;
+        let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
+        let facts = Summary { closers, settled, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -1,11 +1,13 @@
 //! Rebuilds a member's state from its newest usable checkpoint and its log.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
+    Certificate, CheckpointRef, DepositId, Entry, Hash, Manifest, Round, RoundInputs,
 };
 use headwater_state::{State, recall_checks};
 use headwater_store::Database;
@@ -46,6 +48,8 @@ pub(crate) struct Loaded {
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
     pub checkpoints: Vec<CheckpointRef>,
+    /// Of the rounds that may not have been saved yet.
+    pub newest_chunks: HashSet<Hash>,
     pub troubles: Vec<Notice>,
 }
 
@@ -129,7 +133,11 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
+    let (mut newest_chunks, open_from) =
+        (HashSet::new(), numbers.end.saturating_sub(MAX_OPEN_ROUNDS));
     let replayed = replay(db, &mut state, numbers, |state, round| {
+        let parcels = round.inputs.parcels.iter().filter(|_| round.header.number >= open_from);
+        newest_chunks.extend(parcels.flat_map(|parcel| &parcel.seal.chunks));
         if round.header.number == logged_certified {
             approved = state.approved();
         } else if round.header.number > logged_certified {
@@ -165,6 +173,7 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: db.checkpoints(),
+        newest_chunks,
         troubles,
     })
 }

@@ -3,6 +3,7 @@
 //! Invariant: a count ends only when the work that began it is done. It is in the log, so the next
 //! process or leader carries it on. Time in which nobody was there to count adds nothing.
 
+use headwater_lookout::LEASE_BLOCKS;
 use headwater_store::{Postponement, Record, Stall, Summary};
 
 use super::view::LedgerView;
@@ -18,6 +19,7 @@ pub(crate) struct Work {
     pub oldest_us: Option<u64>,
     /// None until it has caught up.
     pub executed: Option<u64>,
+    pub is_loaded: bool,
     pub saved: u64,
     /// Its term may end before its work is old enough to be a stall.
     pub is_new_leader: bool,
@@ -52,14 +54,27 @@ pub(crate) struct Countdown {
     last_tip: u64,
     /// A process that takes over a count gets some time to reach its peers, who may be back.
     spared_until_us: u64,
+    /// And some blocks, as it can save nothing before it has a lease.
+    spared_blocks: u64,
+    /// Until then its view may be a stuck URL's, and a jump from there is no stall.
+    has_had_lease: bool,
 }
 
 impl Countdown {
     pub fn new(limit_blocks: u64, facts: &Summary, ledger: &LedgerView, now_us: u64) -> Self {
         let spared_until_us = if facts.stall.is_some() { now_us + ABSENT_US } else { 0 };
-        let (postponed, count, logged, last_tip) = Default::default();
-        let mut countdown =
-            Self { limit_blocks, postponed, count, logged, last_tip, spared_until_us };
+        let spared_blocks = if facts.stall.is_some() { LEASE_BLOCKS } else { 0 };
+        let (postponed, count, logged, last_tip, has_had_lease) = Default::default();
+        let mut countdown = Self {
+            limit_blocks,
+            postponed,
+            count,
+            logged,
+            last_tip,
+            spared_until_us,
+            spared_blocks,
+            has_had_lease,
+        };
         countdown.copy(facts, ledger, now_us);
         countdown
     }
@@ -88,7 +103,7 @@ impl Countdown {
     }
 
     pub fn postpone(&mut self, blocks: u64, ledger: &LedgerView, out: &mut Outbox) {
-        self.postponed = match ledger.is_current(out) {
+        self.postponed = match is_tip_sure(ledger, out) {
             true => Postponement::To(ledger.tip().saturating_add(blocks)),
             false => Postponement::For(blocks),
         };
@@ -98,7 +113,7 @@ impl Countdown {
     /// A postponement that was ordered with no view of the ledger runs from the next.
     pub fn start_postponement(&mut self, ledger: &LedgerView, out: &mut Outbox) {
         if let Postponement::For(blocks) = self.postponed
-            && ledger.is_current(out)
+            && is_tip_sure(ledger, out)
         {
             self.postpone(blocks, ledger, out);
         }
@@ -139,6 +154,9 @@ impl Countdown {
     pub fn advance(&mut self, work: Work, ledger: &LedgerView, out: &mut Outbox) {
         let now_us = out.now_us();
         let has_new_block = std::mem::replace(&mut self.last_tip, ledger.tip()) != ledger.tip();
+        self.spared_blocks -= u64::from(has_new_block && work.is_loaded).min(self.spared_blocks);
+        let most_blocks = if self.has_had_lease { u64::MAX } else { 1 };
+        self.has_had_lease |= ledger.is_leased(out);
         if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {
             self.end(out);
         }
@@ -156,7 +174,7 @@ impl Countdown {
             })
         });
         let Some(count) = &mut self.count else { return };
-        count.advance(ledger, now_us);
+        count.advance(ledger, most_blocks, now_us);
         out.wake_by(now_us + STALL_US);
         let is_due = match &self.logged {
             Some(logged) => logged.blocks < count.stall.blocks && !self.is_spent(logged, ledger),
@@ -184,7 +202,7 @@ impl Countdown {
     pub fn blocks_left(&self, ledger: &LedgerView, now_us: u64) -> Option<u64> {
         let spared =
             self.spared_until_us.saturating_sub(now_us).div_ceil(ledger.block_us()?.max(1));
-        Some(self.left_of(&self.count.as_ref()?.stall, ledger)?.max(spared))
+        Some(self.left_of(&self.count.as_ref()?.stall, ledger)?.max(spared).max(self.spared_blocks))
     }
 
     /// Whether a close may still wait for a mate's turn.
@@ -205,6 +223,11 @@ impl Countdown {
     }
 }
 
+/// A first view may be of any age.
+fn is_tip_sure(ledger: &LedgerView, out: &Outbox) -> bool {
+    ledger.is_current(out) && ledger.is_leased(out)
+}
+
 impl Count {
     fn is_done(&mut self, work: Work, out: &mut Outbox) -> bool {
         match (self.trial, work.executed) {
@@ -218,7 +241,7 @@ impl Count {
         self.trial == Trial::None && work.oldest_us.is_none_or(|since_us| self.began_us < since_us)
     }
 
-    fn advance(&mut self, ledger: &LedgerView, now_us: u64) {
+    fn advance(&mut self, ledger: &LedgerView, most_blocks: u64, now_us: u64) {
         let gap_us = now_us.saturating_sub(std::mem::replace(&mut self.counted_us, now_us));
         // A leader logs its count once a block, so the next may find it that old.
         let block_us = ledger.block_us().unwrap_or(0);
@@ -227,7 +250,7 @@ impl Count {
             false => (self.tip, self.is_counting_blocks) = (ledger.tip(), false),
         }
         if let Some(new @ 1..) = ledger.tip().checked_sub(self.tip) {
-            self.stall.blocks += if self.is_counting_blocks { new } else { 0 };
+            self.stall.blocks += if self.is_counting_blocks { new.min(most_blocks) } else { 0 };
             (self.tip, self.is_counting_blocks) = (ledger.tip(), true);
             self.stall.height = self.tip;
         }

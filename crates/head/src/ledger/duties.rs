@@ -25,6 +25,7 @@ pub(crate) struct Duties {
     guard: Guard,
     close: Close,
     reason: Option<CloseReason>,
+    has_logged_alarm: bool,
     has_reserve: bool,
     approvable: Vec<DepositId>,
 }
@@ -33,7 +34,14 @@ impl Duties {
     pub fn new(guard: Guard, was_closing: bool, facts: &Summary) -> Self {
         let close = if was_closing { Close::Offered } else { Close::No };
         let reason = logged_reason(facts).filter(|_| was_closing);
-        Self { guard, close, reason, has_reserve: false, approvable: Vec::new() }
+        Self {
+            guard,
+            close,
+            reason,
+            has_logged_alarm: false,
+            has_reserve: false,
+            approvable: Vec::new(),
+        }
     }
 
     pub fn on_view(&mut self, view: &HeadView, entries: u64) {
@@ -78,6 +86,18 @@ impl Duties {
         }
         let offer_at_us = out.now_us() + CLOSE_GRACE_US.min(ledger.block_us().unwrap_or(0) / 4);
         self.close = Close::Decided { logged_at: out.append(Record::Closing), offer_at_us };
+    }
+
+    /// The close must wait, but no later process may sign either.
+    pub fn hold_alarm(&mut self, why: CloseReason, out: &mut Outbox) {
+        if !std::mem::replace(&mut self.has_logged_alarm, true) {
+            out.append(Record::CloseReason(encode(&why)));
+        }
+    }
+
+    pub fn held_alarm(facts: &Summary) -> Option<CloseReason> {
+        let is_alarm = |why: &_| matches!(why, CloseReason::FinalityBroken | CloseReason::Rival);
+        logged_reason(facts).filter(|why| is_alarm(why) && !facts.closing)
     }
 
     pub fn on_group_closed(&mut self, facts: &Summary) {

@@ -60,6 +60,11 @@ impl LedgerView {
         Some(self.view.insert(view))
     }
 
+    /// As an earlier process has seen.
+    pub fn on_settled(&mut self, last: Arc<Certificate>, now_us: u64) {
+        self.settled = Some((last, now_us));
+    }
+
     /// Drops the events that the best certificate has taken in.
     pub fn on_best(&mut self, header: &Header) {
         self.final_height = self.final_height.max(header.ledger_height);

@@ -27,7 +27,7 @@ use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
 use crate::retirements::Retirements;
-use crate::stall::OwedProposals;
+use crate::stall::{Closers, OwedProposals};
 use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
@@ -53,6 +53,7 @@ pub(super) struct Keeper {
     pub duties: Duties,
     pub countdown: Countdown,
     proposals: OwedProposals,
+    pub closers: Closers,
     pub proposes_end: bool,
 }
 
@@ -87,11 +88,18 @@ impl Keeper {
             countdown: Countdown::new(limit_blocks, &summary, &ledger, now.mono_us),
             ledger,
             proposals: OwedProposals::default(),
+            closers: Closers::of(&summary),
             proposes_end: summary.ending,
             life,
             identity,
         };
         keeper.out.rules.on_role(summary.closing);
+        if let Some(last) = summary.settled.clone().filter(|_| keeper.life.is_closing()) {
+            keeper.ledger.on_settled(last, now.mono_us);
+        }
+        if let Some(why) = Duties::held_alarm(&summary) {
+            keeper.halt(Halt::Alarmed(why));
+        }
         summary.best.iter().for_each(|best| keeper.out.rules.on_found(best.number()));
         if config.has_tower {
             keeper.reads.ask_tower_too();
@@ -124,6 +132,7 @@ impl Keeper {
             duties: &self.duties,
             countdown: &self.countdown,
             proposals: &self.proposals,
+            closers: &self.closers,
             stalls: voter.map(|voter| &voter.stalls),
             proposes_end: self.proposes_end,
         }

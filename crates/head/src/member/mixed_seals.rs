@@ -54,3 +54,17 @@ fn logged_and_fetched_rounds_keep_their_version() {
         assert_eq!(member.keeper.executor.header(), rounds.last().map(|last| &last.header));
     }
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Its peers may have signed it under that release, and it may just as well have been signed
+    /// with version 2 under the next.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5() {
+        let (manifest, rounds) = stored();
+        let own = State::new(&manifest, 0).replay(rounds[0].inputs.clone()).header;
+        assert!(own == rounds[0].header, "known issue: the round gets another version");
+    }
+}

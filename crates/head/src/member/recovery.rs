@@ -95,10 +95,16 @@ impl Member {
         keeper.out.rules.on_found(loaded.log_end.certified);
         keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
+        // The disk that this is a copy of may have gone on to answer for these very rounds.
+        if keeper.votes.may_lack_newest() {
+            self.drop_outdated_pending(|hash| loaded.newest_chunks.contains(hash));
+        }
     }
 
     pub(super) fn replay_fetched(&mut self, fetched: Option<Verified>) {
-        if let Some(Verified { rounds, delivery }) = fetched {
+        if let Some(Verified { mut rounds, delivery }) = fetched {
+            let certified = self.keeper.votes.certificates().certified();
+            self.keeper.catch_up.cut_if_stripped(&mut rounds, certified);
             let me = self.keeper.identity.me;
             let parcels = || rounds.iter().filter_map(|(round, _)| round.inputs.parcels.get(me));
             self.drop_outdated_pending(|hash| parcels().any(|it| it.seal.chunks.contains(hash)));
@@ -155,6 +161,7 @@ impl Member {
     /// Brings state and history to the snapshot that the head finally settled on.
     pub(super) fn settle(&mut self) {
         let Keeper { executor, votes, life, ledger, reads, out, .. } = &mut self.keeper;
+        votes.on_ended(ledger.last_snapshot(), out);
         let (Some(last), Some(own)) = (ledger.final_certificate(), executor.header()) else {
             return;
         };

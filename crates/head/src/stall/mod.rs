@@ -2,6 +2,7 @@
 //! an honest member from being blamed for another's.
 
 mod clocks;
+mod closers;
 mod debts;
 mod proposals;
 mod reminders;
@@ -11,6 +12,7 @@ mod steps;
 mod versions;
 
 use clocks::Clocks;
+pub(crate) use closers::Closers;
 pub(crate) use debts::Debts;
 pub(crate) use proposals::OwedProposals;
 use reminders::Reminders;

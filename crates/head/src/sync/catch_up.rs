@@ -18,7 +18,7 @@ use crate::executor::Executor;
 use crate::jobs::Task;
 use crate::jobs::checkpoint::Downloaded;
 use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
-use crate::message::{Fetch, Found};
+use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::{LogPosition, Outbox};
 use crate::timing::{FETCH_TIMEOUT_US, NEXT_SOURCE_US, backed_off_us};
@@ -385,6 +385,20 @@ impl CatchUp {
             return None;
         }
         self.verified.take()
+    }
+
+    /// A source may leave certificates out, and others would refuse the history of such a log.
+    pub fn cut_if_stripped(&mut self, rounds: &mut Vec<VerifiedRound>, mut certified: u64) {
+        let is_too_far = |(round, _): &VerifiedRound| {
+            let (number, before) = (round.header.number, certified);
+            certified = if round.certificate.is_some() { number.max(before) } else { before };
+            number > before + MAX_LISTED_CERTIFICATES as u64
+        };
+        if let Some(at) = rounds.iter().position(is_too_far) {
+            let whole = rounds[..at].iter().rposition(|(round, _)| round.certificate.is_some());
+            rounds.truncate(whole.map_or(0, |last| last + 1));
+            self.run_before_certificate = 0;
+        }
     }
 
     /// Returns whether that is further than before.

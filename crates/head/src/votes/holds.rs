@@ -16,6 +16,7 @@ use crate::config::Identity;
 use crate::interface::Effect;
 use crate::links::Links;
 use crate::message::Message;
+use crate::notice::Notice;
 use crate::outbox::{LogPosition, Outbox};
 
 #[derive(Clone, Copy, Default)]
@@ -38,6 +39,7 @@ pub(crate) struct Holds {
     saved: u64,
     saved_us: u64,
     announced: Option<u64>,
+    taken_back: Option<u64>,
     /// Every member's hold on `saved` or later.
     full_set: Vec<Hold>,
     /// The newest snapshot that clients may be told of, and those whose holds are being logged.
@@ -55,6 +57,7 @@ impl Holds {
             saved: 0,
             saved_us: 0,
             announced: None,
+            taken_back: None,
             full_set,
             told: 0,
             untold: VecDeque::new(),
@@ -214,6 +217,14 @@ impl Holds {
         }
     }
 
+    /// Clients must be shown nothing above the `last` snapshot, whatever was announced.
+    pub(super) fn take_back_above(&mut self, last: u64, out: &mut Outbox) {
+        if self.announced > Some(last).max(self.taken_back) {
+            self.taken_back = self.announced;
+            out.notify(Notice::Undone { snapshot: last });
+        }
+    }
+
     pub(super) fn tell(&mut self, number: u64, out: &mut Outbox) {
         self.told = self.told.max(number);
         // A member that loads its state anew starts from an older snapshot.
@@ -221,5 +232,22 @@ impl Holds {
             self.announced = Some(self.told);
             out.push(Effect::Saved(self.told));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Now;
+    use crate::config::tests::two_members;
+
+    #[test]
+    fn what_was_announced_above_the_final_snapshot_is_taken_back_once() {
+        let mut holds = Holds::new(Arc::new(Identity::new(&two_members().0)), Vec::new());
+        let out = &mut Outbox::new(Now::default());
+        holds.tell(17, out);
+        [u64::MAX, 17, 4, 4].into_iter().for_each(|last| holds.take_back_above(last, out));
+        let undone = Notice::Undone { snapshot: 4 };
+        assert!(matches!(&out.take_effects()[..], [_, Effect::Notice(it)] if *it == undone));
     }
 }

@@ -73,6 +73,10 @@ impl Votes {
         self.vouching.doubt(out);
     }
 
+    pub fn on_replaced(&mut self, out: &mut Outbox) {
+        self.vouching.on_replaced(out);
+    }
+
     /// Its log does not reach the best certificate.
     pub fn on_behind(&mut self, out: &mut Outbox) {
         self.vouching.on_behind(self.certificates.best_number(), out);

@@ -25,11 +25,18 @@ impl Vouching {
     }
 
     pub fn is_wanted(&self) -> bool {
-        self.vouched == Vouched::NotYet
+        matches!(self.vouched, Vouched::NotYet | Vouched::NotByPeers)
     }
 
     pub fn doubt(&mut self, out: &mut Outbox) {
-        self.set(Vouched::NotYet, out);
+        if !self.is_wanted() {
+            self.set(Vouched::NotYet, out);
+        }
+    }
+
+    /// The head goes on without this log, also if the process is started again.
+    pub fn on_replaced(&mut self, out: &mut Outbox) {
+        self.set(Vouched::NotByPeers, out);
     }
 
     /// The log does not reach the `best` certificate.
@@ -46,6 +53,7 @@ impl Vouching {
     pub fn end_if_vouched(&mut self, best: u64, has_heard_peers: bool, out: &mut Outbox) {
         // A watchtower that knows less than this member has been away, or has an old disk.
         let by_tower = self.by_tower.flatten().filter(|&highest| best <= highest);
+        let by_tower = by_tower.filter(|_| self.vouched != Vouched::NotByPeers);
         if let Some(last) = by_tower.or(has_heard_peers.then_some(best))
             && self.is_wanted()
         {

@@ -243,7 +243,9 @@ fn a_member_whose_disks_all_filled_up_settles_and_answers_every_transfer() -> Ve
             }
         }
         assert!(world.status_of(nodes[0])?.halted.is_some());
-        assert_eq!(world.reply_to(nodes[0], Request::Close)?, Some(Reply::AcceptedForNow));
+        // It is durable if the sync that failed was not the log's.
+        let reply = world.reply_to(nodes[0], Request::Close)?;
+        assert!(matches!(reply, Some(Reply::Accepted | Reply::AcceptedForNow)), "{reply:?}");
         world.await_payouts(0)?;
         world.finish()?;
         for node in nodes {

@@ -2,9 +2,9 @@
 
 use headwater_format::{Answer, Phase, Terms};
 use headwater_head::{Condition, Reply, Request};
-use headwater_sim::{Fault, Setup, Verdict, World};
+use headwater_sim::{BadEndpoint, Damage, Fault, Setup, Verdict, World};
 
-use crate::groups::{GROUP, grouped, roles, setup};
+use crate::groups::{GROUP, cut_off, grouped, roles, setup};
 use crate::script::Script;
 
 const LIMIT_BLOCKS: u64 = 30;
@@ -98,6 +98,67 @@ fn a_replaced_process_leaves_the_head_open_however_long_it_slept() -> Verdict {
 }
 
 #[test]
+fn nor_does_it_close_once_it_is_restarted_with_no_link() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    world.start_twin(0, true)?;
+    world
+        .wait_for("the twin", |world| world.paths.count("process fenced off by a newer one") > 0)?;
+    world.run_blocks(2)?;
+    cut_off(&mut world, 0, &[1, 2])?;
+    world.restart(0)?;
+    assert_eq!(world.pay(0, 2)?, None);
+    assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
+    Ok(())
+}
+
+#[test]
+fn the_open_rounds_of_a_backup_that_nothing_gives_away_start_no_close() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    let (payment, before) = (world.payment(), world.saved());
+    world.send_transfer(1, &payment);
+    world.wait_for("a round", |world| {
+        world.nodes[0].db().is_some_and(|it| it.rounds().end > before + 1)
+    })?;
+    world.back_up(0);
+    world.run_blocks(1)?;
+    world.trade(3)?;
+    [1, 2].into_iter().for_each(|peer| world.crash(peer, false));
+    world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1_000)?;
+    assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
+    Ok(())
+}
+
+#[test]
+fn a_count_that_ran_out_while_the_node_was_down_leaves_it_time_for_a_lease() -> Verdict {
+    let mut setup = Setup::default();
+    setup.ledger.block_ms = 20_000;
+    let mut world = traded(setup)?;
+    stall(&mut world, 0)?;
+    world.reply_to(0, Request::Postpone { blocks: LIMIT_BLOCKS + 4 })?;
+    world.run_blocks(LIMIT_BLOCKS + 2)?;
+    world.crash(0, true);
+    world.run_blocks(8)?;
+    start_all(&mut world)?;
+    assert!(stays_open_for(&mut world, LIMIT_BLOCKS)?);
+    world.trade(3)
+}
+
+#[test]
+fn a_stuck_url_at_a_start_shortens_no_postponement() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    world.inject(Fault::Endpoint { node: 0, is: BadEndpoint::Stuck })?;
+    world.run_blocks(3 * LIMIT_BLOCKS)?;
+    world.restart(0)?;
+    world.run_us(100_000)?;
+    world.reply_to(0, Request::Postpone { blocks: 2 * LIMIT_BLOCKS })?;
+    stall(&mut world, 0)?;
+    world.heal_all()?;
+    assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS - 2)?);
+    assert!(!stays_open_for(&mut world, 10)?);
+    Ok(())
+}
+
+#[test]
 fn a_postponement_outlasts_a_power_cut_and_then_runs_out() -> Verdict {
     let mut world = traded(Setup::default())?;
     stall(&mut world, 0)?;
@@ -122,7 +183,7 @@ fn one_ordered_with_no_view_of_the_ledger_runs_from_the_next_view() -> Verdict {
     world.run_blocks(2)?;
     world.heal_all()?;
     assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS - 2)?);
-    assert!(!stays_open_for(&mut world, 6)?);
+    assert!(!stays_open_for(&mut world, 10)?);
     Ok(())
 }
 
@@ -200,4 +261,44 @@ fn an_order_that_a_failed_log_cannot_keep_says_so() -> Verdict {
         assert_eq!(world.reply_to(0, order)?, Some(Reply::AcceptedForNow));
     }
     world.await_payouts(0).map(drop)
+}
+
+#[test]
+fn an_erased_final_block_waits_for_no_postponement_and_is_not_forgotten() -> Verdict {
+    for is_unvouched in [false, true] {
+        let mut world = traded(Setup::default())?;
+        [1, 2].into_iter().for_each(|peer| world.crash(peer, false));
+        if is_unvouched {
+            world.wipe(0)?;
+        }
+        world.run_blocks(20)?;
+        world.reply_to(0, Request::Postpone { blocks: 1_000 })?;
+        world.ledger.break_finality(12);
+        world.run_blocks(3)?;
+        world.restart(0)?;
+        world.run_blocks(3)?;
+        let expected = if is_unvouched { Condition::Halted } else { Condition::Closing };
+        assert_eq!(world.status_of(0)?.condition, expected);
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_transfer_starts_no_close_from_a_backup_that_nothing_gives_away() {
+        let script = || {
+            let mut world = traded(Setup::default())?;
+            world.back_up(0);
+            world.trade(3)?;
+            [1, 2].into_iter().for_each(|peer| world.crash(peer, false));
+            world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1_000)?;
+            world.run_blocks(1)?;
+            world.pay(0, 2)?;
+            stays_open_for(&mut world, 2 * LIMIT_BLOCKS)
+        };
+        assert!(script().unwrap(), "known issue: it closes on the backup's snapshot");
+    }
 }

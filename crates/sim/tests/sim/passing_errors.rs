@@ -94,3 +94,36 @@ fn a_member_signs_again_once_its_upkeep_or_its_checkpoint_can_be_written() -> Ve
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_member_whose_log_was_full_signs_again_once_there_is_room() {
+        let script = || {
+            let mut world = funded()?;
+            let disk = world.nodes[0].disk.clone();
+            disk.set_capacity(Some(0));
+            // Each start begins a segment.
+            world.restart(0)?;
+            world.pay(1, 2)?;
+            assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("its log")));
+            disk.set_capacity(None);
+            world.run_us(60_000_000)?;
+            Verdict::Ok(world.status_of(0)?.halted)
+        };
+        assert!(script().unwrap().is_none(), "known issue: it needs a restart");
+    }
+
+    /// As a node must, when the head settles on an exit kit that old.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_snapshot_from_before_the_log_is_loaded_from_history() {
+        let world = with_checkpoint().unwrap();
+        let db = world.nodes[0].db().unwrap();
+        let old = db.rounds().start / 2;
+        let state = headwater_head::load_state(db, &world.heads[0].cast.manifest, 0, old).unwrap();
+        assert!(state.header().number == old, "known issue: only checkpoints and the log are used");
+    }
+}

@@ -4,6 +4,8 @@ use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
 use headwater_head::Ticket;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
+use headwater_store::{Record, Vouched};
+
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -67,4 +69,37 @@ fn nor_does_a_backup_from_when_it_was_pending() -> Verdict {
     world.run_blocks(6)?;
     assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
     world.heal_and_finish()
+}
+
+#[test]
+fn nor_does_a_copy_that_has_the_very_round_that_skipped_it() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (parent, child) = parent_and_child(&mut world);
+    // With no lease, node 0 signs and does not hold.
+    world.inject(Fault::LedgerCut { node: 0 })?;
+    world.run_blocks(8)?;
+    world.restart(2)?;
+    let tickets = world.submit(2, [&child, &parent].map(headwater_format::encode).to_vec());
+    world.run_blocks(3)?;
+    let copy = world.nodes[2].disk.copy();
+    world.heal_all()?;
+    assert!(matches!(world.await_outcome(tickets[0])?, Answer::Refused(_)));
+    world.run_blocks(2)?;
+
+    // As a node does when it finds that its folder is a copy.
+    let opened = headwater_store::open(
+        std::sync::Arc::new(copy.clone()),
+        world.heads[0].id,
+        world.setup.store,
+    );
+    opened
+        .and_then(|(mut log, ..)| log.append(&[Record::Vouched(Vouched::NotYet)]))
+        .expect("it opens");
+    let loss = Fault::LoseData { node: 2, damage: Damage::Wipe };
+    world.inject(loss)?;
+    world.nodes[2].disk = copy;
+    world.heal(loss)?;
+    world.run_blocks(6)?;
+    assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
+    Ok(())
 }

@@ -92,3 +92,18 @@ fn no_deposit_is_coming_in_once_the_head_has_settled() -> Verdict {
     assert_eq!(coming(&mut world)?, (0, 0));
     Ok(())
 }
+
+#[test]
+fn a_settled_head_and_who_closed_it_are_known_after_a_restart_with_no_ledger_and_no_peer() -> Verdict
+{
+    let mut world = funded()?;
+    world.exit(1)?;
+    world.inject(Fault::LedgerCut { node: 0 })?;
+    (0..3).for_each(|node| world.crash(node, true));
+    world.start(0)?;
+    world.run_blocks(2)?;
+    let status = world.status_of(0)?;
+    let closers: Vec<_> = status.closed_by.iter().map(|it| it.member).collect();
+    assert_eq!((status.condition, closers), (Condition::Settled, vec![1]));
+    Ok(())
+}

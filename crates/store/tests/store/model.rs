@@ -128,6 +128,8 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(group) => self.facts.group = Some(group),
+            Record::Closers(all) => self.facts.closers = Some(all),
+            Record::Settled(last) => self.facts.settled = Some(last),
             Record::Retirements(all) => self.facts.retirements = Some(all),
             Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::CloseReason(why) => self.facts.close_reason = Some(why),
