@@ -100,16 +100,13 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn a_member_whose_log_was_full_signs_again_once_there_is_room() {
+    fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() {
         let script = || {
             let mut world = funded()?;
-            let disk = world.nodes[0].disk.clone();
-            disk.set_capacity(Some(0));
-            // Each start begins a segment.
-            world.restart(0)?;
-            world.pay(1, 2)?;
+            world.run_blocks(2)?;
+            world.nodes[0].disk.fail_next_sync();
+            world.reply_to(0, headwater_head::Request::Postpone { blocks: 1 })?;
             assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("its log")));
-            disk.set_capacity(None);
             world.run_us(60_000_000)?;
             Verdict::Ok(world.status_of(0)?.halted)
         };
