@@ -17,6 +17,6 @@ last lease, or the tip came about a block time after one that was also seen to a
 | A time in the view | It would catch every lag, but make saving depend on synchronized clocks |
 
 **Cost.** One more block after a pause of the ledger, a reboot or a lost disk. Blocks that are mined by hand give no lease, unless the block time is the longest,
-one hour; the workload driver now sets that while it hurries its set-up. A replay that is no faster than the ledger is still taken for a slow ledger.
+one hour; the workload driver now sets that while it hurries its set-up. A replay at up to 1.25 times the ledger's pace is still taken for a slow ledger.
 
 **Tests.** `an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles`, with every offer answered, and `a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none`.

@@ -40,7 +40,7 @@ impl Pace {
         // The first block after a long wait may end a pause, or begin a replay.
         let rose = std::mem::replace(&mut self.rose, was_answering.then_some(now));
         let Some(rose) = rose.filter(|&rose| is_recent(rose)) else { return false };
-        if now.ms_since(rose) < blocks.saturating_mul(view.block_ms) / 3 * 2 {
+        if now.ms_since(rose) < blocks.saturating_mul(view.block_ms) / 5 * 4 {
             self.hurries = (self.hurries + 1).min(MAX_HURRIES);
             return false;
         }

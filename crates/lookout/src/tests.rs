@@ -95,6 +95,11 @@ fn an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles() {
 }
 
 #[test]
+fn a_replay_at_one_and_a_half_times_the_pace_gives_no_lease() {
+    assert!(show(&mut following(30), 30, 100, &[667; 20]).iter().all(Result::is_err));
+}
+
+#[test]
 fn a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none() {
     let mut paused = following(30);
     see(&mut paused, 0, &chain(30), 500).unwrap();

@@ -4,6 +4,7 @@ mod certificates;
 mod clock;
 mod config;
 mod driver;
+mod early_guard;
 mod exit_kit;
 mod group;
 mod history;

@@ -26,7 +26,7 @@ use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
-use crate::{Config, Setup, TowerConfig, clock, ledger, storage, tower};
+use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -103,6 +103,8 @@ async fn start(
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
+    let _early_guard =
+        early_guard::start(&config.data, &manifest, &fuel_key, &ledger, kit_certificate.clone());
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
-use crate::follow::keep_guard;
+use crate::follow::{Role, keep_guard};
 use crate::{Best, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
@@ -23,6 +23,7 @@ pub struct Exit {
     closer: SecretKey,
     fuel: SecretKey,
     ledger: LedgerClient,
+    may_close: bool,
 }
 
 /// What is left to do at one tip, if no higher certificate turns up.
@@ -75,7 +76,12 @@ impl Exit {
             format!("{key} is not the head key or funds key of any member of this head")
         })?;
         let ledger = ledger.expecting(Stamp::known_from(&manifest, None));
-        Ok(Self { manifest, member, closer, fuel, ledger })
+        Ok(Self { manifest, member, closer, fuel, ledger, may_close: true })
+    }
+
+    /// If a rollback erases another member's close, it then waits for the next.
+    pub fn without_closing(self) -> Self {
+        Self { may_close: false, ..self }
     }
 
     fn views(&self) -> Views {
@@ -112,7 +118,14 @@ impl Exit {
             ControlFlow::Continue(())
         };
         let mut views = self.views();
-        keep_guard(&mut views, guard, best.clone(), true, until_final).await
+        keep_guard(
+            &mut views,
+            guard,
+            best.clone(),
+            Role::Exit { may_close: self.may_close },
+            until_final,
+        )
+        .await
     }
 
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {

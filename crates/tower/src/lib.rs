@@ -10,7 +10,7 @@ mod vault;
 
 pub use client::{Connection, TowerClient};
 pub use exit::{Exit, Forecast, Step};
-pub use follow::{Best, describe};
+pub use follow::{Best, describe, guard_alone};
 pub use sentry::TowerStatus;
 pub use tower::{Tower, TowerConfig};
 pub use vault::stored_certificate;

@@ -1,6 +1,7 @@
 //! What a running watchtower knows: its memory, and whether it could act on it.
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use headwater_files::ExitKit;
 use headwater_format::{Certificate, HeadId, HeadView, Manifest};
@@ -12,6 +13,9 @@ use tokio::sync::watch;
 
 use crate::vault::{Folder, Vault};
 use crate::{Best, describe};
+
+/// By then the member has given up on its reply.
+const LONGEST_WRITE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TowerStatus {
@@ -52,6 +56,7 @@ pub(crate) struct Sentry {
     best: watch::Sender<Best>,
     /// Why the vault lacks what the member last sent, if it does.
     write_failure: watch::Sender<Option<String>>,
+    writing_since: Mutex<Option<Instant>>,
     ledger: watch::Sender<Option<LedgerSeen>>,
     shares_fuel_key: watch::Receiver<bool>,
 }
@@ -69,6 +74,7 @@ impl Sentry {
             folder: Mutex::new(folder),
             vault: OnceLock::new(),
             write_failure: watch::Sender::new(None),
+            writing_since: Mutex::default(),
             ledger: watch::Sender::new(None),
             shares_fuel_key,
         })
@@ -103,7 +109,9 @@ impl Sentry {
         }
         // A contest waits for no disk.
         self.raise(next.certificate());
+        *lock(&self.writing_since) = Some(Instant::now());
         let stored = vault.store(next).map_err(NotStored::from);
+        *lock(&self.writing_since) = None;
         self.note_write(stored.as_ref().err().map(ToString::to_string));
         stored
     }
@@ -135,8 +143,11 @@ impl Sentry {
 
     pub fn status(&self) -> TowerStatus {
         let snapshot = self.best.borrow().as_deref().map(Certificate::number);
-        let unopened = || self.vault.get().is_none().then(|| "its disk has yet to answer".into());
-        let obstacle = self.write_failure.borrow().clone().or_else(unopened);
+        let is_hung =
+            lock(&self.writing_since).is_some_and(|since| since.elapsed() >= LONGEST_WRITE);
+        let silent =
+            (is_hung || self.vault.get().is_none()).then(|| "its disk has yet to answer".into());
+        let obstacle = self.write_failure.borrow().clone().or(silent);
         let obstacle = obstacle.or_else(|| self.ledger_obstacle());
         let ledger = self.ledger.borrow();
         let missed = ledger.as_ref().and_then(|it| it.number);
@@ -202,4 +213,24 @@ impl Sentry {
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
+
+    use super::*;
+
+    #[test]
+    fn a_write_that_does_not_end_is_an_obstacle() {
+        let (folder, head) =
+            (tempfile::tempdir().unwrap(), TestHead::new(LEDGER_ID, 0, 2, testkit::terms()));
+        let locked = Folder::lock(folder.path()).unwrap();
+        let sentry = Sentry::new(head.manifest, locked, watch::channel(false).1).unwrap();
+        sentry.open_vault().unwrap();
+        let names_disk = || sentry.status().obstacle.is_some_and(|it| it.contains("disk"));
+        assert!(!names_disk());
+        *lock(&sentry.writing_since) = Some(Instant::now() - LONGEST_WRITE);
+        assert!(names_disk());
+    }
 }

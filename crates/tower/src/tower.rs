@@ -16,7 +16,7 @@ use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use crate::follow::keep_guard;
+use crate::follow::{Role, keep_guard};
 use crate::routes;
 use crate::sentry::Sentry;
 use crate::vault::Folder;
@@ -82,7 +82,7 @@ impl Tower {
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
             () = keep_folder_current(&sentry, &kit_path) => {}
-            () = keep_guard(&mut views, guard, sentry.best(), false, at_view) => {}
+            () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
         write_kit(&sentry, &kit_path).await
     }

@@ -357,3 +357,46 @@ async fn a_claim_whose_payment_a_rollback_moves_is_final_only_with_its_new_block
     let status = stage.ledger.transfer(paid.get().unwrap().id()).await.unwrap();
     assert!(matches!(status, TransferStatus::Included { is_final: true, .. }), "{status:?}");
 }
+
+/// Makes blocks, with time for offers between them. Returns how many transactions they had.
+async fn disputes_in(stage: &Stage, blocks: usize, mut before_each: impl AsyncFnMut()) -> usize {
+    let from = stage.ledger.info().await.unwrap().height + 1;
+    for _ in 0..blocks {
+        before_each().await;
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        stage.admin.mine(1).await.unwrap();
+    }
+    stage.ledger.blocks(from).await.unwrap().iter().map(|block| block.transactions.len()).sum()
+}
+
+#[tokio::test]
+async fn a_watchtower_pays_for_no_stream_of_certificates_and_still_ends_on_the_last() {
+    let stage = Stage::new().await;
+    let (tower, mut head) = (stage.start_tower(None).await, stage.head.clone());
+    tower.supply(&stage.stale).await;
+    stage.post(stage.head.close(0, Some(stage.stale.clone()))).await;
+    until(async || tower.status().await.phase.is_some_and(|it| it.contains("closed"))).await;
+    tower.supply(&head.certify()).await;
+    stage.mine_offer(1).await;
+    assert_eq!(disputes_in(&stage, 8, async || tower.supply(&head.certify()).await).await, 0);
+    stage.admin.mine(WINDOW / 2).await.unwrap();
+    stage.mine_offer(1).await;
+    let on_ledger = stage.ledger.head(head.id).await.unwrap().unwrap();
+    assert_eq!(on_ledger.certificate.number(), head.header.number);
+}
+
+#[tokio::test]
+async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_the_close() {
+    let stage = Stage::new().await;
+    stage.post(stage.head.close(0, Some(stage.stale.clone()))).await;
+    let (manifest, funds) = (stage.head.manifest.clone(), stage.head.members[1].funds.clone());
+    let exit = Exit::new(stage.ledger.clone(), manifest, funds, stage.fuel("exit").await).unwrap();
+    let (exit, (_best, best)) =
+        (exit.without_closing(), watch::channel(Some(stage.newest.clone().into())));
+    let ledger_does = async {
+        stage.mine_offer(1).await;
+        stage.admin.roll_back(Rollback::new(2, Erased::Drop)).await.unwrap();
+        assert_eq!(disputes_in(&stage, 5, async || {}).await, 0);
+    };
+    tokio::select! { ended = exit.run(best, |_| {}) => panic!("{ended:?}"), () = ledger_does => {} }
+}

@@ -53,6 +53,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let key = read_key(&args.key)?;
     let fuel_key = args.fuel_key.as_deref().map_or(Ok(key.clone()), read_key)?;
     let exit = Exit::new(args.ledger.client()?, search.manifest.clone(), key, fuel_key)?;
+    let exit = if args.yes { exit } else { exit.without_closing() };
     super::block_on(async {
         let failures = search.ask().await;
         let forecast = exit.forecast(&search.best()).await?;
@@ -81,6 +82,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                     "the head is {}; {} blocks to go",
                     now.phase, now.blocks_until_final
                 ));
+                if !args.yes && now.steps.contains(&Step::Close) {
+                    out.progress("a rollback has erased the close: waiting for another. To close the head, run this with --yes");
+                }
                 if now.fuel < now.fees {
                     out.progress(format_args!("warning: {}", fuel_advice(now)));
                 }

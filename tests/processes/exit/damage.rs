@@ -157,3 +157,22 @@ async fn a_stopped_nodes_kit_has_all_that_was_saved() -> Result<()> {
     assert!(kit.certificate.number() >= saved, "{} of {saved}", kit.certificate.number());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_node_that_hangs_while_it_opens_its_folder_still_contests() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let net = &stage.devnet;
+    let old = net.client(HONEST)?.exit_kit().await?;
+    let (stale, saved) = stage.pay(net.address(HONEST)).await?;
+    stage.kill_nodes();
+    let data = net.data_folder(HONEST);
+    old.write(&data.join("exit-kit.json"))?;
+    // A start reads this file, and nobody writes to the pipe.
+    std::fs::remove_file(data.join("upgraded-at"))?;
+    ensure!(std::process::Command::new("mkfifo").arg(data.join("upgraded-at")).status()?.success());
+    net.member(HONEST).start()?;
+    net.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await?;
+    assert_eq!(stage.payouts(net.address(HONEST)).await?, [PAYMENT]);
+    Ok(())
+}
