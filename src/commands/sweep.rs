@@ -1,4 +1,5 @@
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use headwater_client::{Client, Error};
 use headwater_files::read_key;
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Address, Answer, Body, HeadAddress, Rejection, Transfer, encode};
-use headwater_wallet::engine::Memo;
+use headwater_wallet::engine::{MAX_FORMERS, Memo};
 use serde_json::json;
 use tokio::time::Instant;
 
@@ -132,13 +133,17 @@ async fn require_unused(
 ) -> Result<()> {
     let otherwise =
         format!("add --to-used, and list {from} as `former` in wallet.toml, or with --former");
-    let is_use = |it: &Payment| is_spend(it) || is_sweep_from(from, it);
+    let mut others = HashSet::new();
+    let is_use = |it: &Payment| match swept_from(it) {
+        Some(payer) => payer == from || (others.insert(payer) && others.len() >= MAX_FORMERS),
+        None => is_spend(it),
+    };
     let first = find_payment(client, to, is_use, patience).await.with_context(|| {
         format!("nothing was moved, as the member does not show whether {to} has spent. To go on at once, {otherwise}")
     })?;
     ensure!(
-        !first.is_some_and(|it| is_spend(&it)),
-        "nothing was moved: {to} has spent before, so history would not tie it to the ids of the \
+        first.is_none_or(|it| swept_from(&it) == Some(from)),
+        "nothing was moved: {to} has spent before, or has taken {MAX_FORMERS} sweeps, so history would not tie it to the ids of the \
          old address, and it could pay them again. Sweep to a new address. Or {otherwise}"
     );
     Ok(())
@@ -164,16 +169,17 @@ fn is_spend(payment: &Payment) -> bool {
         if !outputs.iter().all(|it| Memo::is_loan(it.amount, &it.reference)))
 }
 
-fn is_sweep_from(address: Address, payment: &Payment) -> bool {
-    matches!(&payment.kind, PaymentKind::Received { reference, from, .. }
-        if *from == [address] && Memo::in_reference(reference) == Some(Memo::Moved))
+fn swept_from(payment: &Payment) -> Option<Address> {
+    let PaymentKind::Received { reference, from, .. } = &payment.kind else { return None };
+    let [payer] = from[..] else { return None };
+    (Memo::in_reference(reference) == Some(Memo::Moved)).then_some(payer)
 }
 
 /// The address's first that `is_it`. It takes the member's word, as a thief would not wait.
 async fn find_payment(
     client: &Client,
     address: Address,
-    is_it: impl Fn(&Payment) -> bool,
+    mut is_it: impl FnMut(&Payment) -> bool,
     patience: Duration,
 ) -> Result<Option<Payment>> {
     let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
@@ -190,7 +196,7 @@ async fn find_payment(
                 }
                 page => page?,
             };
-        let found = page.payments.into_iter().find(&is_it);
+        let found = page.payments.into_iter().find(&mut is_it);
         if found.is_some() || page.caught_up || query.from.as_ref() == Some(&page.next) {
             return Ok(found);
         }

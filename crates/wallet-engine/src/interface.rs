@@ -11,6 +11,9 @@ use crate::{Ending, IdHash, Memo, Order, Record, Task};
 /// With this many ids pending, a new one is refused, unless its account has few of them.
 pub const MAX_PENDING: usize = 65_536;
 
+/// Bounds what strangers and thieves can have a wallet read and keep. It notes no more sweeps to one address.
+pub const MAX_FORMERS: usize = 64;
+
 #[derive(Clone)]
 pub struct Signer {
     pub key: SecretKey,

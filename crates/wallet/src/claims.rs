@@ -65,8 +65,12 @@ impl Claims {
     }
 
     /// See [`keep_formers`].
-    pub fn keep_formers(&mut self, given: &[Address]) -> Result<Vec<Address>> {
-        self.formers = keep_formers(&self.journal, self.scope, given)?;
+    pub fn keep_formers(
+        &mut self,
+        given: &[Address],
+        strangers: &[Address],
+    ) -> Result<Vec<Address>> {
+        self.formers = keep_formers(&self.journal, self.scope, (given, strangers))?;
         Ok(self.formers.clone())
     }
 

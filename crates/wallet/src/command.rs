@@ -82,7 +82,8 @@ impl Command {
         // Release 0.6.0 kept them only in the cache.
         let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
         let given: Vec<_> = known.chain(self.signer.formers.iter().flatten()).copied().collect();
-        self.signer.formers = Some(self.claims.keep_formers(&given)?).filter(|it| !it.is_empty());
+        self.signer.formers = Some(self.claims.keep_formers(&given, &self.signer.strangers)?)
+            .filter(|it| !it.is_empty());
         Ok(contents)
     }
 

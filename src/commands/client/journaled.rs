@@ -20,6 +20,11 @@ impl PayerArgs {
             }
             order = action.order_at(account).expect("a command only pays");
         }
+        if self.id.is_none() && matches!(action, Action::PayOwner(_)) {
+            let earlier = self.formers(head)?.into_iter().filter_map(|it| action.order_at(it));
+            let likes: Vec<_> = earlier.map(|it| (describe(&it.output), it.from)).collect();
+            self.refuse_unfinished(head, &likes, "")?;
+        }
         Ok((self.journal_from(head, &describe(&order.output), order.from)?, order))
     }
 

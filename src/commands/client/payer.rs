@@ -21,14 +21,13 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::named::pay_once;
+use super::stall::while_it_answers;
 use super::{LedgerArgs, Member, NodeArgs, within};
 use crate::output::Output;
 
 pub const HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a payment that waits for the main ledger is followed, by default.
 pub const LEDGER_TIMEOUT: Duration = Duration::from_secs(3600);
-/// Lets a call that ends at its own deadline say why.
-const GRACE: Duration = Duration::from_secs(2);
 /// For this long after a run that failed, a like one with no id is taken for its retry.
 const RETRY_TIME: Duration = Duration::from_secs(600);
 
@@ -172,24 +171,25 @@ impl PayerArgs {
     }
 
     /// Notes what --former says, and gives all that the journal has been told.
-    pub(super) fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
+    pub fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
         let given: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
         let scope = Scope { head, account: self.address()? };
-        keep_formers(&self.journal_folder(head)?, scope, &given.context("--former")?)
+        let (given, strangers) = (given.context("--former")?, self.strangers(head)?);
+        ensure!(
+            !given.iter().any(|it| strangers.contains(it)),
+            "one address is both --former and --not-former"
+        );
+        keep_formers(&self.journal_folder(head)?, scope, (&given, &strangers))
+    }
+
+    fn strangers(&self, head: HeadId) -> Result<Vec<Address>> {
+        self.not_former.iter().map(|it| it.in_head(head).context("--not-former")).collect()
     }
 
     pub(super) fn account(&self, head: HeadId) -> Result<Signer> {
         let ((key, address), since, former_since) = (self.signer()?, self.since, self.former_since);
         let formers = Some(self.formers(head)?).filter(|all| !all.is_empty());
-        let strangers: Result<_, _> = self.not_former.iter().map(|it| it.in_head(head)).collect();
-        Ok(Signer {
-            key,
-            address,
-            formers,
-            strangers: strangers.context("--not-former")?,
-            since,
-            former_since,
-        })
+        Ok(Signer { key, address, formers, strangers: self.strangers(head)?, since, former_since })
     }
 
     /// For a run that may never reach the member.
@@ -235,22 +235,44 @@ impl PayerArgs {
     }
 
     pub(super) fn journal_from(&self, head: HeadId, what: &str, from: Address) -> Result<Journal> {
-        let (folder, in_any_head) =
-            (self.journal_folder(head)?, format!("{what}, from {from}, in head "));
-        let details = format!("{in_any_head}{head}");
-        let is_elsewhere = |other: &str| other.starts_with(&in_any_head) && other != details;
-        if !self.has_id()
-            && let Some((file, other)) = Journal::find_unfinished(&folder, is_elsewhere)?
+        let details = format!("{what}, from {from}, in head {head}");
+        if !self.has_id() {
+            let payers = self.formers(head)?.into_iter().chain([from]);
+            self.refuse_unfinished(
+                head,
+                &payers.map(|it| (what.into(), it)).collect::<Vec<_>>(),
+                &details,
+            )?;
+        }
+        let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
+        Journal::open(&self.journal_folder(head)?, self.id.clone(), details, retry_time)
+    }
+
+    /// Fails if a payment with no id, which is one of `likes` with its payer, is unfinished in any head,
+    /// unless it has these very `details`.
+    pub(super) fn refuse_unfinished(
+        &self,
+        head: HeadId,
+        likes: &[(String, Address)],
+        details: &str,
+    ) -> Result<()> {
+        let is_elsewhere = |other: &str| {
+            other != details
+                && likes
+                    .iter()
+                    .any(|(what, from)| other.starts_with(&format!("{what}, from {from}, ")))
+        };
+        if let Some((file, other)) =
+            Journal::find_unfinished(&self.journal_folder(head)?, is_elsewhere)?
         {
             bail!(
-                "this run did nothing: a like one was left unfinished in another head ({other}), and \
-                 may have taken effect. Run it there with --resume. If that head is gone, look in \
-                 its statement, and then delete {}",
+                "this run did nothing: a like one was left unfinished in another head or under a former \
+                 key ({other}), and may have taken effect. Run it as it was then, with --resume. If that \
+                 cannot be done, look in a statement, and then delete {}",
                 file.display()
             );
         }
-        let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
-        Journal::open(&folder, self.id.clone(), details, retry_time)
+        Ok(())
     }
 
     pub fn ledger_deadline(&self) -> Instant {
@@ -308,11 +330,8 @@ impl PayerArgs {
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
-                    let prepared = within(
-                        self.head_patience() + GRACE,
-                        prepare(&wallet, &order.output, deadline, out),
-                    )
-                    .await;
+                    let preparing = prepare(&wallet, &order.output, deadline, out);
+                    let prepared = while_it_answers(client, self.head_patience(), preparing).await;
                     let (split, transfer) = prepared.context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
                     journal.record(&signed)?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use headwater_client::Client;
 use headwater_client::api::Condition;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::output::Output;
 
@@ -40,4 +40,20 @@ pub async fn within<T, E: Into<anyhow::Error>>(
     let patience = patience.max(PATIENCE);
     let late = |_| anyhow!("the member has not answered for {} s", patience.as_secs());
     timeout(patience, call).await.map_err(late)?.map_err(Into::into)
+}
+
+/// As [`within`], for a read that a stall holds up. A member that still answers will soon say for whom it waits.
+pub async fn while_it_answers<T, E: Into<anyhow::Error>>(
+    client: &Client,
+    patience: Duration,
+    call: impl Future<Output = Result<T, E>>,
+) -> Result<T> {
+    let silence = async {
+        sleep(patience).await;
+        loop {
+            within(PATIENCE, client.status()).await?;
+            sleep(PATIENCE).await;
+        }
+    };
+    tokio::select! { done = call => done.map_err(Into::into), silent = silence => silent }
 }

@@ -94,10 +94,18 @@ impl Order {
         view: &HeadView,
     ) -> Result<Option<Transfer>> {
         let recalled = journal.recall()?.map(|signed| signed.transfer);
-        let (None, Some(id)) = (&recalled, payer.id()) else { return Ok(recalled) };
-        let made = self.purse.made_under(id, (self.manifest.head_id(), self.entry), view).await?;
+        let Some(id) = payer.id() else { return Ok(recalled) };
+        // Another journal may have made the deposit since this one's died.
+        if let Some(recalled) = &recalled
+            && !self.purse.is_dead(recalled, view).await?
+        {
+            return Ok(Some(recalled.clone()));
+        }
+        let head = self.manifest.head_id();
+        let made =
+            self.purse.made_under(id, &payer.formers(head)?, (head, self.entry), view).await?;
         made.iter().try_for_each(|made| journal.record(&made.clone().into()))?;
-        Ok(made)
+        Ok(made.or(recalled))
     }
 
     /// Follows the transfer until it is spendable in the head, or never can be.

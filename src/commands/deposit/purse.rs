@@ -70,26 +70,32 @@ impl Purse {
         let mut transfer =
             self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
-        let tag = id.map(|id| self.tag(head, id));
+        let tag = id.map(|id| Self::tag(head, self.address, id));
         let tag = tag.or_else(|| may_share_id(&transfer).then(SecretKey::generate));
         transfer.witnesses.extend(tag.map(|tag| Witness::new(&tag, transfer.id())));
         Ok(transfer)
     }
 
     /// A key that only names a deposit, so that the ledger can find it if the journal is lost.
-    fn tag(&self, head: HeadId, id: &str) -> SecretKey {
-        SecretKey::from_seed(hash_of("deposit tag", &(head, self.address, id)).0)
+    fn tag(head: HeadId, payer: Address, id: &str) -> SecretKey {
+        SecretKey::from_seed(hash_of("deposit tag", &(head, payer, id)).0)
     }
 
-    /// The deposit that the ledger has under `id`, unless it can never be credited.
+    /// The deposit that the ledger has under `id`, from this address or a former one, unless it can never be credited.
     pub async fn made_under(
         &self,
         id: &str,
+        formers: &[Address],
         (head, entry): (HeadId, Entry),
         view: &HeadView,
     ) -> Result<Option<Transfer>> {
-        let found = self.ledger().tagged_deposits(&self.address, self.tag(head, id).public()).await;
-        for earlier in found.context("cannot check whether that id was used before")? {
+        let mut found = Vec::new();
+        for payer in formers.iter().chain([&self.address]) {
+            let tagged =
+                self.ledger().tagged_deposits(payer, Self::tag(head, *payer, id).public()).await;
+            found.extend(tagged.context("cannot check whether that id was used before")?);
+        }
+        for earlier in found {
             if !self.is_dead(&earlier, view).await? {
                 let operation = earlier.body.operation.as_deref();
                 ensure!(

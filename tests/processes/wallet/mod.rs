@@ -5,6 +5,7 @@ mod batches;
 mod desk;
 mod feeds;
 mod firm;
+mod formers;
 mod hand_overs;
 mod incoming;
 mod journals;

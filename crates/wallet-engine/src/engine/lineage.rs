@@ -9,19 +9,24 @@ use super::{Account, Engine, Phase};
 use crate::memo::{LOAN, Spend};
 use crate::*;
 
-/// Bounds what strangers and thieves can have a wallet read and keep.
-pub(super) const MAX_FORMERS: usize = 64;
-
 impl<R: Rows> Engine<R> {
     pub(super) fn list_accounts(&mut self) {
         let signers = self.signers.clone();
         signers.iter().enumerate().for_each(|(heir, it)| self.add_account(it.address, heir, true));
-        for (heir, Signer { address, formers, .. }) in signers.iter().cloned().enumerate() {
-            match formers.filter(|_| !mutant("wallet-ignores-listed-formers")) {
-                Some(none) if none.is_empty() => self.lineage(address).formers.clear(),
-                listed => self.lineage(address).formers.extend(listed.into_iter().flatten()),
+        // Any other former that the cache has is unlisted now. Release 0.6.0 took in whoever swept first.
+        for (heir, Signer { address, formers, strangers, .. }) in signers.into_iter().enumerate() {
+            let formers = formers.filter(|_| !mutant("wallet-ignores-listed-formers"));
+            for former in formers.into_iter().flatten() {
+                self.lineage(address).formers.insert(former);
+                if self.heir_of(former).is_none() {
+                    self.add_account(former, heir, true);
+                }
             }
-            self.add_formers(address, heir);
+            for (to, lineage) in &mut self.memory.lineages {
+                for stranger in strangers.iter().filter(|it| lineage.formers.remove(it)) {
+                    self.memory.notes.swept_in.entry(*to).or_default().insert(*stranger);
+                }
+            }
         }
         self.add_unlisted();
     }
@@ -34,15 +39,6 @@ impl<R: Rows> Engine<R> {
         let account =
             Account { address, heir, is_listed, purse, queue, feed, swept_at, listed, memo_ms };
         self.accounts.push(account);
-    }
-
-    fn add_formers(&mut self, address: Address, heir: usize) {
-        for former in self.lineage(address).formers.clone() {
-            if self.heir_of(former).is_none() {
-                self.add_account(former, heir, true);
-                self.add_formers(former, heir);
-            }
-        }
     }
 
     /// The addresses that the user has listed for a signer, each with the snapshot of its first sweep
@@ -105,7 +101,8 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    pub(super) fn note_lineage(&mut self, spend: Spend) {
+    pub(super) fn note_lineage(&mut self, index: usize, spend: Spend) {
+        let may_be_a_thief = self.is_former(index) && self.is_replaced(index, spend.snapshot);
         let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
         let moved_to = spend.sends(Memo::Moved);
         let is_to_own = moved_to.is_some_and(|to| self.heir_of(to).is_some());
@@ -121,6 +118,7 @@ impl<R: Rows> Engine<R> {
         }
         lineage.was_swept |= matches!(memo, Some(Memo::Sweep { .. }));
         lineage.is_served |= match memo {
+            _ if may_be_a_thief => false,
             Some(Memo::Sweep { is_service, .. }) => is_service,
             // Every command sweeps first. A service of 0.4.0 never did, and one of 0.5.0 only once.
             Some(Memo::Paid(_) | Memo::Cancelled(_) | Memo::TooLittle(_)) => !lineage.was_swept,

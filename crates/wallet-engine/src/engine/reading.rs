@@ -260,7 +260,7 @@ impl<R: Rows> Engine<R> {
                 }
             }
         }
-        self.note_lineage(spend);
+        self.note_lineage(index, spend);
         if !is_own && !self.is_former(index) {
             self.on_other_spend(index, spend);
         }

@@ -8,7 +8,6 @@ use std::io;
 use headwater_format::Address;
 use headwater_mutants::mutant;
 
-use super::lineage::MAX_FORMERS;
 use super::{Account, Engine};
 use crate::*;
 
@@ -22,8 +21,9 @@ impl<R: Rows> Engine<R> {
                 let Signer { formers, strangers, .. } = &self.signers[heir];
                 let is_disowned =
                     strangers.contains(&from) || formers.as_ref().is_some_and(Vec::is_empty);
-                let is_full =
-                    self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
+                // A stranger's own formers must not take the place of the account's.
+                let is_full = self.is_former(index)
+                    && self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
                 if self.heir_of(from).is_none() && !is_disowned && !is_full {
                     self.add_account(from, heir, false);
                     self.memory.notes.unlisted.insert(from);

@@ -13,21 +13,29 @@ use super::{Claims, damaged, doubled, lock};
 
 const FILE: &str = "formers";
 
-/// Durable on return. Gives all that were ever given for this scope, and for those in turn.
-pub fn keep_formers(journal: &Path, scope: Scope, given: &[Address]) -> Result<Vec<Address>> {
-    if !given.is_empty() {
+/// Durable on return. Gives all that were ever given for this scope, and for those in turn, but for
+/// `strangers`, which it forgets.
+pub fn keep_formers(
+    journal: &Path,
+    scope: Scope,
+    (given, strangers): (&[Address], &[Address]),
+) -> Result<Vec<Address>> {
+    if !given.is_empty() || !strangers.is_empty() {
         let folder = Claims::folder(journal, scope);
         create_folder(&folder, Readers::OwnerOnly)?;
-        let (_lock, mut kept) = (lock(journal)?, read(journal, scope)?);
-        if !given.iter().all(|it| kept.contains(it)) {
-            kept.extend(given);
+        let (_lock, before) = (lock(journal)?, read(journal, scope)?);
+        let kept: BTreeSet<_> =
+            before.iter().chain(given).filter(|it| !strangers.contains(it)).copied().collect();
+        if kept != before {
             doubled::write(&folder.join(FILE), &kept)?;
         }
     }
     let (mut all, mut unread) = (BTreeSet::new(), vec![scope.account]);
     while let Some(account) = unread.pop() {
         let more = read(journal, Scope { account, ..scope })?.into_iter();
-        unread.extend(more.filter(|it| *it != scope.account && all.insert(*it)));
+        unread.extend(
+            more.filter(|it| *it != scope.account && !strangers.contains(it) && all.insert(*it)),
+        );
     }
     Ok(all.into_iter().collect())
 }
