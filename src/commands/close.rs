@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{Condition, Status};
+use headwater_client::api::{CloseHold, Condition, Status};
 use headwater_files::fingerprint;
 use serde_json::json;
 
@@ -39,6 +39,9 @@ async fn close(args: Args, out: Output) -> Result<()> {
     let status = client.status().await?;
     status.history.possible_loss().inspect(|advice| out.progress(advice));
     let status = status.member;
+    if let Some(hold @ CloseHold::Unvouched) = status.close_held_by {
+        out.progress(format_args!("this member would start no close by itself: {hold}"));
+    }
     if args.postpone.is_none() && !args.yes {
         confirm(&status, out)?;
     }

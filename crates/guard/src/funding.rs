@@ -6,7 +6,7 @@ use headwater_format::{
 };
 
 use crate::bidding::{DutyOrder, Wait, Waits, Work};
-use crate::fuel::{WORKING_ENTRIES, reserve_amount, spend, total};
+use crate::fuel::{WORKING_ENTRIES, cover, reserve_amount, spend, total};
 use crate::offering::{Job, Offering};
 use crate::{Context, rival};
 
@@ -83,7 +83,15 @@ fn offer_routine(
     if offering.repeat_if_bidding(job, fee) {
         return;
     }
-    match offering.draw(job, &context.fuel, fee) {
+    // Until that header is on the ledger, a hidden one could undo what is being saved. The member
+    // then signs no more until its reserve is whole.
+    let is_owed = matches!(job, Job::Publish(_)) && !context.knows.closing;
+    let has_no_other = || cover(context.fuel.working.iter().copied(), fee).is_none();
+    let from_reserve = || {
+        let may = is_owed && has_no_other() && offering.can_spare(job, &context.fuel, fee);
+        cover(context.fuel.reserve.iter().copied(), fee).filter(|_| may)
+    };
+    match offering.draw(job, &context.fuel, fee).or_else(from_reserve) {
         Some(inputs) => offering.send(job, spend(&inputs, fee, Some(operation()), &[], 1)),
         None => offering.repeat(job),
     }

@@ -43,8 +43,8 @@ impl Offering {
     /// Forgets offers whose fuel is spent or has joined the reserve, and those no longer wanted.
     pub fn begin_tip(&mut self, fuel: &FuelSplit) {
         self.in_flight.retain(|job, offer| {
-            let may_use =
-                |id| if *job == Job::Dispute { fuel.has(id) } else { fuel.is_working(id) };
+            let may_use_reserve = matches!(job, Job::Dispute | Job::Publish(_));
+            let may_use = |id| if may_use_reserve { fuel.has(id) } else { fuel.is_working(id) };
             std::mem::take(&mut offer.is_sent_at_tip)
                 && offer.transfer.body.inputs.iter().all(may_use)
         });

@@ -190,13 +190,15 @@ impl World {
         Ok(())
     }
 
-    /// Pays the members that began with little more than their reserve, still have that, and ask
-    /// for more. Returns whether any did.
+    /// Pays the members that began with little more than their reserve, and ask for more. They must
+    /// still have that, unless one has lost data and so owed the ledger a header. Returns whether any did.
     fn refuel(&mut self, head: usize) -> Verdict<bool> {
         let mut has_paid = false;
         for node in self.heads[head].seats.clone() {
             let ledger = self.status(node)?.and_then(|status| status.ledger);
-            let asks = ledger.is_some_and(|it| it.needs_fuel && it.has_dispute_reserve);
+            let may_owe = self.paths.count("a member owed the ledger a header") > 0;
+            let asks =
+                ledger.is_some_and(|it| it.needs_fuel && (it.has_dispute_reserve || may_owe));
             if asks && self.setup.fuel == Fuel::Meagre {
                 let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
                 self.grant(&key, &[self.setup.terms.dispute_fee * 25]);

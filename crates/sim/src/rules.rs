@@ -42,6 +42,10 @@ impl World {
                 }
                 head.model.certify(certificate, may_fork)
             }
+            Record::Publish(_) | Record::Marks(_) => {
+                self.paths.reach("a member owed the ledger a header");
+                Ok(())
+            }
             Record::CloseReason(reason) if this.listed.is_none() => self.check_close(node, reason),
             _ => Ok(()),
         }

@@ -3,7 +3,7 @@
 use headwater_format::Operation;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::Request;
-use headwater_sim::{Damage, Setup, World};
+use headwater_sim::{Damage, Fuel, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
@@ -28,4 +28,19 @@ fn a_node_that_was_filled_in_after_the_loss_publishes_it_too() {
         world.censor = |_| false;
         world.wait_for("the header", |world| world.number_on_ledger(0) >= least)
     });
+}
+
+#[test]
+fn a_member_with_no_working_fuel_publishes_it_from_the_reserve_and_then_waits_for_fuel() -> Verdict
+{
+    let mut world = World::funded(Setup { fuel: Fuel::Meagre, ..Setup::default() }, 1)?;
+    world.trade(2)?;
+    let least = world.saved() + MAX_OPEN_ROUNDS;
+    // The little that it has besides its reserve is too little from now on.
+    world.ledger.set_flood(headwater_ledger::Flood { fee: 50, blocks: 30 });
+    world.wipe(1)?;
+    assert!(world.run_until(25, |world| world.number_on_ledger(0) >= least)?);
+    world.run_blocks(2)?;
+    assert!(world.status_of(1)?.obstacle.is_some_and(|it| it.contains("reserve")));
+    world.require_progress(0)
 }
