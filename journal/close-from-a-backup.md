@@ -4,7 +4,7 @@
 
 **Cause.** A backup looks like a log whose process was killed. Its open rounds counted as waiting work.
 
-**Fix.** The file `origin` has the inode and birth time of the folder's `identity`, so a plain copy is in doubt. A volume's snapshot or a hard link keeps both. So until a lone node has heard its peers, only a client's transfer begins a count, and the runbook has the operator delete `origin`.
+**Fix.** The file `origin` has the inode and birth time of the folder and of its `identity`, so a copy is in doubt, also one of hard links. So is a folder whose newest log file was written back with its old date. A volume's snapshot keeps all of that. So until a lone node has heard its peers, only a client's transfer begins a count, and the runbook has the operator delete `origin`.
 
 **Test.** `origin.rs`'s own, and `the_open_rounds_of_a_backup_that_nothing_gives_away_start_no_close`.
 

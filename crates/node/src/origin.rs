@@ -6,24 +6,28 @@ use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use headwater_files::{Readers, replace};
 
 /// Which folder this one was, when a process last took it for its own.
 const ORIGIN_FILE: &str = "origin";
-/// A file that was last written this long before it was made has been copied, with its dates.
-const COPIED_AFTER: Duration = Duration::from_secs(2);
+/// A file whose inode changed this long after its last write may have been copied, with its dates.
+const COPIED_AFTER_S: i64 = 2;
 
 /// An inode's number may be used again, but not with the same date.
 fn origin_of(data: &Path) -> io::Result<String> {
-    let identity = fs::metadata(data.join("identity"))?;
-    let created = identity.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-    let date = created.map_or(identity.ctime() as u128, |it| it.as_nanos());
-    Ok(format!("{} {date}\n", identity.ino()))
+    let place = |file: Metadata| {
+        let created = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        format!("{} {}", file.ino(), created.unwrap_or_default().as_nanos())
+    };
+    // A backup of hard links has the same files, in another folder.
+    let (folder, identity) = (fs::metadata(data)?, fs::metadata(data.join("identity"))?);
+    Ok(format!("{} {}\n", place(folder), place(identity)))
 }
 
-/// Also true if that cannot be told, as of an earlier release's folder.
+/// Also true if that cannot be told, as of an earlier release's folder. Call it before the store
+/// is opened, which writes to the log.
 pub fn may_be_copy(data: &Path) -> bool {
     let noted = fs::read_to_string(data.join(ORIGIN_FILE)).ok();
     noted.is_none() || noted != origin_of(data).ok() || is_log_restored(data).unwrap_or(true)
@@ -31,10 +35,7 @@ pub fn may_be_copy(data: &Path) -> bool {
 
 /// A restore over the old folder replaces only the files that have changed since the backup.
 fn is_log_restored(data: &Path) -> io::Result<bool> {
-    let was_copied = |file: &Metadata| {
-        let dates = file.created().ok().zip(file.modified().ok());
-        dates.is_some_and(|(created, modified)| modified + COPIED_AFTER < created)
-    };
+    let was_copied = |file: &Metadata| file.mtime() + COPIED_AFTER_S <= file.ctime();
     let mut segments = Vec::new();
     for entry in fs::read_dir(data)? {
         let entry = entry?;
@@ -64,11 +65,11 @@ mod tests {
         assert!(may_be_copy(own));
         adopt(own);
         assert!(!may_be_copy(own));
-        names.iter().for_each(|name| _ = fs::copy(own.join(name), other.join(name)).unwrap());
+        names.iter().for_each(|name| fs::hard_link(own.join(name), other.join(name)).unwrap());
         assert!(may_be_copy(other));
 
         let segment = fs::File::options().write(true).open(own.join("log-1")).unwrap();
-        segment.set_modified(std::time::SystemTime::now() - 10 * COPIED_AFTER).unwrap();
-        assert_eq!(may_be_copy(own), segment.metadata().unwrap().created().is_ok());
+        segment.set_modified(UNIX_EPOCH).unwrap();
+        assert!(may_be_copy(own));
     }
 }

@@ -48,7 +48,7 @@ pub fn open(
 ) -> Result<Stored> {
     let mut limits = StoreConfig::default();
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
-    let mut failure = None;
+    let (mut failure, may_be_copy) = (None, origin::may_be_copy(&config.data));
     let try_to_open = || disk(config).and_then(|disk| headwater_store::open(disk, head, limits));
     let opened = try_to_open.retry(OPENING_TRIES).sleep(std::thread::sleep);
     let opened = opened.when(|error| !is_a_mistake(error)).call();
@@ -60,7 +60,7 @@ pub fn open(
         other => other,
     };
     let (mut log, db, mut summary) = opened.context("`data`")?;
-    if failure.is_none() && origin::may_be_copy(&config.data) {
+    if failure.is_none() && may_be_copy {
         summary.vouched = Vouched::NotYet;
         if log.append(&[Record::Vouched(summary.vouched)]).is_ok() {
             origin::adopt(&config.data);

@@ -1,0 +1,14 @@
+# A member with no working fuel could not publish the header that it owed
+
+**Found by** a model reviewer, reading the code: after a loss of data it went on signing, while a hidden header could still undo what it saved.
+
+**Cause.** That `Sync` was routine work, which never touches the reserve.
+
+**Fix.** The reserve pays if nothing else can. The member then lacks its reserve, and so signs no more until it is paid. To stop signing first would deadlock, as the header is 64 rounds on.
+
+**Test.** `a_member_with_no_working_fuel_publishes_it_from_the_reserve_and_then_waits_for_fuel`.
+
+**Cost.** Such a member stalls the head until its operator pays.
+
+**No fix exists** for a lone node with no watchtower that loses its disk while all its peers collude, or that starts on a backup which they keep it from noticing. All that is left of the lost
+snapshots is then in the liars' hands, and the node's view is the same as if those had never been saved.
