@@ -56,13 +56,18 @@ pub(crate) struct Skimmed {
 }
 
 impl Notes {
-    /// That release read on any member's word.
-    pub fn of_older_release(bookmarks: &BTreeMap<Address, Bookmark>) -> Self {
+    /// That release read on any member's word, and took the first sweep that it saw from a former
+    /// address for the first.
+    pub fn of_older_release(
+        bookmarks: &BTreeMap<Address, Bookmark>,
+        lineages: &BTreeMap<Address, Lineage>,
+    ) -> Self {
+        let swept_in = lineages.iter().map(|(to, it)| (*to, it.formers.clone())).collect();
         let skimmed = bookmarks.iter().filter_map(|(address, bookmark)| {
             let through = read_through(bookmark.cursor.as_deref()?)?;
             Some((*address, Skimmed { through, at_others_through: through }))
         });
-        Self { skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
+        Self { swept_in, skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
     }
 }
 

@@ -1,4 +1,5 @@
-//! What no wallet can know. `journal/what-a-payer-cannot-know.md` shows why.
+//! What no wallet can know. `journal/what-a-payer-cannot-know.md` and
+//! `journal/strangers-and-unlisted-formers.md` show why.
 
 use headwater_wallet::Time;
 use reqwest::Method;
@@ -51,4 +52,21 @@ async fn a_plain_address_is_not_paid_in_a_head_where_its_owner_has_no_node() {
     let elsewhere = desk.account("elsewhere", 0).await;
     let paid = desk.run(&format!("pay {elsewhere} 5 --key own.key"));
     assert!(paid.is_err(), "known issue: a plain address is paid in any head");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a stranger's service stops a new account's commands")]
+async fn a_command_pays_although_a_strangers_service_has_swept_to_its_new_account() {
+    let firm = Firm::start(FUNDS).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.process.stop().await.unwrap();
+    let (desk, stranger) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let own = desk.account("own", 10).await;
+    desk.run(&format!("sweep --from {stranger} --to {own} --key desk.key")).unwrap();
+    let pay = |rest: &str| desk.run(&format!("pay {} 1 --key own.key {rest}", firm.payee));
+    pay(&format!("--id a --not-former {stranger}")).unwrap();
+    assert!(
+        pay("--id b").is_ok(),
+        "known issue: a stranger's service stops a new account's commands"
+    );
 }

@@ -277,9 +277,9 @@ impl<R: Rows> Cache<R> {
         let memory: Option<Memory> = self.get(MEMORY_KEY)?.as_deref().map(parse).transpose()?;
         let Some(memory) = memory else { return Ok(None) };
         let notes = self.get(NOTES_KEY)?.as_deref().map(parse).transpose()?;
-        let notes = notes.unwrap_or_else(|| Notes::of_older_release(&memory.bookmarks));
         let newer = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
         let (lineages, told_early, rechecked) = newer.unwrap_or_default();
+        let notes = notes.unwrap_or_else(|| Notes::of_older_release(&memory.bookmarks, &lineages));
         Ok(Some(Memory { lineages, told_early, rechecked, notes, ..memory }))
     }
 

@@ -91,3 +91,17 @@ fn a_lost_row_is_found_by_the_first_that_needs_it_however_much_was_written_since
         assert_eq!(open_for(&rows, 7..8).err().unwrap().kind(), io::ErrorKind::InvalidData);
     }
 }
+
+/// Or, where history is gone, what came in at those addresses would drop out of the account's feed.
+#[test]
+fn the_formers_of_a_cache_with_no_notes_count_as_swept_to_a_new_address() {
+    let [old, new] = [1, 2].map(|it| Address::owner_only(PublicKey([it; 32])));
+    let (rows, mut memory) = (Counted::default(), Memory::new(HeadId([1; 32])));
+    memory.lineages.entry(new).or_default().formers.insert(old);
+    let mut cache = Cache::open(&rows).unwrap();
+    cache
+        .put(LINEAGES_KEY.into(), &(&memory.lineages, &memory.told_early, memory.rechecked))
+        .unwrap();
+    cache.put(MEMORY_KEY.into(), &memory).unwrap();
+    assert!(cache.memory().unwrap().unwrap().notes.swept_in[&new].contains(&old));
+}
