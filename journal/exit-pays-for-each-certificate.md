@@ -8,4 +8,8 @@
 
 **Fix.** Each source is heeded once at any time, and once more in the window's second half. The nodes' rule, a few turns for all that others show, would make an honest source wait for a turn that a liar had used up.
 
+The first version limited the *asking*, and so caused a loss, which another model tester showed: an honest node rose twice, and was switched off before its second turn.
+Sources are now always asked, and what they show is kept for their turn. One that gains more than the fee needs no turn
+(`what_a_source_showed_before_its_turn_counts_though_it_is_gone_by_then`).
+
 **Test.** `a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most`.

@@ -14,6 +14,7 @@ last lease, or the tip came about a block time after one that was also seen to a
 | Waiting until the height has made up for the lapse | Alone, it doubles every real pause of the ledger. Kept as the quick way back after a cut link |
 | Timing the first new block | No: after a long wait it looks timely, whether it ends a pause or begins a replay |
 | One timely block after hurried ones | No: one stumble of the replay gives a lease, and one lease saves all that waits. It takes up to four |
+| Judging the pace only during a lapse | No: a model tester began the replay slowly, and it then kept the lease at any speed. A run of quick tips now renews nothing. The slow blocks themselves still give one |
 | A time in the view | It would catch every lag, but make saving depend on synchronized clocks |
 
 **Cost.** One more block after a pause of the ledger, a reboot or a lost disk. Blocks that are mined by hand give no lease, unless the block time is the longest,

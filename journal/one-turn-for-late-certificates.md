@@ -6,7 +6,10 @@
 
 **Cause.** What peers first show after a close got one contest in all, in the belief that it was never saved. That is false for a node that has lost data.
 
-**Fix.** Such certificates have three turns: from mid-window, from the last quarter, and from 3 blocks before the end. A turn that is not used stays open, so with no liar a late certificate goes out at once.
+**Fix.** Such certificates have three turns: from mid-window, from 14 blocks before the end, and from 3 blocks before the end. A turn that is not used stays open, so with no liar a late certificate goes out at once.
+
+The second turn was at first at the last quarter. Another model tester had a liar use that up too, which left the saved certificate to the last turn, and one rollback erased it.
+Fourteen blocks is the latest that outlasts any one rollback (`what_is_shown_with_fourteen_blocks_left_outlasts_a_rollback_at_the_windows_end`).
 
 Contesting whenever the payout would rise lets a liar drain the fuel by single units. Giving the extra turns only to a node that knows of its loss would miss one on an old backup.
 **Cost:** liars can make a member pay three fees of its reserve of twelve, where it was one. A contest in the last turn has little room for rollbacks.

@@ -3,7 +3,9 @@
 //! They always bid the dispute fee. That outbids any cheaper flood, a dearer one stops the window's
 //! clock, and honest duplicates lose in the queue without paying.
 
-use headwater_format::{Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase, Terms};
+use headwater_format::{
+    Certificate, FuelEntry, HeadOnLedger, HeadView, Operation, Phase, Terms, UNBROKEN_RUN_BLOCKS,
+};
 use headwater_mutants::mutant;
 
 use crate::Context;
@@ -76,7 +78,8 @@ impl Disputes {
             let terms = &context.manifest.terms;
             let is_time: [_; SHOWN_TURNS] = [
                 terms.is_second_half(blocks_left),
-                blocks_left <= terms.window_blocks / 4,
+                // The latest that outlasts any one rollback.
+                blocks_left <= UNBROKEN_RUN_BLOCKS + 1,
                 blocks_left <= LAST_TURN_BLOCKS,
             ];
             (&mut self.shown[turn], can_spare && is_time[turn])

@@ -16,7 +16,10 @@ const MAX_ENTRIES_WITHOUT_RESERVE: usize = 16;
 
 /// In place of [`offer`], once a close is wanted or seen, and `needs` that much to see it through.
 pub(crate) fn offer_for_exit(context: &Context, offering: &mut Offering, needs: u64) {
-    let (inputs, fee) = (&context.view.fuel, context.fees.min_fee);
+    // A cheap flood does not stop the window, so this cannot wait one out.
+    let (inputs, fees) = (&context.view.fuel, context.fees);
+    let fee =
+        context.view.crowded_out_fee.saturating_add(1).clamp(fees.min_fee, fees.max_routine_fee);
     if total(inputs) < needs
         && total(inputs) / 2 > fee
         && may_uncover_more(context, fee)

@@ -134,13 +134,18 @@ impl Lookout {
         let inherited = sighting.inherited.filter(|it| it.final_height <= final_height);
         self.renewal = self.renewal.or(inherited.filter(|it| lasts(it.sent, sent, view.block_ms)));
         // An endpoint's first tip may be of any age, even if it is higher than all others.
+        let is_unbroken = self.renewal.is_some_and(|it| lasts(it.sent, sent, view.block_ms));
+        // A replay may begin slowly enough to be given a lease, and must not keep it.
+        let goes_on = is_unbroken && !self.paces[&endpoint].is_hurried();
         let is_fresh = before.map_or(mutant("lease-from-first-view"), |tip| {
-            let is_unbroken = self.renewal.is_some_and(|it| lasts(it.sent, sent, view.block_ms));
             // A lookout that goes by when answers arrive sees no lapse in a pause of its own.
-            tip != view.tip && (is_unbroken || is_present || mutant("lease-from-receipt"))
+            tip != view.tip
+                && (goes_on || (is_present && !is_unbroken) || mutant("lease-from-receipt"))
         });
         if (is_new && is_fresh) || mutant("lease-without-new-block") {
-            self.paces.values_mut().for_each(Pace::forgive);
+            if !is_unbroken {
+                self.paces.values_mut().for_each(Pace::forgive);
+            }
             let later = self.renewal.filter(|it| it.sent.mono_us > sent.mono_us);
             self.renewal = later.or(Some(Renewal { sent, final_height }));
         }

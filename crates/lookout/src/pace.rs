@@ -34,6 +34,7 @@ impl Pace {
         let was_answering = is_recent(std::mem::replace(&mut self.heard, now));
         let before = std::mem::replace(&mut self.height, view.tip.height);
         if view.block_ms >= BY_HAND_BLOCK_MS {
+            self.forgive();
             return true;
         }
         let blocks @ 1.. = view.tip.height.saturating_sub(before) else { return false };
@@ -44,13 +45,14 @@ impl Pace {
             self.hurries = (self.hurries + 1).min(MAX_HURRIES);
             return false;
         }
-        let was_hurried = self.is_hurried();
+        let was_hurried = self.hurries > 0;
         self.hurries = self.hurries.saturating_sub(1);
         !was_hurried
     }
 
+    /// One quick block may come from a rollback, or follow one that was late.
     pub fn is_hurried(&self) -> bool {
-        self.hurries > 0
+        self.hurries > 1
     }
 
     pub fn forgive(&mut self) {

@@ -100,6 +100,13 @@ fn a_replay_at_one_and_a_half_times_the_pace_gives_no_lease() {
 }
 
 #[test]
+fn a_replay_that_begins_slowly_loses_its_lease_once_it_hurries() {
+    let gaps_ms = [[1000; 4].as_slice(), &[250; 24]].concat();
+    let leases = show(&mut following(30), 30, 100, &gaps_ms);
+    assert_eq!((leases[3], leases[27]), (Ok(()), Err(Lapse::OldBlocks)));
+}
+
+#[test]
 fn a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none() {
     let mut paused = following(30);
     see(&mut paused, 0, &chain(30), 500).unwrap();

@@ -91,7 +91,14 @@ impl Exit {
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
         // No later answer may be older than the certificate.
         self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
-        self.forecast_at(&self.views().look().await?, best).context(NOT_OPENED)
+        let mut forecast =
+            self.forecast_at(&self.views().look().await?, best).context(NOT_OPENED)?;
+        if forecast.fuel < forecast.fees {
+            // A view lists only the largest entries. The guard merges them, to reach the rest.
+            let all = self.ledger.all_entries(&Address::owner_only(self.fuel.public())).await?;
+            forecast.fuel = all.iter().map(|found| found.entry.amount).sum();
+        }
+        Ok(forecast)
     }
 
     /// Closes, contests and settles, through any rollbacks, until the payout is final. `best` must

@@ -92,9 +92,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let paid = tokio::select! {
             paid = exit.run(search.subscribe(), report) => paid?,
-            never = search.keep_asking(forecast.block_ms, &is_second_half) => never,
+            never = search.keep_asking(forecast.member, forecast.block_ms, &is_second_half) => never,
         };
-        print_payout(&paid, search.best().number(), out);
+        print_payout(&paid, search.highest_seen(), out);
         Ok(())
     })
 }
@@ -126,7 +126,7 @@ fn warnings(forecast: &Forecast, search: &Search, mut warnings: Vec<String>) -> 
 fn fuel_advice(forecast: &Forecast) -> String {
     let Forecast { fuel, fees, .. } = forecast;
     format!(
-        "the fees come to {fees}, and the fuel key has {fuel} on the main ledger: fund it, or give another with --fuel-key"
+        "the fees come to {fees}, and the fuel key has {fuel} to hand on the main ledger: fund it, or give another with --fuel-key"
     )
 }
 

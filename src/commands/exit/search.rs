@@ -1,6 +1,6 @@
 //! Finding the newest certificate: in kits, in the folders beside them, and at nodes and watchtowers.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -51,8 +51,10 @@ enum Service {
 struct Source {
     url: String,
     service: Service,
-    /// How often it has shown a higher certificate since the exit began.
+    /// How often it has raised the best certificate since the exit began.
     raises: Cell<u8>,
+    /// The highest that it has shown since then, verified.
+    shown: RefCell<Option<Certificate>>,
 }
 
 impl Source {
@@ -62,7 +64,7 @@ impl Source {
             true => Service::Tower(TowerClient::new(url, token.secret(), ca_file)?),
             false => Service::Node(Client::new(url, token.secret(), ca_file)?),
         };
-        Ok(Self { url: url.clone(), service, raises: Cell::new(0) })
+        Ok(Self { url: url.clone(), service, raises: Cell::new(0), shown: RefCell::default() })
     }
 
     async fn best(&self) -> Result<Certificate> {
@@ -176,14 +178,35 @@ impl Search {
         join_all(self.sources.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// The number of the highest certificate that was seen, even if it got no turn.
+    pub fn highest_seen(&self) -> u64 {
+        let shown = self.sources.iter().filter_map(|it| Some(it.shown.borrow().as_ref()?.number()));
+        shown.fold(self.best().number(), u64::max)
+    }
+
     /// A certificate that turns up during the window still counts. But each costs a contest, and a
-    /// liar can show them one by one. So a source is heeded once at any time, and once more in the
-    /// window's second half, when an honest one has all that was ever saved.
-    pub async fn keep_asking(&self, block_ms: u64, is_second_half: &Cell<bool>) -> ! {
+    /// liar can show them one by one. So a source has one turn at any time, and one more in the
+    /// window's second half. One that gains `member` more than the fee needs no turn.
+    pub async fn keep_asking(
+        &self,
+        member: usize,
+        block_ms: u64,
+        is_second_half: &Cell<bool>,
+    ) -> ! {
+        let payout = |certificate: &Certificate| certificate.header.member_totals[member];
         let ask = async |source: &Source| {
-            if source.raises.get() <= u8::from(is_second_half.get())
-                && let Ok(true) = source.best().await.and_then(|best| self.consider(best))
-            {
+            if let Ok(new) = source.best().await {
+                let mut shown = source.shown.borrow_mut();
+                if supersedes(&new, shown.as_ref(), &self.manifest) == Ok(true) {
+                    *shown = Some(new);
+                }
+            }
+            // What it showed stays, though it may be gone by its turn.
+            let Some(shown) = source.shown.borrow().clone() else { return };
+            let has_turn = source.raises.get() <= u8::from(is_second_half.get());
+            let gain = payout(&shown).saturating_sub(payout(&self.best()));
+            let is_worth_it = gain > self.manifest.terms.dispute_fee;
+            if (has_turn || is_worth_it) && self.consider(shown).unwrap_or(false) && !is_worth_it {
                 source.raises.update(|raises| raises + 1);
             }
         };

@@ -176,3 +176,37 @@ async fn a_node_that_hangs_while_it_opens_its_folder_still_contests() -> Result<
     assert_eq!(stage.payouts(net.address(HONEST)).await?, [PAYMENT]);
     Ok(())
 }
+
+#[tokio::test]
+async fn what_a_source_showed_before_its_turn_counts_though_it_is_gone_by_then() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (net, mut kits) = (&stage.devnet, Vec::new());
+    stage.save_kit("old.json").await?;
+    for _ in 0..3 {
+        net.send(0, 1, 1).await;
+        kits.push(net.client(HONEST)?.exit_kit().await?);
+    }
+    stage.kill_nodes();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let (url, asked) =
+        (format!("http://{}", listener.local_addr()?), Arc::new(AtomicUsize::new(0)));
+    let (last, counted) = (kits[2].certificate.number(), asked.clone());
+    let answer = async move || axum::Json(kits.get(counted.fetch_add(1, SeqCst)).cloned());
+    let source = axum::Router::new().route("/v1/exit-kit", axum::routing::get(answer));
+    tokio::spawn(axum::serve(listener, source).into_future());
+
+    let exit =
+        format!("exit old.json --key head.key --fuel-key fuel.key --yes --ask-node {url},token");
+    let ledger_does = async {
+        stage.wait_for_dispute(0).await?;
+        wait_for(None, || async {
+            (asked.load(SeqCst) > 3).then_some(()).context("it has stopped asking")
+        })
+        .await?;
+        net.ledger_admin()?.mine(WINDOW_BLOCKS / 2).await?;
+        stage.see_dispute_through(last).await
+    };
+    let (left, ()) = tokio::try_join!(stage.result_of(&exit), ledger_does)?;
+    assert_eq!(left["amount"], "3");
+    Ok(())
+}

@@ -137,10 +137,7 @@ fn certificates_shown_after_the_close_earn_three_contests_from_mid_window_on() {
     let mut world = alone_with(&only_the_reserve());
     world.heads[0].members[1].own = Some(world.heads[0].best.clone());
     close_on_best(&mut world);
-    assert_eq!(
-        drip_certificates(&mut world),
-        [WINDOW / 2, WINDOW / 4, 3].map(|left| WINDOW - left + 1)
-    );
+    assert_eq!(drip_certificates(&mut world), [WINDOW / 2, 14, 3].map(|left| WINDOW - left + 1));
     world.run_until(1, World::are_all_settled);
 }
 
@@ -246,4 +243,31 @@ fn a_liars_certificate_does_not_use_up_the_turn_of_a_later_and_honest_one() {
         world.run_until(WINDOW, World::are_all_settled);
         world.assert_all_paid_by_best();
     }
+}
+
+#[test]
+fn what_is_shown_with_fourteen_blocks_left_outlasts_a_rollback_at_the_windows_end() {
+    let mut world = alone_with(&only_the_reserve());
+    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
+    close_on_best(&mut world);
+    for _ in 0..=WINDOW - 14 {
+        world.heads[0].certify();
+        world.step();
+    }
+    world.run(13);
+    world.roll_back(FINALITY_BLOCKS, Erased::Drop);
+    world.run_until(WINDOW, World::are_all_settled);
+    world.assert_all_paid_by_best();
+}
+
+#[test]
+fn small_entries_are_merged_for_a_contest_through_a_cheap_flood() {
+    let mut world = alone_with(&[testkit::terms().dispute_fee / 100; 600]);
+    close_on_best(&mut world);
+    world.ledger.set_flood(Flood { fee: 5, blocks: 100 });
+    world.ledger.mine();
+    world.heads[0].script.pay(0, 1, 500);
+    world.heads[0].certify();
+    world.run_until(WINDOW + 1, World::are_all_settled);
+    world.assert_all_paid_by_best();
 }
