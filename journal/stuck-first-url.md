@@ -9,4 +9,8 @@
 **Fix.** Before its first question, a client that expects a certain ledger asks all its URLs, and waits up to 3 s for the rest once one has answered. From then on it refuses what is behind. It asks again in the background, at most every 10 s,
 for wallets that run on. `exit` also refuses a view that is older than its certificate. **Cost:** a URL that hangs delays a command by 3 s.
 
+Another model tester found two routes left. Wallets, `receipt --verify` and `balance --on-ledger` expected no ledger, so they never asked the others; now they do.
+And a current URL that took 4 s to connect lost to the stuck one. `exit` now waits up to 12 s for every URL before it takes a head to be open (`a_caller_that_is_in_no_hurry_waits_for_a_slow_url`).
+Other commands can still be misled by that pair, into a refusal.
+
 **Test.** `a_first_url_that_is_stuck_is_not_believed_over_one_that_is_ahead`.

@@ -44,7 +44,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
     };
     if args.on_ledger {
-        return super::block_on(on_ledger(args.ledger.client()?, address.plain(), out));
+        return super::block_on(async {
+            on_ledger(args.ledger.client()?.as_found().await?, address.plain(), out).await
+        });
     }
     let client = args.node.client()?;
     let balance = super::block_on(async {

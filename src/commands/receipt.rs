@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
 use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId, reference_text};
+use headwater_ledger_net::Stamp;
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
@@ -76,7 +77,11 @@ fn verify(
     let verdict = match receipt.verify(manifest, None) {
         Err(BadReceipt::NeedsSettlement) => {
             let settled = super::block_on(async {
-                Ok(ledger.client()?.settled_header(manifest.head_id()).await?)
+                Ok(ledger
+                    .client()?
+                    .expecting(Stamp::known_from(manifest, None))
+                    .settled_header(manifest.head_id())
+                    .await?)
             });
             receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?.as_ref())
         }

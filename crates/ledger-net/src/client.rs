@@ -31,6 +31,8 @@ use crate::wire::{
 };
 use crate::{ConfigChange, Info, RolledBack};
 
+/// Longer than a connection may take.
+const SLOW_URL_PATIENCE: Duration = Duration::from_secs(12);
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
 /// A long poll that outlasts its wait by this much is on a dead connection.
 const POLL_GRACE: Duration = Duration::from_secs(5);
@@ -72,6 +74,18 @@ impl LedgerClient {
     /// than `least` or than an answer before it.
     pub fn expecting(&self, least: Stamp) -> Self {
         Self { endpoints: self.endpoints.expecting(least), ..self.clone() }
+    }
+
+    /// For a caller with no manifest: expects the ledger that answers first, at its furthest URL.
+    pub async fn as_found(&self) -> Answer<Self> {
+        let Info { ledger, final_height, .. } = self.info().await?;
+        Ok(self.expecting(Stamp { ledger, final_height }))
+    }
+
+    /// Waits even for slow URLs, so that no later answer is behind any. For a caller that is in no
+    /// hurry, and would be misled for good.
+    pub async fn hear_every_url(&self) {
+        self.endpoints.ask_each_for_its_stamp(SLOW_URL_PATIENCE).await;
     }
 
     /// Reads the `ca_file`, or the system's authorities, for all later connections of every clone.

@@ -143,21 +143,21 @@ impl Endpoints {
         if expected.begins_survey() {
             let all = self.by(Way::Fresh);
             ledger_thread().spawn(async move {
-                all.ask_each_for_its_stamp().await;
+                all.ask_each_for_its_stamp(SURVEY_GRACE).await;
                 expected.has_survey.send_replace(true);
             });
         }
         let _ = has_survey.wait_for(|has| *has).await;
     }
 
-    async fn ask_each_for_its_stamp(&self) {
+    pub async fn ask_each_for_its_stamp(&self, grace: Duration) {
         let ask = async |endpoint: Self| {
             let call = endpoint.first();
             call.send(call.request(Method::GET, "info").timeout(REPLY_TIMEOUT)).await.is_ok()
         };
         let mut answers: JoinSet<_> = self.each().map(ask).collect();
         while answers.join_next().await.is_some_and(|answer| !answer.unwrap_or(false)) {}
-        let _ = timeout(SURVEY_GRACE, async { while answers.join_next().await.is_some() {} }).await;
+        let _ = timeout(grace, async { while answers.join_next().await.is_some() {} }).await;
         answers.detach_all();
     }
 

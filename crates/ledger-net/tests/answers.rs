@@ -84,3 +84,24 @@ async fn blocks_stay_readable_though_a_head_pays_a_key_that_anyone_could_sign_fo
     assert_eq!(block.transactions[0].payouts[0].entry.address, address);
     assert!(ledger.client.head(head.id).await.unwrap().is_some());
 }
+
+#[tokio::test]
+async fn a_caller_that_is_in_no_hurry_waits_for_a_slow_url() {
+    let (stuck, current) = (Running::new().await, Running::new().await);
+    current.admin.mine(50).await.unwrap();
+    let slow = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let urls = format!("{},http://{}", stuck.client.url(), slow.local_addr().unwrap());
+    let far = current.client.url().replace("http://", "");
+    let (open, is_open) = tokio::sync::watch::channel(false);
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = slow.accept().await {
+            is_open.clone().wait_for(|is| *is).await.map(drop).unwrap();
+            let mut far = tokio::net::TcpStream::connect(&far).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let client = LedgerClient::new(&urls, None).unwrap().as_found().await.unwrap();
+    assert_eq!(client.info().await.unwrap().height, 0);
+    tokio::join!(client.hear_every_url(), async { open.send_replace(true) });
+    assert_eq!(client.info().await.unwrap().height, 50);
+}

@@ -91,8 +91,13 @@ impl Exit {
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
         // No later answer may be older than the certificate.
         self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
-        let mut forecast =
-            self.forecast_at(&self.views().look().await?, best).context(NOT_OPENED)?;
+        let mut view = self.views().look().await?;
+        // A URL that is stuck would hide a close. If there is none, there is no hurry.
+        if !view.shows_close() {
+            self.ledger.hear_every_url().await;
+            view = self.views().look().await?;
+        }
+        let mut forecast = self.forecast_at(&view, best).context(NOT_OPENED)?;
         if forecast.fuel < forecast.fees {
             // A view lists only the largest entries. The guard merges them, to reach the rest.
             let all = self.ledger.all_entries(&Address::owner_only(self.fuel.public())).await?;

@@ -21,7 +21,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::sentry::{NotStored, Sentry};
-use crate::tower::open_vault;
 use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 
 /// A member makes contact every second, so after this its connection is dead.
@@ -71,10 +70,6 @@ async fn contact(
     Extension(mut token): Extension<watch::Receiver<Token>>,
     upgrade: Upgrade,
 ) -> Response {
-    if let Err(why) = open_vault(&sentry).await {
-        return (StatusCode::SERVICE_UNAVAILABLE, format!("its disk fails: {why:#}"))
-            .into_response();
-    }
     let Some(slot) = connection.take_slot(&contacts) else {
         return (StatusCode::TOO_MANY_REQUESTS, "it has too many connections").into_response();
     };
@@ -108,6 +103,7 @@ async fn answer_contacts(
         }
         let Some(bytes) = newest else { continue };
         let (contact, sentry) = (decode::<Contact>(&bytes)?, sentry.clone());
+        sentry.glance_at(&contact);
         let reply =
             spawn_blocking(move || sentry.compare(&contact).map(|it| encode(&it.0))).await??;
         timeout(LONGEST_SILENCE, socket.send(Message::Binary(reply.into()))).await??;
@@ -119,6 +115,7 @@ async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (Status
         decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     let contact = Contact::of(certificate);
     let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
+    sentry.glance_at(&contact);
     let compared = spawn_blocking(move || sentry.compare(&contact)).await;
     let compared = compared.map_err(|_| unavailable("the watchtower is stopping".into()))?;
     match compared.map_err(|why| unavailable(format!("its disk fails: {why:#}")))? {

@@ -93,6 +93,13 @@ impl Sentry {
         Ok(self.vault.get_or_init(|| Mutex::new(vault)))
     }
 
+    /// Takes the certificate for the guard at once, if a write would not. Never blocks.
+    pub fn glance_at(&self, contact: &Contact) {
+        let is_free = self.vault.get().is_some_and(|vault| vault.try_lock().is_ok());
+        let offered = contact.memory.certificate().filter(|_| !is_free);
+        self.raise(offered.filter(|it| it.verify(&self.manifest).is_ok()));
+    }
+
     /// Blocks until all that `contact` adds is on disk. A watchtower that is not ready stores too.
     pub fn compare(&self, contact: &Contact) -> anyhow::Result<(Reply, Result<(), NotStored>)> {
         let mut vault = lock(self.open_vault()?);

@@ -101,7 +101,7 @@ async fn keep_folder_current(sentry: &Arc<Sentry>, kit_path: &Path) {
     }
 }
 
-pub(crate) async fn open_vault(sentry: &Arc<Sentry>) -> Result<()> {
+async fn open_vault(sentry: &Arc<Sentry>) -> Result<()> {
     let sentry = sentry.clone();
     spawn_blocking(move || sentry.open_vault().map(drop)).await?
 }

@@ -17,7 +17,7 @@ use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
-use headwater_ledger_net::LedgerClient;
+use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, fetch_rounds};
 use headwater_store::{Movement, MovementKind, Party, movements};
 use tokio::task::spawn_blocking;
@@ -60,6 +60,7 @@ impl Verifier {
     pub fn new(manifest: Manifest, ledger: Option<LedgerClient>, reads_all: bool) -> Self {
         let (head, (saved, settled, recent, scans, pace)) =
             (manifest.head_id(), Default::default());
+        let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
         Self { manifest, head, ledger, reads_all, saved, settled, recent, scans, pace }
     }
 

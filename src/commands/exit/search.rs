@@ -205,8 +205,9 @@ impl Search {
             let Some(shown) = source.shown.borrow().clone() else { return };
             let has_turn = source.raises.get() <= u8::from(is_second_half.get());
             let gain = payout(&shown).saturating_sub(payout(&self.best()));
-            let is_worth_it = gain > self.manifest.terms.dispute_fee;
-            if (has_turn || is_worth_it) && self.consider(shown).unwrap_or(false) && !is_worth_it {
+            if gain > self.manifest.terms.dispute_fee {
+                let _ = self.consider(shown);
+            } else if has_turn && self.consider(shown).unwrap_or(false) {
                 source.raises.update(|raises| raises + 1);
             }
         };

@@ -29,10 +29,15 @@ async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
 #[tokio::test]
 async fn a_watchtower_that_cannot_write_still_contests_and_is_not_ready() -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
-    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
-    tower.process.kill();
-    // With no room for any file, as on a full disk.
     let data = tower.folder.path().join("data");
+    wait_for_kit(&data, 0).await?;
+    let vault = std::fs::read(data.join("vault"))?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    let newest = stage.devnet.client(HONEST)?.exit_kit().await?.certificate;
+    tower.process.kill();
+    // It is behind, as a group's can be, and has no room for any file, as on a full disk.
+    std::fs::write(data.join("vault"), vault)?;
+    std::fs::remove_file(data.join("exit-kit.json"))?;
     let limit = format!(
         "ulimit -f 0; trap '' XFSZ; exec {BINARY} watch --json --manifest manifest.json --fuel-key fuel.key --data data --listen 127.0.0.1:0 --ledger {}",
         stage.devnet.plan().ledger_url()
@@ -44,8 +49,10 @@ async fn a_watchtower_that_cannot_write_still_contests_and_is_not_ready() -> Res
     let started: Value = serde_json::from_str(&lines.next_line().await?.context("it ended")?)?;
 
     let client = TowerClient::new(text(&started["url"]), &read_secret(&data.join("token"))?, None)?;
-    let refusal = client.connect().await.err().context("it answers its member")?;
-    assert!(refusal.to_string().contains("its disk fails"), "{refusal}");
+    assert!(client.best().await?.is_some_and(|best| best.number() < saved));
+    let mut connection = client.connect().await?;
+    connection.send(&Contact::of(newest.into())).await?;
+    assert!(connection.reply().await.is_err(), "it acknowledged what it could not write");
     stage.see_the_tower_alone_win(stale, saved).await
 }
 
