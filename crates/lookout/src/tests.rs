@@ -210,3 +210,18 @@ fn a_reply_to_an_old_query_cannot_hide_a_broken_finality() {
     see(&mut lookout, 1, &fork(40), 2).unwrap();
     assert!(lookout.is_finality_broken());
 }
+
+mod known_issues {
+    use super::*;
+
+    /// It shows just what a ledger shows that has paused and then goes on.
+    #[test]
+    #[should_panic(expected = "known issue: old blocks at the ledger's own pace give a lease")]
+    fn a_replay_at_the_ledgers_own_pace_gives_no_lease() {
+        let leases = show(&mut following(30), 30, 100, &[1000; 4]);
+        assert!(
+            leases.iter().all(Result::is_err),
+            "known issue: old blocks at the ledger's own pace give a lease"
+        );
+    }
+}
