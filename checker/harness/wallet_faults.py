@@ -58,8 +58,10 @@ class WalletFaults:
             options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
             status, _, errors = await cluster.try_cli(file.parent, "sweep", *options)
-            # An empty account cannot be marked as replaced. Its key is not used again here.
-            return status == 0 or "is empty, but" in errors
+            if "is empty, but" in errors:
+                # An empty account cannot be marked as replaced. Its key is not used again here.
+                return bool((await node.get(f"/v1/addresses/{old}/balance")).get("amount") == "0")
+            return status == 0
 
         await until("an account was swept to its new key", swept, SWEEP_PATIENCE_S)
         callers.formers[account].append(old)

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{Address, Output, TransferId};
-use headwater_wallet_engine::{Ending, Memo, Order, Refusal, Reply, Report, State, Unpaid};
+use headwater_wallet_engine::{Ending, IdHash, Memo, Order, Refusal, Reply, Report, State, Unpaid};
 
 use super::head::Head;
 use crate::{Paths, Verdict};
@@ -135,7 +135,16 @@ impl Books {
                 require!(W2, is_known, "{id} is said to have an order that nobody made");
                 return Ok(());
             }
-            Err(Refusal::Unlisted(_)) => {
+            Err(Refusal::Unlisted(address)) => {
+                let is_due = head.memos(**address).any(|memo| match memo {
+                    Memo::Earmarked { id: key, .. }
+                    | Memo::Cancelled(key)
+                    | Memo::TooLittle(key)
+                    | Memo::Stopped(key) => key == IdHash::of(id),
+                    Memo::Sweep { is_service: true, .. } | Memo::Repaid => is_command,
+                    _ => false,
+                });
+                require!(W3, is_due, "{id} is refused for an address that has not ended it");
                 paths.reach("wallet: an id is refused for an unlisted address");
                 return Ok(());
             }

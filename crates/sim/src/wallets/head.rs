@@ -140,6 +140,16 @@ impl Head {
         gone.any(|item| matches!(item.kind, ItemKind::Entry(coin) if Some(coin.id) == input))
     }
 
+    /// The memos in all that the address has spent.
+    pub fn memos(&self, address: Address) -> impl Iterator<Item = Memo> {
+        let outputs =
+            self.feeds.get(&address).into_iter().flatten().flat_map(|item| match &item.kind {
+                ItemKind::Spent { outputs, .. } => &outputs[..],
+                _ => &[],
+            });
+        outputs.filter_map(|output| Memo::in_reference(&output.reference))
+    }
+
     pub fn coins(&self, address: Address) -> Vec<Coin> {
         let own = self.entries.iter().filter(|(_, entry)| entry.address == address);
         own.map(|(&id, entry)| Coin { id, amount: entry.amount }).collect()
