@@ -1,7 +1,7 @@
 use headwater_format::Phase;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_guard::{RESERVE_DISPUTES, fuel_plan, reserve_amount};
-use headwater_ledger::{Erased, Flood, testkit};
+use headwater_ledger::{Erased, Flood, Rollback, testkit};
 
 use crate::world::{WINDOW, World};
 
@@ -254,8 +254,10 @@ fn what_is_shown_with_fourteen_blocks_left_outlasts_a_rollback_at_the_windows_en
         world.heads[0].certify();
         world.step();
     }
-    world.run(13);
-    world.roll_back(FINALITY_BLOCKS, Erased::Drop);
+    world.run(12);
+    let mut rollback = Rollback::new(FINALITY_BLOCKS, Erased::Drop);
+    rollback.fork.push(Vec::new());
+    world.ledger.roll_back(&rollback).unwrap();
     world.run_until(WINDOW, World::are_all_settled);
     world.assert_all_paid_by_best();
 }
