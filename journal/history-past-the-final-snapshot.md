@@ -7,5 +7,3 @@
 **Fix.** The member takes back what lies above a final `Settle`, and the node lowers it.
 
 **Test.** `what_was_announced_above_the_final_snapshot_is_taken_back_once`.
-
-**Still open.** If the log and the checkpoints no longer reach that snapshot, the node stays `closing`. `headwater claim --data` rebuilds it from history, and the node does not.

@@ -4,8 +4,8 @@
 //! rules again, and enough to move the same entries in the same order.
 
 use headwater_format::{
-    AppliedRound, EntryId, EventKind, Header, Page, PublicKey, Transfer, Venue, check_shape,
-    check_spend,
+    AppliedRound, EntryId, EventKind, Header, Manifest, Page, PublicKey, Transfer, Venue,
+    check_shape, check_spend,
 };
 
 use crate::State;
@@ -35,6 +35,11 @@ impl Pages {
 
     pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
         self.book.page_of(owner)
+    }
+
+    /// It can be read, but must run no round: history lacks what the head's rules need.
+    pub fn into_final_state(self, manifest: &Manifest, hash_seed: u64) -> State {
+        State { header: self.header, book: self.book, ..State::new(manifest, hash_seed) }
     }
 
     /// False if the round does not follow on, or gives another header. That spoils the pages.

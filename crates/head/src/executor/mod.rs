@@ -103,6 +103,7 @@ impl Executor {
         checkpoint: u64,
         only_certified: bool,
         can_fetch: bool,
+        settled: Option<u64>,
         out: &mut Outbox,
     ) {
         // No round can be on its way to the log at a start, and the disk may hang.
@@ -121,6 +122,7 @@ impl Executor {
                 checkpoint,
                 only_certified,
                 gives_up_on_files,
+                settled,
             });
         }
     }

@@ -9,7 +9,7 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
     Certificate, CheckpointRef, DepositId, Entry, Hash, Manifest, Round, RoundInputs,
 };
-use headwater_state::{State, recall_checks};
+use headwater_state::{Pages, State, recall_checks};
 use headwater_store::Database;
 
 use crate::message::MAX_LISTED_CERTIFICATES;
@@ -95,6 +95,28 @@ pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loa
     let loaded = load_through(from, anchor)?;
     troubles.extend(loaded.troubles);
     Ok(Loaded { needs_rebase: true, troubles, ..loaded })
+}
+
+/// For a head that has settled on snapshot `last`. If the checkpoints and the log have all been cut
+/// past that, as when an old exit kit has won, history still leads there.
+pub(crate) fn load_final(from: Source, last: u64, certified: u64) -> io::Result<Loaded> {
+    let loaded = load(from, last, certified)?;
+    let first = loaded.state.header().number + 1;
+    if first > last || [first, last].into_iter().any(|it| from.db.applied_round(it).is_err()) {
+        return Ok(loaded);
+    }
+    let mut pages = Pages::from(loaded.state);
+    if !(first..=last).all(|it| from.db.applied_round(it).is_ok_and(|round| pages.run(&round))) {
+        drop(pages);
+        return load(from, last, certified);
+    }
+    let (certificates, approved, uncertified) = Default::default();
+    Ok(Loaded {
+        state: pages.into_final_state(from.manifest, from.hash_seed),
+        log_end: LogEnd { certified: last, certificates, approved, uncertified },
+        needs_rebase: from.db.rounds() != (last + 1..last + 1),
+        ..loaded
+    })
 }
 
 /// The state after round `through`, or as near below it as the store allows.

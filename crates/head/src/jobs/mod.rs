@@ -107,6 +107,8 @@ pub(crate) enum Task {
         checkpoint: u64,
         only_certified: bool,
         gives_up_on_files: bool,
+        /// The snapshot on which the head has finally settled.
+        settled: Option<u64>,
     },
     Serve {
         peer: Option<usize>,
@@ -281,10 +283,16 @@ impl Job {
                 checkpoint,
                 only_certified,
                 gives_up_on_files,
+                settled,
             } => {
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed, gives_up_on_files };
-                Finished::Loaded(load::load(from, through, checkpoint).map(Box::new))
+                let loaded =
+                    match settled.filter(|&last| last <= through || db.rounds().start > last) {
+                        Some(last) => load::load_final(from, last, checkpoint),
+                        None => load::load(from, through, checkpoint),
+                    };
+                Finished::Loaded(loaded.map(Box::new))
             }
             Task::Serve { peer, link, asked } => {
                 Finished::Served { peer, link, asked, found: fetch::find(db, asked) }

@@ -28,8 +28,15 @@ impl Member {
         let checkpoint = checkpoint.max(keeper.catch_up.groups_checkpoint());
         // A follower's uncertified rounds may be replaced at any moment, also while they are read.
         let only_certified = self.role.voter().is_none();
-        let can_fetch = keeper.can_fetch();
-        keeper.executor.load_if_wanted(checkpoint, only_certified, can_fetch, &mut keeper.out);
+        let (can_fetch, last) = (keeper.can_fetch(), keeper.ledger.final_certificate());
+        let settled = last.map(|last| last.number());
+        keeper.executor.load_if_wanted(
+            checkpoint,
+            only_certified,
+            can_fetch,
+            settled,
+            &mut keeper.out,
+        );
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
             return self.on_behind();
         }

@@ -442,6 +442,23 @@ mod tests {
     }
 
     #[test]
+    fn rounds_are_cut_at_the_last_certificate_before_a_run_that_no_honest_log_has() {
+        let (config, mut head) = two_members();
+        let (mut catch_up, certificate) =
+            (CatchUp::new(Arc::new(Identity::new(&config))), Arc::new(head.certify()));
+        let round = |number| {
+            let (parcels, events, forged) = Default::default();
+            let inputs = headwater_format::RoundInputs { number, parcels, events, forged };
+            let header = headwater_format::Header { number, ..certificate.header.clone() };
+            let certificate = [64, 192, 400].contains(&number).then(|| certificate.clone());
+            (crate::message::FetchedRound { header, inputs, certificate }, Vec::new())
+        };
+        let mut rounds = (1..=400).map(round).collect();
+        catch_up.cut_if_stripped(&mut rounds, 0);
+        assert_eq!(rounds.len(), 192);
+    }
+
+    #[test]
     fn false_rounds_count_against_their_own_source_and_not_the_next() {
         for was_passed_over in [false, true] {
             let mut catch_up = CatchUp::new(Arc::new(Identity::new(&two_members().0)));

@@ -112,15 +112,4 @@ mod known_issues {
         };
         assert!(script().unwrap().is_none(), "known issue: it needs a restart");
     }
-
-    /// As a node must, when the head settles on an exit kit that old.
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_snapshot_from_before_the_log_is_loaded_from_history() {
-        let world = with_checkpoint().unwrap();
-        let db = world.nodes[0].db().unwrap();
-        let old = db.rounds().start / 2;
-        let state = headwater_head::load_state(db, &world.heads[0].cast.manifest, 0, old).unwrap();
-        assert!(state.header().number == old, "known issue: only checkpoints and the log are used");
-    }
 }

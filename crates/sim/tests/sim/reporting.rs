@@ -1,8 +1,11 @@
 //! What a member has told stays told, and its status says no more than it knows.
 
+use std::sync::Arc;
+
 use headwater_format::{Answer, Rejection};
-use headwater_head::{Condition, Reply, Request};
+use headwater_head::{Condition, Config, Effect, Event, Incarnation, Member, Now, Reply, Request};
 use headwater_sim::{Fault, Setup, Verdict, World};
+use headwater_store::Summary;
 
 use crate::mutants::assert_script_catches;
 use crate::refusals::{parent_and_child, send_until_pending};
@@ -105,5 +108,53 @@ fn a_settled_head_and_who_closed_it_are_known_after_a_restart_with_no_ledger_and
     let status = world.status_of(0)?;
     let closers: Vec<_> = status.closed_by.iter().map(|it| it.member).collect();
     assert_eq!((status.condition, closers), (Condition::Settled, vec![1]));
+    Ok(())
+}
+
+/// The world would rightly call the old kit's win a loss, so this member runs beside it.
+#[test]
+fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history() -> Verdict {
+    let mut world = funded()?;
+    world.trade(5)?;
+    let old = Arc::new(world.heads[0].model.certificates[&world.saved()].clone());
+    let entries = world.heads[0].model.last_saved().entries.len() as u64;
+    while world.nodes[0].db().is_some_and(|db| db.rounds().start <= old.number() + 1) {
+        world.trade(30)?;
+    }
+    let (head, disk) = (&world.heads[0], Arc::new(world.nodes[0].disk.copy()));
+    let (firm, now) = (&head.cast.firms[0], Now::default());
+    // The second start finds the log that the first has left.
+    for _ in 0..2 {
+        let (mut log, db, facts) =
+            headwater_store::open(disk.clone(), head.id, world.setup.store).expect("it opens");
+        let config = Config {
+            manifest: head.cast.manifest.clone(),
+            head_key: firm.head.clone(),
+            fuel_key: firm.fuel.clone(),
+            incarnation: Incarnation::new(head.id, 0, 0, &firm.head),
+            has_tower: false,
+            tuning: world.setup.tuning,
+        };
+        let facts = Summary { closing: true, settled: Some(old.clone()), ..facts };
+        let (mut member, mut records) = (Member::new(config, facts, now), 0);
+        for _ in 0..20 {
+            for effect in member.poll(now) {
+                match effect {
+                    Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
+                    Effect::Append(record) => {
+                        log.append(&[record]).expect("it has room");
+                        records += 1;
+                        member.handle(now, Event::Durable { records });
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let status = member.status();
+        assert_eq!(
+            (status.condition, status.saved, status.entries),
+            (Condition::Settled, old.number(), entries)
+        );
+    }
     Ok(())
 }

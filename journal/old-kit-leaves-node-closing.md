@@ -1,0 +1,11 @@
+# After an exit on an old kit, every node stayed `closing`
+
+**Found by** a model tester, on real processes: the head had settled two checkpoints back, and no node gave a statement, a balance or an outside owner's page.
+
+**Cause.** The state was loaded only from checkpoints and the log, which had been cut past that snapshot.
+
+**Fix.** The final state is then rebuilt from history, as `headwater claim` does. It runs no further round, so it needs none of what history lacks.
+
+**Test.** `a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history`.
+
+**Cost.** Each start of such a node replays its history from the first round. If that has expired, it still stays `closing`.
