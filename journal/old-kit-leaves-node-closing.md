@@ -5,6 +5,7 @@
 **Cause.** The state was loaded only from checkpoints and the log, which had been cut past that snapshot.
 
 **Fix.** The final state is then rebuilt from history, as `headwater claim` does. It runs no further round, so it needs none of what history lacks.
+The node then settled, but statements still failed: history keeps only some certificates. So the final round is served with the one that the ledger settled on.
 
 **Test.** `a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history`.
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::{io, ops::Range};
 
@@ -40,6 +41,8 @@ pub(crate) struct Shared {
     pub open_logs: OpenFiles,
     pub open_indexes: OpenFiles,
     pub upkeep_due: AtomicBool,
+    /// What the head has settled on.
+    pub last: OnceLock<Arc<Certificate>>,
     /// Held for the whole of an upkeep.
     pub upkeeping: Mutex<()>,
 }
@@ -117,6 +120,7 @@ impl Database {
             open_logs: OpenFiles::default(),
             open_indexes: OpenFiles::default(),
             upkeep_due: AtomicBool::new(true),
+            last: OnceLock::new(),
             upkeeping: Mutex::default(),
         };
         Ok(Self { shared: Arc::new(shared) })

@@ -62,6 +62,7 @@ impl Log {
         };
         let failure = failure.map(|error| (error.kind(), error.to_string()));
         let (writer, cached) = Default::default();
+        facts.settled.iter().for_each(|last| _ = db.shared.last.set(last.clone()));
         Self { db, head, facts, carried, next_round, certified, writer, cached, failure }
     }
 
@@ -118,6 +119,9 @@ impl Log {
         writer.has_records = true;
         let carried = self.facts.skipped.clone();
         self.facts.apply(record);
+        if let Record::Settled(last) = record {
+            let _ = self.db.shared.last.set(last.clone());
+        }
         if let Record::Skipped { transfers, .. } = record {
             self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use headwater_format::{Answer, Rejection};
 use headwater_head::{Condition, Config, Effect, Event, Incarnation, Member, Now, Reply, Request};
 use headwater_sim::{Fault, Setup, Verdict, World};
-use headwater_store::Summary;
+use headwater_store::Record;
 
 use crate::mutants::assert_script_catches;
 use crate::refusals::{parent_and_child, send_until_pending};
@@ -123,6 +123,9 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
     }
     let (head, disk) = (&world.heads[0], Arc::new(world.nodes[0].disk.copy()));
     let (firm, now) = (&head.cast.firms[0], Now::default());
+    let opened = headwater_store::open(disk.clone(), head.id, world.setup.store);
+    let ending = [Record::Closing, Record::Settled(old.clone())];
+    opened.and_then(|(mut log, ..)| log.append(&ending)).expect("it opens");
     // The second start finds the log that the first has left.
     for _ in 0..2 {
         let (mut log, db, facts) =
@@ -135,7 +138,6 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
             has_tower: false,
             tuning: world.setup.tuning,
         };
-        let facts = Summary { closing: true, settled: Some(old.clone()), ..facts };
         let (mut member, mut records) = (Member::new(config, facts, now), 0);
         for _ in 0..20 {
             for effect in member.poll(now) {
@@ -150,6 +152,8 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
                 }
             }
         }
+        let served = db.applied_round(old.number()).expect("history has it").certificate;
+        assert_eq!(served.as_ref(), Some(&*old));
         let status = member.status();
         assert_eq!(
             (status.condition, status.saved, status.entries),

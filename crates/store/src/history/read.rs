@@ -93,6 +93,12 @@ impl Database {
         if let Some(certificate) = self.logged_certificate(number)? {
             return Ok(Some(certificate));
         }
+        // History keeps only some certificates, and no later one may vouch for the final snapshot.
+        if let Some(last) = self.shared.last.get().filter(|last| last.number() == number)
+            && self.saved_header(number)? == last.header
+        {
+            return Ok(Some(Certificate::clone(last)));
+        }
         let place = Place::new(number, 0);
         Ok(match self.source(number, 0)? {
             Source::Log(_) => None,
