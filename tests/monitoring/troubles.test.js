@@ -22,7 +22,20 @@ async function startHead(context, size, ...options) {
     await Promise.all(restarted.map((stop) => stop()));
     await net.stop();
   });
+  const restart = async (probe) => {
+    process.kill(me.pid, "SIGKILL");
+    while (await isUp(me)) await pause();
+    const node = spawn(process.env.HEADWATER_BIN, ["node", me.config_file], { stdio: "ignore" });
+    const exited = once(node, "exit");
+    me.pid = node.pid;
+    restarted.push(() => (node.kill("SIGKILL"), exited));
+    while (!(await isUp(me, probe))) {
+      assert.equal(node.exitCode, null);
+      await pause();
+    }
+  };
   return {
+    restart,
     members: net.members,
     ledger: { pid: net.ledger_pid },
     me,
@@ -32,16 +45,7 @@ async function startHead(context, size, ...options) {
     /** Starts the first member again, with its configuration edited. */
     async reconfigure(edit) {
       writeFileSync(me.config_file, edit(readFileSync(me.config_file, "utf8")));
-      process.kill(me.pid, "SIGKILL");
-      while (await isUp(me)) await pause();
-      const node = spawn(process.env.HEADWATER_BIN, ["node", me.config_file], { stdio: "ignore" });
-      const exited = once(node, "exit");
-      me.pid = node.pid;
-      restarted.push(() => (node.kill("SIGKILL"), exited));
-      while (!(await isUp(me, "readyz"))) {
-        assert.equal(node.exitCode, null);
-        await pause();
-      }
+      await restart("readyz");
     },
   };
 }
@@ -158,6 +162,20 @@ test("a lost ledger is no firm's fault, and a close is followed to its end", asy
   await headwater("ledger", "mine", "20", ...admin);
   await sees(page, "#headline", /^Settled$/);
   await sees(page, "#explanation", why);
+});
+
+test("a node that restarts while the ledger is down blames no firm", async (context) => {
+  const { ledger, me, overview, restart } = await startHead(context, 3);
+  const [page, all] = [await open(context, me.status_page), await overview()];
+  await whilePaused(ledger, async () => {
+    await restart();
+    await sees(page, "#ledger", "No answer");
+    await sees(page, "#headline", /: the main ledger is lost$/);
+    assert.doesNotMatch(await textOf(page, "#verdict"), /owe|awaited|not yet open/);
+    await sees(all, "tr[data-tone=bad]", "the main ledger is lost");
+    assert.equal(await textOf(all, "td:nth-child(3)"), "");
+  });
+  await sees(page, "#headline", /^Saving$/);
 });
 
 test("a failing history store and low fuel are in the headline and the row", async (context) => {

@@ -43,3 +43,13 @@ async fn a_countdown_is_never_shown_beside_a_plain_saving() {
     let summary = status.summary();
     assert!(summary.countdown.is_some() && summary.headline.contains("counts down"), "{summary:?}");
 }
+
+#[tokio::test]
+async fn a_peers_countdown_is_shown_by_a_node_that_has_not_reached_the_ledger() {
+    let net = Net::funded(spec(2)).await;
+    let mut status = net.client(member(0)).unwrap().status().await.unwrap();
+    let report = json!({ "member": 1, "can_vote": true, "owed": [], "closes_in_blocks": 9 });
+    status.member.peer_reports = vec![serde_json::from_value(report).unwrap()];
+    status.member.ledger = None;
+    assert_eq!(status.summary().countdown.unwrap().title, "Member 1 closes the head in 9 blocks");
+}

@@ -210,16 +210,19 @@ impl NodeStatus {
     }
 
     fn countdown(&self) -> Option<Countdown> {
-        let (status, ledger) = (&self.member, self.member.ledger.as_ref()?);
-        let left = |blocks| blocks_and_time(blocks, ledger.block_ms);
-        let window = ledger.window_blocks_left;
+        let (status, ledger) = (&self.member, self.member.ledger.as_ref());
+        let left = |blocks| match ledger {
+            Some(ledger) => blocks_and_time(blocks, ledger.block_ms),
+            None => words::blocks(blocks),
+        };
+        let window = ledger.and_then(|ledger| ledger.window_blocks_left);
         let (tone, title, note) = match (window, status.soonest_close()) {
             (Some(blocks), _) if self.has_lost_ledger() => (
                 Tone::Bad,
                 format!(
                     "The contest window had {} left, {} ago",
                     left(blocks),
-                    duration(ledger.lag_ms)
+                    duration(ledger.map_or(0, |ledger| ledger.lag_ms))
                 ),
                 "It may be running out unseen.".to_owned(),
             ),
@@ -242,7 +245,7 @@ impl NodeStatus {
                 format!(
                     "If the stall ends, the head stays open. Only its own operator can postpone \
                      that.{}",
-                    (ledger.closes_in_blocks)
+                    (ledger.and_then(|ledger| ledger.closes_in_blocks))
                         .map(|own| format!(" This member would close in {}.", left(own)))
                         .unwrap_or_default()
                 ),

@@ -10,9 +10,12 @@ pub fn duration(ms: u64) -> String {
     }
 }
 
-pub fn blocks_and_time(blocks: u64, block_ms: u64) -> String {
-    let noun = if blocks == 1 { "block" } else { "blocks" };
-    format!("{blocks} {noun} (about {})", duration(blocks.saturating_mul(block_ms)))
+pub(super) fn blocks(count: u64) -> String {
+    format!("{count} {}", if count == 1 { "block" } else { "blocks" })
+}
+
+pub fn blocks_and_time(count: u64, block_ms: u64) -> String {
+    format!("{} (about {})", blocks(count), duration(count.saturating_mul(block_ms)))
 }
 
 pub(super) fn listed(items: &[String]) -> String {
