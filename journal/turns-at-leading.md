@@ -15,6 +15,10 @@ for ever. In an idle head no round comes.
 If every peer answers pings and the head still stalls, the fault may be the leader's machine in some way that it cannot see. So each other node
 leads for an eighth of the stall limit before the close. Those turns come before the limit, and delay nothing.
 
+A tester then showed that a last turn could go to a follower with no path to the peer. All turns were then used up, so it kept the lead, and closed a
+head whose stall had ended. Now only a node that reaches every peer gets one. As a path can break meanwhile, the two kinds of turn are counted
+apart, so a node may have two in one stall. `no_last_turn_goes_to_a_node_that_lacks_a_path` shows it.
+
 We first logged the turn in the poll after the hand-over. No entry follows the word to take over, so the heir never got it, and two nodes
 passed the lead back and forth.
 

@@ -308,7 +308,7 @@ impl Calls {
                 return false;
             }
             self.open_bytes -= bytes.len();
-            let is_kept = self.recalls.keep_answer(ticket, bytes, *told);
+            let is_kept = self.recalls.keep_answer(ticket, bytes, *is_pending || *sends > 1, *told);
             self.open.remove(&ticket);
             !is_kept
         });

@@ -6,6 +6,7 @@ use headwater_mutants::mutant;
 
 use crate::consensus::{Consensus, Seat};
 use crate::dispatch::Dispatch;
+use crate::health::Health;
 use crate::mates::Mates;
 use crate::pair::NodeId;
 use crate::timing::{
@@ -35,6 +36,11 @@ pub(crate) enum Turn {
     ForPath(Seat),
     /// Every peer answers, and yet the head will soon be closed. The fault may be this machine's.
     BeforeClose(Seat),
+}
+
+/// What the log calls a node's turn [before a close](Turn::BeforeClose). One for a path is its id.
+pub(crate) fn last_turn_of(node: NodeId) -> u64 {
+    !node.0
 }
 
 /// How long the faster follower has lately taken to acknowledge an entry.
@@ -131,7 +137,7 @@ impl Handover {
         }
     }
 
-    /// While the same work waits, each node gets one turn at most.
+    /// While the same work waits, each node gets one turn of each kind at most.
     pub fn next_turn(
         &mut self,
         outlook: &Outlook,
@@ -142,21 +148,26 @@ impl Handover {
         if outlook.is_closing || mutant("never-hand-over") {
             return Turn::None;
         }
-        let had_turn =
-            |node: NodeId| outlook.turns.contains(&node.0) && !mutant("hand-over-for-ever");
+        // A node's path may break during its last turn, so the two kinds are counted apart.
+        let has = |turn: u64| outlook.turns.contains(&turn) && !mutant("hand-over-for-ever");
+        let had_turn = |node| has(if self.silent == 0 { last_turn_of(node) } else { node.0 });
+        let needed = if mutant("give-a-cut-node-its-last-turn") { 0 } else { outlook.linked_peers };
+        let reaches_all = |it: Health| match self.silent {
+            0 => it.paths & needed == needed,
+            silent => it.peers & silent == silent,
+        };
         let may_try = |seat, trouble: Option<NodeTrouble>| {
             trouble.is_none_or(|it| it == NodeTrouble::SlowDisk)
                 && mates.id(seat).is_some_and(|it| !had_turn(it))
-                && mates.health(seat).is_some_and(|it| it.peers & self.silent == self.silent)
+                && mates.health(seat).is_some_and(reaches_all)
         };
         let heir = best(consensus, mates, may_try);
+        let is_my_turn = [mates.my_id().0, last_turn_of(mates.my_id())].into_iter().any(has);
         let reached_since_us = self.reached_since_us.unwrap_or(out.now_us());
         self.reached_since_us = heir.and(Some(reached_since_us)).filter(|_| self.silent != 0);
         match (heir, outlook.stall_blocks_left) {
             (Some(seat), _) if self.silent != 0 => self.turn_for_path(seat, outlook, out),
-            (_, Some(_))
-                if had_turn(mates.my_id()) && !out.is_due(self.leads_since_us + TURN_LENGTH_US) =>
-            {
+            (_, Some(_)) if is_my_turn && !out.is_due(self.leads_since_us + TURN_LENGTH_US) => {
                 Turn::Soon
             }
             (Some(seat), Some(left)) if !mutant("close-without-turns") => {

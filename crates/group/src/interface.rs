@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use headwater_format::{Answer, Certificate, Hash};
 use headwater_head::{self as head, Incarnation, LinkId, Reply, Request, Status, Target, Ticket};
 use headwater_store::Record;
@@ -144,6 +145,7 @@ pub(crate) enum Body {
     Recall {
         ticket: Ticket,
         request: Request,
+        bytes: Option<Bytes>,
     },
     Answers(Vec<(Ticket, Answer)>),
     Reply {

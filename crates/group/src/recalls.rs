@@ -1,11 +1,13 @@
 //! Answers that a lack of history has left open, while a node with more looks in its own.
 //!
-//! A final answer is true wherever it comes from. Any other leaves the first one standing.
+//! A final answer is true wherever it comes from. Any other can only show that history is not gone.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use headwater_format::{Answer, Refusal, Transfer};
-use headwater_head::{Effect, Reply, Request, Ticket};
+use headwater_head::{Effect, Failure, Reply, Request, Ticket};
+use headwater_mutants::mutant;
 
 use crate::deadlines::Deadlines;
 use crate::dispatch::Dispatch;
@@ -14,7 +16,10 @@ use crate::timing::RECALL_US;
 struct Recall {
     request: Request,
     answer: Answer,
-    is_for_transfer: bool,
+    /// None for a read. With them, history can show who has spent an input.
+    bytes: Option<Bytes>,
+    /// A leader may have taken the transfer, so it must be neither refused nor given up on.
+    is_owed: bool,
 }
 
 #[derive(Default)]
@@ -26,16 +31,25 @@ pub(crate) struct Recalls {
 
 impl Recalls {
     /// False if the answer to this transfer can be told as it is.
-    pub fn keep_answer(&mut self, ticket: Ticket, bytes: &[u8], answer: Answer) -> bool {
+    pub fn keep_answer(
+        &mut self,
+        ticket: Ticket,
+        bytes: &Bytes,
+        is_owed: bool,
+        answer: Answer,
+    ) -> bool {
         let decoded = lacks_history(answer).then(|| Transfer::decode_with_id(bytes).ok());
         let Some((id, _)) = decoded.flatten() else { return false };
-        self.keep(ticket, Recall { request: Request::Lookup { id }, answer, is_for_transfer: true })
+        self.keep(
+            ticket,
+            Recall { request: Request::Lookup { id }, answer, bytes: Some(bytes.clone()), is_owed },
+        )
     }
 
     /// Likewise.
     pub fn keep_reply(&mut self, ticket: Ticket, request: &Request, reply: &Reply) -> bool {
         let (&Reply::Lookup(answer) | &Reply::Receipt(Err(answer))) = reply else { return false };
-        let recall = || Recall { request: request.clone(), answer, is_for_transfer: false };
+        let recall = || Recall { request: request.clone(), answer, bytes: None, is_owed: false };
         lacks_history(answer) && self.keep(ticket, recall())
     }
 
@@ -49,19 +63,21 @@ impl Recalls {
         !self.unasked.is_empty()
     }
 
-    pub fn take_unasked(&mut self, now_us: u64) -> Vec<(Ticket, Request)> {
+    pub fn take_unasked(&mut self, now_us: u64) -> Vec<(Ticket, Request, Option<Bytes>)> {
         self.unasked.iter().for_each(|&ticket| self.deadlines.add(ticket, now_us + RECALL_US));
-        self.unasked.drain(..).map(|ticket| (ticket, self.open[&ticket].request.clone())).collect()
+        let asked = self.unasked.drain(..).map(|ticket| (ticket, &self.open[&ticket]));
+        asked.map(|(ticket, it)| (ticket, it.request.clone(), it.bytes.clone())).collect()
     }
 
     pub fn end_overdue(&mut self, out: &mut Dispatch) {
         while let Some(ticket) = self.deadlines.pop(|it| self.open.get(&it).and(Some(0)), out) {
-            self.end(ticket, None, out);
+            self.end(ticket, Some(Reply::Failed(Failure::Behind)), out);
         }
     }
 
+    /// With None if no node has more history.
     pub fn end(&mut self, ticket: Ticket, found: Option<Reply>, out: &mut Dispatch) {
-        let Some(Recall { request, answer, is_for_transfer }) = self.open.remove(&ticket) else {
+        let Some(Recall { request, answer, bytes, is_owed }) = self.open.remove(&ticket) else {
             return;
         };
         let answer = match found {
@@ -69,10 +85,15 @@ impl Recalls {
                 return out.pass_on(Effect::Reply { ticket, reply });
             }
             Some(Reply::Lookup(found) | Reply::Receipt(Err(found))) if found.is_final() => found,
-            _ => answer,
+            _ if answer != Answer::Forgotten || is_owed || mutant("heed-only-final-recalls") => {
+                answer
+            }
+            Some(Reply::Lookup(found) | Reply::Receipt(Err(found))) if found.is_unsure() => found,
+            Some(_) => Answer::Refused(Refusal::NotHereYet),
+            None => answer,
         };
         out.pass_on(match request {
-            _ if is_for_transfer => Effect::Answers(vec![(ticket, answer)]),
+            _ if bytes.is_some() => Effect::Answers(vec![(ticket, answer)]),
             Request::Receipt { .. } => Effect::Reply { ticket, reply: Reply::Receipt(Err(answer)) },
             _ => Effect::Reply { ticket, reply: Reply::Lookup(answer) },
         });

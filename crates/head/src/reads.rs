@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use headwater_format::{Answer, Hold, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
 
@@ -29,6 +30,8 @@ const RECORDS_PER_JOB: usize = 4_000;
 struct Read {
     ticket: Ticket,
     request: Request,
+    /// Of the transfer that it asks about, if the asker has them.
+    bytes: Option<Bytes>,
     arrived_us: u64,
     /// The round on which it was evaluated, and what it found.
     value: Option<(u64, ReadValue)>,
@@ -38,6 +41,11 @@ struct Read {
 }
 
 impl Read {
+    fn new(ticket: Ticket, request: Request, arrived_us: u64) -> Self {
+        let (bytes, value, has_passed_barrier, may_lack_skipped) = Default::default();
+        Self { ticket, request, bytes, arrived_us, value, has_passed_barrier, may_lack_skipped }
+    }
+
     /// The transfer that it asks history about, if it does.
     fn transfer(&self) -> Option<TransferId> {
         match self.request {
@@ -161,27 +169,27 @@ impl Reads {
         self.acceptances.push((ticket, out.appended()));
     }
 
-    /// A look-up that `has_passed_barrier` at another node gets whatever history says.
-    pub fn on_read(
+    pub fn on_read(&mut self, ticket: Ticket, request: Request, from: Sources, out: &mut Outbox) {
+        self.admit(Read::new(ticket, request, out.now_us()), from, out);
+    }
+
+    /// A look-up that has passed the barrier at another node gets whatever history says.
+    pub fn on_recall(
         &mut self,
         ticket: Ticket,
         request: Request,
-        has_passed_barrier: bool,
+        bytes: Option<Bytes>,
         from: Sources,
         out: &mut Outbox,
     ) {
+        let read = Read::new(ticket, request, out.now_us());
+        self.admit(Read { bytes, has_passed_barrier: true, ..read }, from, out);
+    }
+
+    fn admit(&mut self, read: Read, from: Sources, out: &mut Outbox) {
         if self.waiting.len() + self.looking_up.len() >= MAX_WAITING_READS {
-            return out.reply(ticket, Reply::Failed(Failure::Busy));
+            return out.reply(read.ticket, Reply::Failed(Failure::Busy));
         }
-        let (arrived_us, value) = (out.now_us(), None);
-        let read = Read {
-            ticket,
-            request,
-            arrived_us,
-            value,
-            has_passed_barrier,
-            may_lack_skipped: false,
-        };
         // A final answer needs no barrier, so history is asked first.
         match read.transfer() {
             Some(id) => self.look_up(read, id, from, out),
@@ -270,7 +278,7 @@ impl Reads {
         read.may_lack_skipped = from.may_lack_skipped;
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
         let (bytes, skipped) = from.promised.find(&id).unzip();
-        let skipped = skipped.flatten();
+        let (bytes, skipped) = (bytes.or(read.bytes.clone()), skipped.flatten());
         let lookup = Lookup { id, bytes, skipped, at: from.evidence.horizon, holds };
         self.lookups_made += 1;
         self.looking_up.insert(self.lookups_made, read);

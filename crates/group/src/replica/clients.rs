@@ -1,5 +1,6 @@
 //! Any node takes any request: each goes to the node that can answer it, and its answer comes back.
 
+use bytes::Bytes;
 use headwater_format::Answer;
 use headwater_head::{self as head, Failure, GroupNews, LinkId, Reply, Request, Status, Ticket};
 use headwater_mutants::mutant;
@@ -124,13 +125,18 @@ impl Replica {
                 _ => None,
             };
             let from = answerer.unwrap_or(own).1.history_from;
-            let keeper = nodes().min_by_key(|(_, it)| it.history_from);
+            // The two histories must leave nothing between them.
+            let keeper = nodes()
+                .filter(|(_, it)| it.certified + 1 >= from)
+                .min_by_key(|(_, it)| it.history_from);
             let keeper =
                 keeper.filter(|(_, it)| it.history_from < from && !mutant("ask-one-history"));
-            for (ticket, request) in self.calls.recalls.take_unasked(self.now.mono_us) {
+            for (ticket, request, bytes) in self.calls.recalls.take_unasked(self.now.mono_us) {
                 match keeper {
-                    Some((Some(link), _)) => self.out.send(link, Body::Recall { ticket, request }),
-                    Some((None, _)) => self.recall(None, ticket, request),
+                    Some((Some(link), _)) => {
+                        self.out.send(link, Body::Recall { ticket, request, bytes })
+                    }
+                    Some((None, _)) => self.recall(None, ticket, request, bytes),
                     None => self.calls.recalls.end(ticket, None, &mut self.out),
                 }
             }
@@ -138,9 +144,15 @@ impl Replica {
         self.calls.recalls.end_overdue(&mut self.out);
     }
 
-    pub(super) fn recall(&mut self, origin: Origin, ticket: Ticket, request: Request) {
+    pub(super) fn recall(
+        &mut self,
+        origin: Origin,
+        ticket: Ticket,
+        request: Request,
+        bytes: Option<Bytes>,
+    ) {
         let ticket = self.callers.admit_recall(origin, ticket);
-        self.tell(GroupNews::Recall { ticket, request });
+        self.tell(GroupNews::Recall { ticket, request, bytes });
         self.out.wake_by(0);
     }
 

@@ -273,7 +273,9 @@ impl Replica {
                 self.on_sign_of_life(seat);
                 self.on_forwarded(link, term, calling);
             }
-            Body::Recall { ticket, request } => self.recall(Some(link), ticket, request),
+            Body::Recall { ticket, request, bytes } => {
+                self.recall(Some(link), ticket, request, bytes)
+            }
             Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
             Body::Recalled { ticket, reply } => {

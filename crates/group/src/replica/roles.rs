@@ -8,7 +8,7 @@ use super::Replica;
 use super::rules::Rules;
 use crate::consensus::{Consensus, Seat, Stance, Will};
 use crate::gate::Gate;
-use crate::handover::Turn;
+use crate::handover::{Turn, last_turn_of};
 use crate::pair::NodeId;
 use crate::start::terms_of_entry;
 use crate::{Effect, Notice};
@@ -180,15 +180,15 @@ impl Replica {
         let outlook = self.member.outlook();
         let turn = self.handover.next_turn(&outlook, consensus, &self.mates, &mut self.out);
         self.tell(GroupNews::MateHasTurn(matches!(turn, Turn::Soon | Turn::ForPath(_))));
-        let (seat, why) = match turn {
+        let (seat, why, name): (_, _, fn(NodeId) -> u64) = match turn {
             Turn::None | Turn::Soon => return,
-            Turn::ForPath(seat) => (seat, "it has no path to a peer"),
+            Turn::ForPath(seat) => (seat, "it has no path to a peer", |node| node.0),
             Turn::BeforeClose(seat) => {
-                self.tell(GroupNews::TurnTaken(self.mates.my_id().0));
-                (seat, "the head is about to close")
+                self.tell(GroupNews::TurnTaken(last_turn_of(self.mates.my_id())));
+                (seat, "the head is about to close", last_turn_of)
             }
         };
-        self.mates.id(seat).into_iter().for_each(|heir| self.tell(GroupNews::TurnTaken(heir.0)));
+        self.mates.id(seat).into_iter().for_each(|it| self.tell(GroupNews::TurnTaken(name(it))));
         self.hand_over(seat, why);
         // The heir must get the record of its turn, and no entry follows the word to take over.
         self.poll_member();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use headwater_api::{CloseHold, Condition, NodeTrouble, Status};
 use headwater_format::{Certificate, CheckpointRef, Chunk, Round};
 use headwater_mutants::mutant;
@@ -62,7 +63,7 @@ pub enum GroupNews {
     /// The nodes that its group has retired.
     Retired(BTreeSet<String>),
     /// A look-up or a receipt that another node's history could not settle.
-    Recall { ticket: Ticket, request: Request },
+    Recall { ticket: Ticket, request: Request, bytes: Option<Bytes> },
     /// Some peer may be waiting for this leader in vain.
     Knocked,
     /// While its node is, a leader neither seals nor starts a round.
@@ -225,10 +226,10 @@ impl Member {
                 let announcement = keeper.retirements.announcement().into_iter();
                 announcement.for_each(|it| keeper.links.broadcast(it, &mut keeper.out));
             }
-            (GroupNews::Recall { ticket, request }, _) => {
+            (GroupNews::Recall { ticket, request, bytes }, _) => {
                 keeper.out.rules.on_read(ticket);
                 let (reads, sources, out) = keeper.reads();
-                reads.on_read(ticket, request, true, sources, out);
+                reads.on_recall(ticket, request, bytes, sources, out);
             }
             (GroupNews::Knocked, Role::Voter(voter)) => {
                 for peer in keeper.identity.peers() {

@@ -181,3 +181,30 @@ fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
         Ok(())
     });
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Whether the head is closed without a payment that only the node which is down still has.
+    fn closes_on_an_old_snapshot() -> Verdict<bool> {
+        let (mut world, down, [restored, away]) = grouped(impatient())?;
+        let snapshot = world.nodes[restored].disk.copy();
+        world.crash(away, false);
+        world.trade(3)?;
+        [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
+        world.inject(Fault::LoseData { node: restored, damage: Damage::Wipe })?;
+        world.nodes[restored].disk = snapshot;
+        [restored, away].into_iter().try_for_each(|node| world.start(node))?;
+        world.pay(away, 1)?;
+        let is_closed =
+            world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?;
+        Ok(is_closed && world.number_on_ledger(0) < world.saved())
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a volume that is put back")]
+    fn two_nodes_start_no_close_if_one_was_put_back_to_a_snapshot_of_its_volume() {
+        let is_too_old = closes_on_an_old_snapshot().expect("no other promise breaks");
+        assert!(!is_too_old, "known issue: a volume that is put back leaves no trace");
+    }
+}

@@ -125,3 +125,72 @@ fn a_peer_gets_the_history_that_only_a_leaders_mates_have() -> Verdict {
     assert_eq!(reply, Some(Reply::Lookup(saved)));
     Ok(())
 }
+
+#[test]
+fn nothing_is_called_gone_while_one_node_has_all_history() {
+    assert_script_catches("heed-only-final-recalls", || {
+        let (mut world, payment, _) = old_group()?;
+        let (leader, [other, _]) = roles(&world);
+        let (winner, rival) = (world.payment(), world.withdrawal(&[3]));
+        world.answer_to(leader, &winner)?;
+        let spent_in = world.saved();
+        // Or the rival's height alone would show that it was never saved.
+        world.run_blocks(40)?;
+        while world.nodes[leader].db().is_some_and(|it| it.rounds().start < spent_in + 80) {
+            assert!(world.saved() < 2_000, "the log is never cut");
+            world.trade(10)?;
+        }
+        world.run_blocks(4)?;
+        expire(&mut world, &[leader, other])?;
+        assert!(world.status_of(leader)?.history_from > spent_in);
+        let spent = Answer::Rejected(Rejection::Spent { by: winner.id() });
+        assert_eq!(world.answer_to(other, &rival)?, spent);
+        let id = world.spend(payment.body.outputs[..1].to_vec()).id();
+        let reply = world.reply_to(other, Request::Lookup { id })?;
+        assert_eq!(reply, Some(Reply::Lookup(Answer::Unknown)));
+        Ok(())
+    });
+}
+
+mod known_issues {
+    use headwater_store::{Disk, PartName};
+
+    use super::*;
+
+    fn lookup_after_moving_every_node() -> Verdict<(Option<Reply>, Answer)> {
+        let (mut world, payment, saved) = old_group()?;
+        let parts = |world: &World| {
+            let mut names = world.nodes[GROUP].disk.folder("history").list().expect("it has one");
+            names.retain(|name| PartName::parse(name).is_some());
+            names.sort();
+            names
+        };
+        while parts(&world).len() < 5 {
+            assert!(world.saved() < 2_000, "history has too few parts");
+            world.trade(20)?;
+        }
+        world.run_blocks(4)?;
+        expire(&mut world, &[0, 1])?;
+        let (nodes, lost) = (world.machines(GROUP), parts(&world).swap_remove(2));
+        nodes.iter().for_each(|&node| world.crash(node, false));
+        for &node in &nodes {
+            world.nodes[node].disk.folder("history").remove(&lost).expect("all have that part");
+            world.start(node)?;
+        }
+        world.run_blocks(20)?;
+        for node in nodes {
+            if world.status_of(node)?.group.is_some_and(|it| it.has_slack) {
+                world.lose_history(node)?;
+                world.run_blocks(20)?;
+            }
+        }
+        Ok((world.reply_to(GROUP, Request::Lookup { id: payment.id() })?, saved))
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: history below a gap")]
+    fn moving_nodes_with_slack_keeps_the_history_below_a_gap() {
+        let (reply, saved) = lookup_after_moving_every_node().expect("no other promise breaks");
+        assert!(reply == Some(Reply::Lookup(saved)), "known issue: history below a gap is lost");
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use headwater_format::{Phase, Terms};
 use headwater_head::Request;
-use headwater_sim::{Fault, Setup, Verdict};
+use headwater_sim::{Fault, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
 use crate::mutants::assert_script_catches;
@@ -81,6 +81,23 @@ fn each_node_leads_once_before_a_stall_closes_the_head_and_that_delays_nothing()
             world.run_blocks(1)?;
         }
         assert_eq!((leaders.len(), world.paths.count("group: a leader handed over")), (3, 2));
+        Ok(())
+    });
+}
+
+#[test]
+fn no_last_turn_goes_to_a_node_that_lacks_a_path() {
+    assert_script_catches("give-a-cut-node-its-last-turn", || {
+        let terms = Terms { stall_limit_blocks: 80, ..setup().terms };
+        let (mut world, _, [entrance, cut]) = grouped(Setup { terms, ..setup() })?;
+        cut_off(&mut world, cut, &[0])?;
+        (0..2).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+        world.run_blocks(10)?;
+        let payment = world.payment();
+        world.send_transfer(entrance, &payment);
+        let has_led = |world: &World| world.leader_of(GROUP) == Some(cut);
+        assert!(!world.run_until(76, has_led)?);
+        assert_eq!(world.leader_of(GROUP), Some(entrance));
         Ok(())
     });
 }
