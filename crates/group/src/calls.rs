@@ -269,6 +269,19 @@ impl Calls {
         self.tuning.read_timeout_ms.saturating_mul(1000)
     }
 
+    /// An earlier leader's refusal says nothing of the copy that a later one has been given.
+    pub fn on_mates_answers(
+        &mut self,
+        from: Route,
+        mut answers: Vec<(Ticket, Answer)>,
+        out: &mut Dispatch,
+    ) {
+        if self.route != Some(from) && !mutant("heed-a-former-leaders-refusal") {
+            answers.retain(|(_, answer)| !matches!(answer, Answer::Refused(_)));
+        }
+        self.on_answers(answers, out);
+    }
+
     pub fn on_answers(&mut self, mut answers: Vec<(Ticket, Answer)>, out: &mut Dispatch) {
         let waits_in_vain = self.waits_in_vain(out);
         if self.open.len() > FEW_CALLS && answers.iter().any(|(_, answer)| shows_work(*answer)) {
@@ -428,6 +441,26 @@ mod tests {
         assert_eq!(given_up_ms(true), 6_500);
         assert_eq!(given_up_ms(false), 2_500, "one that waited for a leader gets no more time");
         assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
+    }
+
+    /// Whether a transfer that the second leader has called `pending` outlasts the first one's refusal.
+    fn outlasts_a_late_refusal() -> bool {
+        let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
+        let [old, new] = [1, 2].map(|it| Route::Mate { link: it, term: it });
+        calls.submit(vec![(0, Bytes::new())], Sender::default(), out);
+        [old, new].into_iter().for_each(|route| _ = calls.send(Some(route), out));
+        calls.on_mates_answers(new, vec![(0, Answer::Pending)], out);
+        calls.on_mates_answers(old, vec![(0, Answer::for_invalid(Invalid::InputMissing))], out);
+        calls.has_transfers()
+    }
+
+    #[test]
+    fn a_former_leaders_refusal_ends_nothing() {
+        assert!(outlasts_a_late_refusal());
+        assert_eq!(
+            with_mutant("heed-a-former-leaders-refusal", outlasts_a_late_refusal),
+            Some(false)
+        );
     }
 
     #[test]

@@ -147,7 +147,11 @@ pub(crate) enum Body {
         request: Request,
         bytes: Option<Bytes>,
     },
-    Answers(Vec<(Ticket, Answer)>),
+    /// From the leader of `term`.
+    Answers {
+        term: u64,
+        answers: Vec<(Ticket, Answer)>,
+    },
     Reply {
         ticket: Ticket,
         reply: Reply,

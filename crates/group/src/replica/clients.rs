@@ -157,9 +157,10 @@ impl Replica {
     }
 
     pub(super) fn on_member_answers(&mut self, answers: Vec<(Ticket, Answer)>) {
+        let term = self.stage.term().unwrap_or(0);
         for (origin, answers) in self.callers.sort(answers) {
             match origin {
-                Some(link) => self.out.send(link, Body::Answers(answers)),
+                Some(link) => self.out.send(link, Body::Answers { term, answers }),
                 None => self.calls.on_answers(answers, &mut self.out),
             }
         }

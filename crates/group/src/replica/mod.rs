@@ -18,7 +18,7 @@ use headwater_store::{Database, Record, Summary};
 
 use self::roles::Stage;
 use crate::callers::Callers;
-use crate::calls::Calls;
+use crate::calls::{Calls, Route};
 use crate::consensus::{Consensus, Seat};
 use crate::content::{Admitted, Content};
 use crate::dispatch::Dispatch;
@@ -276,7 +276,9 @@ impl Replica {
             Body::Recall { ticket, request, bytes } => {
                 self.recall(Some(link), ticket, request, bytes)
             }
-            Body::Answers(answers) => self.calls.on_answers(answers, &mut self.out),
+            Body::Answers { term, answers } => {
+                self.calls.on_mates_answers(Route::Mate { link, term }, answers, &mut self.out)
+            }
             Body::Reply { ticket, reply } => self.calls.on_reply(ticket, reply, &mut self.out),
             Body::Recalled { ticket, reply } => {
                 self.calls.recalls.end(ticket, Some(reply), &mut self.out);
