@@ -94,7 +94,7 @@ The price: after a machine vanishes, a replacement whose clock dates its start b
 
 What is left needs two live processes, a peer that has no proof, and that peer having lost its link to the later one, as when that one is paused and the other's clock is behind. No rule at that peer can help: it cannot
 tell this from a restart with a mended clock. It needs no wrong clock: with a peer that never met the old process, and ten resets of the new one's link to it, 33 of 75 seeds stalled, and none without the resets.
-Sending every proof to every peer, on each link, would narrow that to an old process that gets there first. It is not built.
+Every proof now goes to every peer, once on each link, which [narrows that](a-peer-with-no-proof.md) to an old process that gets there first.
 
 The same reader found an older fault. A group's node keeps its start and nonce in every term, so a liar could get the leader to sign against a live mate, and halt that mate when it next led. Only the
 youngest node was safe. A leader now signs only against a lone node, and checks the signature on that word. The simulator's liar had sent only backdated starts, and now sends true ones too.

@@ -97,29 +97,52 @@ impl Succession {
     }
 }
 
-/// The processes of one peer that others have displaced, each with the proof of that once it has come.
+/// Those against the latest processes, so that no replay of an old one pushes them out.
 #[derive(Default)]
-pub(crate) struct Predecessors(VecDeque<(Incarnation, Option<Succession>)>);
+pub(crate) struct Proofs(Vec<Succession>);
 
-impl Predecessors {
-    pub fn on_displaced(&mut self, old: Incarnation, new: &Incarnation) {
-        self.0.retain(|(it, _)| ![old.process(), new.process()].contains(&it.process()));
-        self.0.push_front((old, None));
+impl Proofs {
+    pub fn keep(&mut self, proof: Succession) {
+        self.0.retain(|kept| kept.process != proof.process);
+        self.0.push(proof);
+        self.0.sort_by_key(|kept| std::cmp::Reverse(kept.process));
         self.0.truncate(if mutant("keep-one-predecessor") { 1 } else { KEPT_PREDECESSORS });
     }
 
+    pub fn all(&self) -> &[Succession] {
+        &self.0
+    }
+}
+
+/// The processes of one peer that others have displaced, each with the proof of that once it has come.
+#[derive(Default)]
+pub(crate) struct Predecessors {
+    met: VecDeque<(Incarnation, Option<Succession>)>,
+    /// Also against those that this member has never met.
+    proofs: Proofs,
+}
+
+impl Predecessors {
+    pub fn on_displaced(&mut self, old: Incarnation, new: &Incarnation) {
+        self.met.retain(|(it, _)| ![old.process(), new.process()].contains(&it.process()));
+        self.met.push_front((old, None));
+        self.met.truncate(if mutant("keep-one-predecessor") { 1 } else { KEPT_PREDECESSORS });
+    }
+
     pub fn on_proof(&mut self, proof: Succession) {
-        let ended = self.0.iter_mut().filter(|(it, _)| proof.ends(it));
+        let ended = self.met.iter_mut().filter(|(it, _)| proof.ends(it));
         ended.for_each(|(_, kept)| *kept = Some(proof));
+        self.proofs.keep(proof);
     }
 
     pub fn proof_against(&self, process: &Incarnation) -> Option<Succession> {
-        self.0.iter().filter_map(|(_, proof)| *proof).find(|proof| proof.ends(process))
+        let all = self.met.iter().filter_map(|(_, proof)| proof.as_ref()).chain(self.proofs.all());
+        all.copied().find(|proof| proof.ends(process))
     }
 
     /// Those that `newest` can end, and has yet to.
     pub fn unended_by(&self, newest: &Incarnation) -> impl Iterator<Item = Incarnation> {
-        let unended = self.0.iter().filter(|(_, proof)| proof.is_none()).map(|(it, _)| *it);
+        let unended = self.met.iter().filter(|(_, proof)| proof.is_none()).map(|(it, _)| *it);
         unended.filter(|it| newest.replaces(it))
     }
 }

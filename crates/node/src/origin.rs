@@ -72,4 +72,17 @@ mod tests {
         segment.set_modified(UNIX_EPOCH).unwrap();
         assert!(may_be_copy(own));
     }
+
+    mod known_issues {
+        use super::*;
+
+        /// It cannot be told from that release's backup.
+        #[test]
+        #[should_panic(expected = "known issue: ")]
+        fn the_folder_that_an_earlier_release_left_is_its_own() {
+            let own = tempfile::tempdir().unwrap();
+            ["identity", "log-1"].iter().for_each(|it| fs::write(own.path().join(it), it).unwrap());
+            assert!(!may_be_copy(own.path()), "known issue: it starts no close until vouched for");
+        }
+    }
 }

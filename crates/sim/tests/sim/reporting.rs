@@ -162,3 +162,32 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
     }
     Ok(())
 }
+
+mod known_issues {
+    use headwater_sim::Lie;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_pending_child_whose_parent_went_to_another_member_is_rejected_with_no_old_history() {
+        let script = || {
+            let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, 1)?;
+            while world.status_of(0)?.history_from == 1 {
+                world.trade(30)?;
+                world.run_blocks(3)?;
+                world.nodes[0].db().into_iter().for_each(|db| db.expire_history(u64::MAX, 0));
+            }
+            world.inject(Fault::Lie { head: 0, lie: Lie::HideCertificates, victims: u16::MAX })?;
+            let (parent, child) = parent_and_child(&mut world);
+            send_until_pending(&mut world, 1, &parent)?;
+            world.vanish(2);
+            let ticket = send_until_pending(&mut world, 0, &child)?;
+            world.ask(0, Request::Close);
+            world.await_payouts(0)?;
+            world.await_outcome(ticket)
+        };
+        let is_rejected = script().unwrap() == Answer::Rejected(Rejection::Settled);
+        assert!(is_rejected, "known issue: it ends as history_gone");
+    }
+}

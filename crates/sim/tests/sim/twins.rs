@@ -147,9 +147,10 @@ fn a_peer_with_no_proof_refuses_the_earlier_process_while_the_later_is_linked() 
     assert_script_catches("displace-a-later-one", || {
         let mut world = funded()?;
         world.inject(Fault::Pause { node: 0 })?;
+        // No peer remembers the old process, so none asks for a proof.
+        (1..3).try_for_each(|peer| world.restart(peer))?;
         world.start_twin(0, true)?;
         world.run_blocks(2)?;
-        world.restart(1)?;
         assert_saves_after_the_old_one_wakes(&mut world, 2)
     });
 }
@@ -206,4 +207,45 @@ fn trouble_a_hand_over(seed: u64) -> Verdict {
 #[test]
 fn no_fault_of_links_lets_two_processes_seal_one_round() -> Verdict {
     (0..60).try_for_each(trouble_a_hand_over)
+}
+
+#[test]
+fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
+    assert_script_catches("prove-only-when-asked", || {
+        let mut world = funded()?;
+        world.inject(Fault::Pause { node: 0 })?;
+        world.start_twin(0, true)?;
+        world.run_blocks(2)?;
+        world.restart(1)?;
+        assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
+    });
+}
+
+mod known_issues {
+    use super::*;
+
+    /// No peer can tell it from a restart with a mended clock.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn an_old_process_that_first_reaches_a_peer_with_no_proof_stalls_nothing() {
+        let script = || {
+            let mut world = funded()?;
+            world.inject(Fault::Pause { node: 0 })?;
+            world.start_twin(0, true)?;
+            world.run_blocks(2)?;
+            let twin = world.heads[0].seats[0];
+            let cuts = [Fault::Cut { from: 2, to: 0 }, Fault::Cut { from: twin, to: 1 }];
+            cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
+            world.restart(1)?;
+            world.heal(Fault::Pause { node: 0 })?;
+            world.pay(0, 0)?;
+            world.pay(twin, 0)?;
+            world.run_blocks(SILENT_BLOCKS)?;
+            cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
+            world.run_blocks(10)?;
+            world.pay(twin, 40)
+        };
+        let is_saved = matches!(script().unwrap(), Some(Answer::Saved { .. }));
+        assert!(is_saved, "known issue: both have sealed one round");
+    }
 }

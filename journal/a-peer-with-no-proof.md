@@ -1,0 +1,11 @@
+# Two live processes with one key stalled the head through a peer with no proof
+
+**Found by** a model reviewer, in the simulator: 33 of 75 seeds stalled.
+
+**Cause.** Only a peer that had met the old process asked for the proof against it. Any other welcomed it, once its link to the new one was lost.
+
+**Fix.** A process sends each of its proofs to every peer, once on each link. Both sides keep those against the eight latest processes, so no replay of an old one displaces them.
+
+**Test.** `a_peer_that_never_met_the_old_process_is_given_the_proof_too`.
+
+**Still open.** The old process may reach a restarted peer before the new one does. That peer cannot tell it from a restart with a mended clock.
