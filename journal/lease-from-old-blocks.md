@@ -15,9 +15,10 @@ last lease, or the tip came about a block time after one that was also seen to a
 | Timing the first new block | No: after a long wait it looks timely, whether it ends a pause or begins a replay |
 | One timely block after hurried ones | No: one stumble of the replay gives a lease, and one lease saves all that waits. It takes up to four |
 | Judging the pace only during a lapse | No: a model tester began the replay slowly, and it then kept the lease at any speed. A run of quick tips now renews nothing. The slow blocks themselves still give one |
+| Counting quick tips, and taking one off for each timely one | No: a third model tester showed blocks 1.5, 0.75 and 0.75 block times apart, as a cache does. The count never fell, and a healthy head stalled and closed. It now counts the time gained, which one late block can make up |
 | A time in the view | It would catch every lag, but make saving depend on synchronized clocks |
 
 **Cost.** One more block after a pause of the ledger, a reboot or a lost disk. Blocks that are mined by hand give no lease, unless the block time is the longest,
 one hour; the workload driver now sets that while it hurries its set-up. A replay at up to 1.25 times the ledger's pace is still taken for a slow ledger.
 
-**Tests.** `an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles`, with every offer answered, and `a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none`.
+**Tests.** `an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles`, with every offer answered, `blocks_that_are_seen_unevenly_at_the_right_pace_keep_the_lease_and_win_it_back`, and `a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none`.

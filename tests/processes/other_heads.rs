@@ -51,3 +51,12 @@ async fn a_transfer_that_names_its_head_gets_no_answer_from_another() {
     assert_eq!(submit(NEXT).await.unwrap_err().code(), Some(ErrorCode::Conflict));
     submit(member(0)).await.unwrap();
 }
+
+#[tokio::test]
+async fn resuming_a_payment_that_the_journal_does_not_have_pays_nothing() {
+    let net = Net::funded(spec(2)).await;
+    let (url, payee) = (net.plan().member(member(0)).api_url(), net.address(member(1)));
+    let pay = format!("pay {payee} 5 --key funds.key --url {url} --token-file token --resume");
+    assert_fails(&net.folder(member(0)), &pay, "no unfinished like payment");
+    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT);
+}

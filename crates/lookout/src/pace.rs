@@ -9,9 +9,9 @@ use crate::lookout::lasts;
 
 /// The longest block time. It is for a ledger whose operator makes the blocks, at any pace.
 pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
-/// Each hurried block must be made up for by a timely one, up to this many. So an endpoint that
-/// stumbles while it catches up is not taken for one that has arrived.
-const MAX_HURRIES: u8 = 3;
+/// What quick blocks gain on the clock must be made up for by timely ones, up to this many block
+/// times. So an endpoint that stumbles while it catches up is not taken for one that has arrived.
+const MOST_BLOCKS_GAINED: u64 = 3;
 
 /// How one endpoint's tip has been rising.
 #[derive(Clone)]
@@ -20,12 +20,19 @@ pub(crate) struct Pace {
     height: u64,
     /// When it reached `height`, if it was answering at the time.
     rose: Option<Now>,
-    hurries: u8,
+    gained_ms: u64,
+    block_ms: u64,
 }
 
 impl Pace {
     pub fn new(view: &HeadView, now: Now) -> Self {
-        Self { heard: now, height: view.tip.height, rose: None, hurries: 0 }
+        Self {
+            heard: now,
+            height: view.tip.height,
+            rose: None,
+            gained_ms: 0,
+            block_ms: view.block_ms,
+        }
     }
 
     /// Whether `view` has a higher tip, which came about a block time after the last.
@@ -41,21 +48,25 @@ impl Pace {
         // The first block after a long wait may end a pause, or begin a replay.
         let rose = std::mem::replace(&mut self.rose, was_answering.then_some(now));
         let Some(rose) = rose.filter(|&rose| is_recent(rose)) else { return false };
-        if now.ms_since(rose) < blocks.saturating_mul(view.block_ms) / 5 * 4 {
-            self.hurries = (self.hurries + 1).min(MAX_HURRIES);
+        let (took_ms, due_ms) = (now.ms_since(rose), blocks.saturating_mul(view.block_ms));
+        self.block_ms = view.block_ms;
+        if took_ms < due_ms / 5 * 4 {
+            let gain_ms = (due_ms - took_ms).min(view.block_ms);
+            self.gained_ms = (self.gained_ms + gain_ms).min(MOST_BLOCKS_GAINED * view.block_ms);
             return false;
         }
-        let was_hurried = self.hurries > 0;
-        self.hurries = self.hurries.saturating_sub(1);
-        !was_hurried
+        // A late block makes up for the quick ones before it, however many.
+        let is_even = self.gained_ms <= took_ms.saturating_sub(due_ms / 5 * 4);
+        self.gained_ms = self.gained_ms.saturating_sub(took_ms);
+        is_even
     }
 
     /// One quick block may come from a rollback, or follow one that was late.
     pub fn is_hurried(&self) -> bool {
-        self.hurries > 1
+        self.gained_ms > self.block_ms
     }
 
     pub fn forgive(&mut self) {
-        self.hurries = 0;
+        self.gained_ms = 0;
     }
 }

@@ -100,6 +100,17 @@ fn a_replay_at_one_and_a_half_times_the_pace_gives_no_lease() {
 }
 
 #[test]
+fn blocks_that_are_seen_unevenly_at_the_right_pace_keep_the_lease_and_win_it_back() {
+    for uneven in [&[1500, 750, 750][..], &[500, 500, 2000], &[790, 790, 790, 790, 790, 2050]] {
+        let gaps_ms = uneven.repeat(10);
+        for (start, settled_from) in [(1, 0), (100, 12)] {
+            let leases = show(&mut following(30), 30, start, &gaps_ms);
+            assert!(leases[settled_from..].iter().all(Result::is_ok), "{uneven:?}: {leases:?}");
+        }
+    }
+}
+
+#[test]
 fn a_replay_that_begins_slowly_loses_its_lease_once_it_hurries() {
     let gaps_ms = [[1000; 4].as_slice(), &[250; 24]].concat();
     let leases = show(&mut following(30), 30, 100, &gaps_ms);

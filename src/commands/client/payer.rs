@@ -245,7 +245,15 @@ impl PayerArgs {
             )?;
         }
         let retry_time = if self.resume { Duration::MAX } else { RETRY_TIME };
-        Journal::open(&self.journal_folder(head)?, self.id.clone(), details, retry_time)
+        let folder = self.journal_folder(head)?;
+        let journal = Journal::open(&folder, self.id.clone(), details, retry_time)?;
+        ensure!(
+            !self.resume || self.has_id() || journal.recall()?.is_some(),
+            "this run did nothing: {} has no unfinished like payment to resume. If one was begun with \
+             another key or journal, run it as it was then. For a new one, leave out --resume",
+            folder.display()
+        );
+        Ok(journal)
     }
 
     /// Fails if a payment with no id, which is one of `likes` with its payer, is unfinished in any head,

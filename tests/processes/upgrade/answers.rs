@@ -156,7 +156,13 @@ async fn feeds_go_on_from_their_old_cursors_and_receipts_are_the_same() -> Resul
         let client = net.machine_client(id)?;
         check_feed(&old, &client, &told.feed).await?;
         assert_eq!(client.balance(&guest).await?.amount, 301);
-        assert_eq!(client.receipt(told.feed.payments[0].id).await?, told.receipt);
+        // Which later certificate backs it depends on those that this node's history has kept.
+        let (mut receipt, manifest) =
+            (client.receipt(told.receipt.id).await?, client.manifest().await?);
+        assert_eq!(receipt.verify(&manifest, None), Ok(told.feed.payments[0].snapshot));
+        assert_eq!(receipt.snapshot.links[0], told.receipt.snapshot.links[0]);
+        receipt.snapshot = told.receipt.snapshot.clone();
+        assert_eq!(receipt, told.receipt);
     }
     let url = net.plan().member(member(BOLT)).api_url();
     check_feed(&old, &Client::new(&url, &read_secret(&token)?, None)?, &told.limited_feed).await

@@ -17,6 +17,7 @@ mod group_reads;
 mod groups;
 mod history;
 mod holding_back;
+mod horizons;
 mod junk;
 mod leaders;
 mod mass_close;
