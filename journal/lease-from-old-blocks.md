@@ -16,6 +16,7 @@ last lease, or the tip came about a block time after one that was also seen to a
 | One timely block after hurried ones | No: one stumble of the replay gives a lease, and one lease saves all that waits. It takes up to four |
 | Judging the pace only during a lapse | No: a model tester began the replay slowly, and it then kept the lease at any speed. A run of quick tips now renews nothing. The slow blocks themselves still give one |
 | Counting quick tips, and taking one off for each timely one | No: a third model tester showed blocks 1.5, 0.75 and 0.75 block times apart, as a cache does. The count never fell, and a healthy head stalled and closed. It now counts the time gained, which one late block can make up |
+| Letting one late block make up all the time gained | No: a fourth model tester paused a fast replay once, for four block times, and got a lease. An endpoint that has gained all that is counted now needs several timely blocks (`long_pauses_in_a_fast_replay_give_no_lease`) |
 | A time in the view | It would catch every lag, but make saving depend on synchronized clocks |
 
 **Cost.** One more block after a pause of the ledger, a reboot or a lost disk. Blocks that are mined by hand give no lease, unless the block time is the longest,

@@ -21,6 +21,8 @@ pub(crate) struct Pace {
     /// When it reached `height`, if it was answering at the time.
     rose: Option<Now>,
     gained_ms: u64,
+    /// It has gained more than is counted, so no single late block can make that up.
+    has_raced: bool,
     block_ms: u64,
 }
 
@@ -31,6 +33,7 @@ impl Pace {
             height: view.tip.height,
             rose: None,
             gained_ms: 0,
+            has_raced: false,
             block_ms: view.block_ms,
         }
     }
@@ -52,10 +55,17 @@ impl Pace {
         self.block_ms = view.block_ms;
         if took_ms < due_ms / 5 * 4 {
             let gain_ms = (due_ms - took_ms).min(view.block_ms);
-            self.gained_ms = (self.gained_ms + gain_ms).min(MOST_BLOCKS_GAINED * view.block_ms);
+            let most_ms = MOST_BLOCKS_GAINED * view.block_ms;
+            self.gained_ms = (self.gained_ms + gain_ms).min(most_ms);
+            self.has_raced |= self.gained_ms == most_ms;
             return false;
         }
-        // A late block makes up for the quick ones before it, however many.
+        if self.has_raced {
+            self.gained_ms = self.gained_ms.saturating_sub(took_ms.min(view.block_ms / 4 * 5));
+            self.has_raced = self.gained_ms > 0;
+            return false;
+        }
+        // A late block makes up for the quick ones before it.
         let is_even = self.gained_ms <= took_ms.saturating_sub(due_ms / 5 * 4);
         self.gained_ms = self.gained_ms.saturating_sub(took_ms);
         is_even
@@ -67,6 +77,6 @@ impl Pace {
     }
 
     pub fn forgive(&mut self) {
-        self.gained_ms = 0;
+        (self.gained_ms, self.has_raced) = (0, false);
     }
 }

@@ -111,6 +111,15 @@ fn blocks_that_are_seen_unevenly_at_the_right_pace_keep_the_lease_and_win_it_bac
 }
 
 #[test]
+fn long_pauses_in_a_fast_replay_give_no_lease() {
+    for pauses in [&[4300][..], &[2200, 2200], &[4300, 4300, 4300]] {
+        let gaps_ms = [&[250; 12][..], pauses, &[250; 12]].concat();
+        let leases = show(&mut following(30), 30, 100, &gaps_ms);
+        assert!(leases.iter().all(Result::is_err), "{pauses:?}: {leases:?}");
+    }
+}
+
+#[test]
 fn a_replay_that_begins_slowly_loses_its_lease_once_it_hurries() {
     let gaps_ms = [[1000; 4].as_slice(), &[250; 24]].concat();
     let leases = show(&mut following(30), 30, 100, &gaps_ms);

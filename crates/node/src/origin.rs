@@ -76,6 +76,31 @@ mod tests {
     mod known_issues {
         use super::*;
 
+        /// A new link or owner changes a file's inode, just as a restore does.
+        #[test]
+        #[should_panic(expected = "known issue: ")]
+        fn a_quiet_folder_is_still_its_own_after_a_backup_of_links() {
+            let own = folder_with_log();
+            std::thread::sleep(std::time::Duration::from_secs(COPIED_AFTER_S as u64 + 1));
+            fs::hard_link(own.path().join("log-1"), own.path().join("backup")).unwrap();
+            assert!(!may_be_copy(own.path()), "known issue: it starts no close until vouched for");
+        }
+
+        #[test]
+        #[should_panic(expected = "known issue: ")]
+        fn a_folder_that_was_overwritten_without_dates_is_a_copy() {
+            let own = folder_with_log();
+            fs::write(own.path().join("log-1"), "an older log").unwrap();
+            assert!(may_be_copy(own.path()), "known issue: it passes for the node's own disk");
+        }
+
+        fn folder_with_log() -> tempfile::TempDir {
+            let own = tempfile::tempdir().unwrap();
+            ["identity", "log-1"].iter().for_each(|it| fs::write(own.path().join(it), it).unwrap());
+            adopt(own.path());
+            own
+        }
+
         /// It cannot be told from that release's backup.
         #[test]
         #[should_panic(expected = "known issue: ")]

@@ -190,15 +190,17 @@ impl World {
         Ok(())
     }
 
-    /// Pays the members that began with little more than their reserve, and ask for more. They must
-    /// still have that, unless one has lost data and so owed the ledger a header. Returns whether any did.
+    /// Pays the members that began with little more than their reserve, and cannot sign until a
+    /// header is paid for, or have paid for one from their reserve. Returns whether there were any.
     fn refuel(&mut self, head: usize) -> Verdict<bool> {
         let mut has_paid = false;
         for node in self.heads[head].seats.clone() {
-            let ledger = self.status(node)?.and_then(|status| status.ledger);
-            let may_owe = self.paths.count("a member owed the ledger a header") > 0;
-            let asks =
-                ledger.is_some_and(|it| it.needs_fuel && (it.has_dispute_reserve || may_owe));
+            let Some(status) = self.status(node)? else { continue };
+            let has_owed = self.heads[head].owed_a_header.contains(&self.nodes[node].member);
+            let asks = status.ledger.is_some_and(|it| it.needs_fuel)
+                && status.obstacle.is_some_and(|why| {
+                    why.contains("to publish a header") || (has_owed && why.contains("reserve"))
+                });
             if asks && self.setup.fuel == Fuel::Meagre {
                 let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
                 self.grant(&key, &[self.setup.terms.dispute_fee * 25]);

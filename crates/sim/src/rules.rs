@@ -43,7 +43,7 @@ impl World {
                 head.model.certify(certificate, may_fork)
             }
             Record::Publish(_) | Record::Marks(_) => {
-                self.paths.reach("a member owed the ledger a header");
+                head.owed_a_header.insert(this.member);
                 Ok(())
             }
             Record::CloseReason(reason) if this.listed.is_none() => self.check_close(node, reason),

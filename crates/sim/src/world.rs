@@ -57,6 +57,8 @@ pub struct Head {
     pub(crate) deposits: BTreeMap<DepositId, Depositor>,
     /// Since when the ledger's tip has shown a close without a break.
     pub(crate) closed_since_us: Option<u64>,
+    /// The members that have logged a loss of data, or their watchtower's marks.
+    pub(crate) owed_a_header: BTreeSet<usize>,
     /// Someone asked for a close, or did what the head cannot survive.
     pub(crate) may_close: bool,
     /// One loss of data is always survived. After two, or a second process, a member's seal may
@@ -173,6 +175,7 @@ impl World {
             data_losses: 0,
             versions: BTreeMap::new(),
             highest_signed: vec![0; members],
+            owed_a_header: BTreeSet::new(),
             may_close: false,
             cast,
         });

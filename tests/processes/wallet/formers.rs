@@ -12,13 +12,14 @@ use super::keys::{change_key, firm_with_keys};
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
-/// Pays the key's address 1, and spends that with the memo.
-async fn spend_one(firm: &Firm, key: &SecretKey, to: Address, memo: Memo) {
+/// Pays the key's address 1, and spends one of its entries with the memo.
+pub async fn spend_one(firm: &Firm, key: &SecretKey, to: Address, memo: Memo) {
     let from = Address::owner_only(key.public());
     firm.net.pay(member(0), Output::new(1, from)).await.unwrap();
     let coins =
         firm.net.client(member(0)).unwrap().entries(&from, Default::default()).await.unwrap();
-    let output = Output { reference: memo.reference([0; 7]), ..Output::new(1, to) };
+    let output =
+        Output { reference: memo.reference([0; 7]), ..Output::new(coins.entries[0].amount, to) };
     let transfer = Body::new(vec![coins.entries[0].id], vec![output]).sign([key]);
     firm.net.save(member(0), &transfer).await.unwrap();
 }

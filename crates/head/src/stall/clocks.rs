@@ -10,7 +10,7 @@ use crate::outbox::Outbox;
 use crate::timing::PING_AGAIN_US;
 
 pub(crate) struct Clocks {
-    /// By member. A word stays true, so it outlasts its link.
+    /// By member. A word outlasts its link. It is true unless that member's clock goes back.
     words: Vec<Option<Clock>>,
     next_ask_us: u64,
 }

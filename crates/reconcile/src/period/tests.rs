@@ -157,4 +157,11 @@ mod known_issues {
         let stamps = stamps(20, 1..2, -YEAR, 1);
         assert_none_is_missed(&stamps, "known issue: a first stamp that is behind").await;
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: version 1 clocks that stay wrong")]
+    async fn version_1_clocks_that_stay_wrong_are_doubted() {
+        let stamps = stamps(20, 4..16, -2, 99);
+        assert_none_is_missed(&stamps, "known issue: version 1 clocks that stay wrong").await;
+    }
 }
