@@ -168,3 +168,14 @@ def test_a_kept_transfer_names_its_head_at_every_rerun(
     assert (kept, path.read_bytes()) == (TRANSFER, TRANSFER.to_bytes())
     delivery = Client(node(error(409, "conflict")), "token").deliver(kept)
     assert (type(delivery), heads_named) == (Undecided, [head])
+
+
+@pytest.mark.parametrize("code", ["busy", "not_here_yet"])
+def test_a_submission_is_not_refused_if_another_node_may_have_taken_it(
+    node: Serve, code: str
+) -> None:
+    broken, refusing = node(b""), node(answer("refused", code=code, can_retry=True))
+    assert Client(refusing, "token").submit(TRANSFER).code == code
+    assert Client([broken, refusing], "token").submit(TRANSFER).outcome == "unknown"
+    forged = node(answer("refused", code="bad_witness", can_retry=False))
+    assert Client([broken, forged], "token").submit(TRANSFER).code == "bad_witness"

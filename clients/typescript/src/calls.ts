@@ -2,7 +2,7 @@
 
 import type { z } from "zod";
 
-import { ApiError, Invalid, Unreachable } from "./errors.js";
+import { ApiError, type HeadwaterError, Invalid, Unreachable } from "./errors.js";
 import { fromJson } from "./json.js";
 import type { Nodes, Reply, Sending } from "./nodes.js";
 import { Answer, ErrorBody } from "./replies.js";
@@ -41,6 +41,14 @@ class LacksHistory extends ApiError {
   ) {
     super(200, { code, message: "" });
   }
+}
+
+/** One node's refusal does not speak for another that gave no answer, and may have taken it. */
+export function forAllTries(answer: Answer, misses: HeadwaterError[]): Answer {
+  const isOpen = misses.some((miss) => !(miss instanceof LacksHistory));
+  if (answer.outcome !== "refused" || !answer.can_retry || !isOpen) return answer;
+  const message = `another node may have taken it; send the same bytes again (${answer.message})`;
+  return { id: answer.id, outcome: "unknown", final: false, message };
 }
 
 function read<S extends z.ZodType>(shape: S, { ok, status, text }: Reply): z.output<S> {

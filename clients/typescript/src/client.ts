@@ -3,9 +3,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { tidyAddress } from "./address.js";
-import { advisedMs, call, leaveIfStuck, pauseMs } from "./calls.js";
+import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs } from "./calls.js";
 import { HeadwaterError } from "./errors.js";
-import { Nodes } from "./nodes.js";
+import { Nodes, type Sending } from "./nodes.js";
 import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
@@ -88,12 +88,13 @@ export class Client {
   }
 
   /** Sends it once. An error from this does not mean that it failed: prefer `deliver`. */
-  submit(transfer: Transfer, waitMs = LONG_POLL_MS): Promise<replies.Answer> {
-    return this.#submit(transfer, waitMs, Infinity);
+  async submit(transfer: Transfer, waitMs = LONG_POLL_MS): Promise<replies.Answer> {
+    const misses: HeadwaterError[] = [];
+    return forAllTries(await this.#submit(transfer, { waitMs, misses }), misses);
   }
 
-  #submit(transfer: Transfer, waitMs: number, deadline: number): Promise<replies.Answer> {
-    const sending = { waitMs, deadline, body: transfer.toBytes(), head: transfer.head };
+  #submit(transfer: Transfer, options: Sending): Promise<replies.Answer> {
+    const sending = { ...options, body: transfer.toBytes(), head: transfer.head };
     return call(this.#nodes, replies.Answer, ["transfers"], sending);
   }
 
@@ -106,7 +107,7 @@ export class Client {
     const firstWaitMs = this.#nodes.areSeveral ? FIRST_SHORT_WAIT_MS : LONG_POLL_MS;
     for (let [failures, waitMs] = [0, firstWaitMs]; ; failures++) {
       const began = performance.now();
-      const last = await this.#submit(transfer, waitMs, deadline).catch(ownError);
+      const last = await this.#submit(transfer, { waitMs, deadline }).catch(ownError);
       let canRetry;
       if (last instanceof HeadwaterError) canRetry = last.isTransient;
       else if (last.final && last.id === transfer.id) return last;

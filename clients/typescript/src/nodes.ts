@@ -24,6 +24,8 @@ export interface Sending {
   head?: string;
   /** By `performance.now()`. */
   deadline?: number;
+  /** Each try that fails adds to this. */
+  misses?: HeadwaterError[];
 }
 
 export interface Reply {
@@ -78,6 +80,7 @@ export class Nodes {
           return reply;
         } catch (error) {
           if (!(error instanceof HeadwaterError)) throw error;
+          sending.misses?.push(error);
           if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
           if (rank(error) >= rank(failure)) failure = error;
           if (rank(error) < Rank.request) continue;

@@ -122,3 +122,15 @@ test("a kept transfer names its head at every rerun", async (context) => {
   const { client, headsNamed } = await nodes(context, error(409, "conflict"));
   assert.deepEqual([(await client.deliver(kept)).outcome, headsNamed], ["undecided", [head]]);
 });
+
+test("a submission is not refused if another node may have taken it", async (context) => {
+  const submit = async (...replies) => (await nodes(context, ...replies)).client.submit(transfer);
+  const broken = (response) => response.destroy();
+  for (const code of ["busy", "not_here_yet"]) {
+    const refusing = answer("refused", { code, can_retry: true });
+    assert.equal((await submit(refusing)).code, code);
+    assert.equal((await submit(broken, refusing)).outcome, "unknown");
+  }
+  const forged = answer("refused", { code: "bad_witness", can_retry: false });
+  assert.equal((await submit(broken, forged)).code, "bad_witness");
+});

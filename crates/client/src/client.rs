@@ -14,7 +14,7 @@ use headwater_http::retry::advised;
 use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 
-use crate::nodes::{Nodes, REPLY_TIMEOUT};
+use crate::nodes::{Fetched, Nodes, REPLY_TIMEOUT};
 use crate::{Error, sizes};
 
 /// Cheap to clone; clones share connections, and which node they use.
@@ -55,7 +55,7 @@ impl Client {
     /// That of a node which is cut off from its group is given only if no other has a better one.
     pub async fn status(&self) -> Result<NodeStatus, Error> {
         let is_stale = |status: &NodeStatus| status.is_out_of_touch().then_some(Cause::Stale);
-        self.nodes.fetch(self.get("/v1/status"), sizes::PLAIN, from_json, is_stale).await
+        Ok(self.nodes.fetch(self.get("/v1/status"), sizes::PLAIN, from_json, is_stale).await?.reply)
     }
 
     pub async fn manifest(&self) -> Result<Manifest, Error> {
@@ -78,7 +78,7 @@ impl Client {
     }
 
     /// Sends an encoded transfer once. Without an outcome after `wait`, the answer is `Pending` or
-    /// `Unknown`.
+    /// `Unknown`. It is not `Refused` for now if a node that was left may have taken it.
     pub async fn submit(&self, transfer: &[u8], wait: Duration) -> Result<Answer, Error> {
         Ok(self.submit_with_advice(transfer, wait).await?.0)
     }
@@ -89,6 +89,21 @@ impl Client {
         transfer: &[u8],
         wait: Duration,
     ) -> Result<(Answer, Duration), Error> {
+        let Fetched { reply: (answer, advice), has_open_copy } = self.offer(transfer, wait).await?;
+        match answer {
+            Answer::Refused(why) if why.can_retry() && has_open_copy => {
+                Ok((Answer::Unknown, advice))
+            }
+            _ => Ok((answer, advice)),
+        }
+    }
+
+    /// One node's own answer, and its advice.
+    pub(crate) async fn offer(
+        &self,
+        transfer: &[u8],
+        wait: Duration,
+    ) -> Result<Fetched<(Answer, Duration)>, Error> {
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
         let request = self.head.iter().fold(self.post("/v1/transfers"), |request, head| {
             request.header(HEAD_HEADER, head.to_string())
@@ -97,12 +112,13 @@ impl Client {
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
-        let reply = self.answer(request).await?;
-        Ok((reply.answer(), advised(reply.retry_after_ms.unwrap_or(0))))
+        let Fetched { reply, has_open_copy } = self.answer(request).await?;
+        let reply = (reply.answer(), advised(reply.retry_after_ms.unwrap_or(0)));
+        Ok(Fetched { reply, has_open_copy })
     }
 
     pub async fn lookup(&self, id: TransferId) -> Result<Answer, Error> {
-        Ok(self.answer(self.get(&format!("/v1/transfers/{id}"))).await?.answer())
+        Ok(self.answer(self.get(&format!("/v1/transfers/{id}"))).await?.reply.answer())
     }
 
     /// Not yet verified: see [`Receipt::verify`].
@@ -225,11 +241,11 @@ impl Client {
     }
 
     async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
-        self.nodes.fetch(request, sizes::PLAIN, from_json, |_| None).await
+        Ok(self.nodes.fetch(request, sizes::PLAIN, from_json, |_| None).await?.reply)
     }
 
     /// Another node may have the history that this one lacks.
-    async fn answer(&self, request: RequestBuilder) -> Result<TransferAnswer, Error> {
+    async fn answer(&self, request: RequestBuilder) -> Result<Fetched<TransferAnswer>, Error> {
         let lacks_history = |reply: &TransferAnswer| match reply.answer() {
             Answer::Forgotten => Some(Cause::Gone),
             Answer::Refused(Refusal::NotHereYet) => Some(Cause::Coming),
@@ -252,7 +268,7 @@ impl Client {
         parse: fn(&[u8]) -> Result<T, String>,
         has_moved: impl FnOnce(&T) -> bool,
     ) -> Result<T, Error> {
-        let page = self.nodes.fetch(request, most_bytes, parse, |_| None).await?;
+        let page = self.nodes.fetch(request, most_bytes, parse, |_| None).await?.reply;
         if !has_moved(&page) {
             self.move_on();
         }

@@ -1,6 +1,7 @@
 //! Carries each request to the first of a member's nodes that answers it.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
@@ -21,6 +22,12 @@ struct Node {
     http: reqwest::Client,
     /// With no slash at its end.
     url: String,
+}
+
+pub struct Fetched<T> {
+    pub reply: T,
+    /// Another try got no such reply, and may yet be carried out.
+    pub has_open_copy: bool,
 }
 
 /// Why the next node is asked.
@@ -70,7 +77,7 @@ impl Nodes {
         most_bytes: usize,
         parse: fn(&[u8]) -> Result<T, String>,
         falls_short: fn(&T) -> Option<Cause>,
-    ) -> Result<T, Error> {
+    ) -> Result<Fetched<T>, Error> {
         let read = |node, response| async move {
             let body = Node::read(node, response, most_bytes).await?;
             let reply = parse(&body).map_err(Error::BadReply)?;
@@ -87,7 +94,7 @@ impl Nodes {
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
             Ok(accepted.map_err(|error| Node::broken(node, error.into()))?)
         };
-        self.exchange(websocket::request(request), accept).await
+        Ok(self.exchange(websocket::request(request), accept).await?.reply)
     }
 
     /// `read` takes a successful response.
@@ -95,16 +102,23 @@ impl Nodes {
         &'a self,
         request: RequestBuilder,
         read: impl Fn(&'a Node, Response) -> F,
-    ) -> Result<T, Error> {
+    ) -> Result<Fetched<T>, Error> {
         let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
-        let (request, read) = (&request, &read);
+        let (request, read, open) = (&request, &read, &AtomicUsize::new(0));
         let attempt = |place: usize| async move {
             let node = &self.all[place];
-            read(node, node.send(self.readdress(request, node)?).await?).await
+            open.fetch_add(1, Relaxed);
+            let reply = read(node, node.send(self.readdress(request, node)?).await?).await;
+            if !matches!(reply, Err(Miss::Failed(_))) {
+                open.fetch_sub(1, Relaxed);
+            }
+            reply
         };
         match self.failover.ask(wait, attempt, Miss::cause).await {
-            Some(Ok(reply) | Err(Miss::Short(reply, _))) => Ok(reply),
+            Some(Ok(reply) | Err(Miss::Short(reply, _))) => {
+                Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0 })
+            }
             Some(Err(Miss::Failed(error))) => Err(error),
             None => Err(self.current().unreachable("it took too long".into())),
         }

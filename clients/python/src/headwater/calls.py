@@ -11,7 +11,7 @@ from urllib.parse import quote, urlencode
 
 from pydantic import ValidationError
 
-from .errors import ApiError, Unreachable
+from .errors import ApiError, HeadwaterError, Unreachable
 from .model import Model
 from .nodes import Nodes, Request
 from .replies import Answer, ErrorBody
@@ -52,6 +52,7 @@ def call(
     body: bytes | None = None,
     head: str | None = None,
     deadline: float = math.inf,
+    misses: list[HeadwaterError] | None = None,
 ) -> _Reply:
     """No node is asked to wait past `deadline`, which is on the monotonic clock."""
     if wait_ms is not None:
@@ -62,7 +63,7 @@ def call(
     target = path + (f"?{urlencode(given)}" if given else "")
     request = Request(target, headers, body, (wait_ms or 0) / 1000, deadline)
     try:
-        return nodes.request(request, partial(_read, reply))
+        return nodes.request(request, partial(_read, reply), [] if misses is None else misses)
     except _LacksHistory as lack:
         return cast(_Reply, lack.answer)
 
@@ -74,6 +75,15 @@ class _LacksHistory(ApiError):
         code = "pruned" if answer.code == "history_gone" else "not_here_yet"
         super().__init__(200, code, answer.message)
         self.answer = answer
+
+
+def for_all_tries(answer: Answer, misses: Sequence[HeadwaterError]) -> Answer:
+    """One node's refusal does not speak for another that gave no answer, and may have taken it."""
+    if answer.can_retry and not all(isinstance(it, _LacksHistory) for it in misses):
+        message = f"another node may have taken it; send the same bytes again ({answer.message})"
+        unknown = {"outcome": "unknown", "code": None, "can_retry": None, "message": message}
+        return answer.model_copy(update=unknown)
+    return answer
 
 
 def _read(model: type[_Reply], status: int, data: bytes) -> _Reply:

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .address import Address
-from .calls import Connected, advised_s, call, leave_if_stuck, pauses_s, segment
+from .calls import Connected, advised_s, call, for_all_tries, leave_if_stuck, pauses_s, segment
 from .errors import HeadwaterError
 from .proofs import Manifest
 from .receipt import Receipt
@@ -103,9 +103,12 @@ class Client(Connected):
 
     def submit(self, transfer: Transfer, wait_ms: int = _LONG_POLL_MS) -> Answer:
         """Sends it once. An error from this does not mean that it failed: prefer `deliver`."""
-        return self._submit(transfer, wait_ms, math.inf)
+        misses: list[HeadwaterError] = []
+        return for_all_tries(self._submit(transfer, wait_ms, math.inf, misses), misses)
 
-    def _submit(self, transfer: Transfer, wait_ms: int, deadline: float) -> Answer:
+    def _submit(
+        self, transfer: Transfer, wait_ms: int, deadline: float, misses: list[HeadwaterError]
+    ) -> Answer:
         return call(
             self._nodes,
             Answer,
@@ -114,6 +117,7 @@ class Client(Connected):
             body=transfer.to_bytes(),
             head=transfer.head,
             deadline=deadline,
+            misses=misses,
         )
 
     def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
@@ -128,7 +132,7 @@ class Client(Connected):
             last: Answer | HeadwaterError
             least_pause_s = 0.0
             try:
-                last = self._submit(transfer, wait_ms, deadline)
+                last = self._submit(transfer, wait_ms, deadline, [])
             except HeadwaterError as error:
                 last, can_retry = error, error.is_transient
             else:

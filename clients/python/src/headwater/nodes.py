@@ -78,10 +78,12 @@ class Nodes:
         """Starts the next request at another node."""
         self._current = (self._current + 1) % len(self._urls)
 
-    def request(self, request: Request, read: Callable[[int, bytes], _Reply]) -> _Reply:
+    def request(
+        self, request: Request, read: Callable[[int, bytes], _Reply], misses: list[HeadwaterError]
+    ) -> _Reply:
         """Patience doubles while nodes are slow. An error is raised only if none does better.
 
-        `read` takes a reply's status and body.
+        `read` takes a reply's status and body. Each try that fails adds to `misses`.
         """
         first, count, began = self._current, len(self._urls), time.monotonic()
         order = [(first + step) % count for step in range(count)]
@@ -98,6 +100,7 @@ class Nodes:
                         *self._send(index, request, min(request.wait_s + patience_s, left_s))
                     )
                 except HeadwaterError as error:
+                    misses.append(error)
                     if _is_time_out(error.__cause__):
                         slow.add(index)
                     if _rank(error) >= _rank(failure):

@@ -27,7 +27,8 @@ impl Client {
             let began = Instant::now();
             let wait = next_wait.min(deadline.saturating_duration_since(began));
             let (mut advice, mut stays) = (Duration::ZERO, false);
-            match timeout_at(deadline + GRACE, self.submit_with_advice(transfer, wait)).await {
+            let offer = async { self.offer(transfer, wait).await.map(|it| it.reply) };
+            match timeout_at(deadline + GRACE, offer).await {
                 Ok(Ok((Answer::Unknown, _))) | Err(_) => {}
                 Ok(Ok(newer)) => ((answer, advice), stays) = (newer, newer.0 == Answer::Pending),
                 Ok(Err(error)) if error.is_transient() => {}

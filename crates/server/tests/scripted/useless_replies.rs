@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use headwater_client::api::{ApiError, ErrorBody, ErrorCode, PaymentsQuery, TransferAnswer};
 use headwater_client::{Client, Error};
-use headwater_format::{Address, Answer, SecretKey, TransferId};
+use headwater_format::{Address, Answer, Invalid, Refusal, SecretKey, TransferId};
 use serde_json::json;
 use tokio::{net::TcpListener, time::Instant};
 
@@ -100,4 +100,17 @@ async fn a_node_that_is_new_to_a_transfer_is_asked_for_only_a_short_wait() {
     let deadline = Instant::now() + Duration::from_secs(600);
     let waits = tokio::select! { waits = three_waits => waits, _ = client.deliver(b"x", deadline) => panic!() };
     assert_eq!(waits.map(Option::unwrap), ["wait_ms=150"; 3]);
+}
+
+#[tokio::test]
+async fn a_submission_is_not_refused_if_another_node_may_have_taken_it() {
+    let submit = async |urls: &[&str]| client(urls).submit(b"x", Duration::ZERO).await.unwrap();
+    let broken = node(502, "from a proxy".into()).await;
+    for refused in [Refusal::Busy, Refusal::NotHereYet].map(Answer::Refused) {
+        let refusing = answering(refused).await;
+        assert_eq!(submit(&[&refusing]).await, refused);
+        assert_eq!(submit(&[&broken, &refusing]).await, Answer::Unknown);
+    }
+    let forged = Answer::Refused(Refusal::Invalid(Invalid::BadWitness));
+    assert_eq!(submit(&[&broken, &answering(forged).await]).await, forged, "as any copy is");
 }
