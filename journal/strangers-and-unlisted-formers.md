@@ -17,7 +17,9 @@ A stranger must not halt a wallet by its history either. That is read on a membe
 that a whole journal was using already, what is gone of it puts ids in doubt only once it is listed. A first try did so for every unlisted address, and 5 of 124,000 seeds paid twice: history expired while a new journal was reading it.
 
 **One exception.** If the unlisted address was a service's, a command refuses every id until it is told. That service may have paid any id from another account, which the command cannot see.
-A stranger can so stop a new account's commands, until `--not-former` is given, but never its service.
+A stranger can so stop a new account's commands, but never its service. No code can do better: the owner's own service, swept to a new key, leaves the same history, and there the
+command must refuse. Finding the service's other accounts by its name in their sweeps would miss those that it lists only as `former`.
+At first `--not-former` was needed in every run. The journal now keeps it, and the last word on an address counts (`a_journal_is_told_of_a_stranger_once_and_keeps_the_last_word`).
 
 **A hole in the first version.** After two changes of key, a run could take an order before it met an address whose endings an earlier run had read, and then pay it. Two of 60,000 seeds found that. Every pending id is now looked up again once the wallet has caught up.
 

@@ -11,7 +11,8 @@ use crate::{Ending, IdHash, Memo, Order, Record, Task};
 /// With this many ids pending, a new one is refused, unless its account has few of them.
 pub const MAX_PENDING: usize = 65_536;
 
-/// Bounds what strangers and thieves can have a wallet read and keep. It notes no more sweeps to one address.
+/// Bounds what strangers and thieves can have a wallet read and keep. An account with more unlisted
+/// addresses is [`Refusal::Crowded`].
 pub const MAX_FORMERS: usize = 64;
 
 #[derive(Clone)]
@@ -19,8 +20,9 @@ pub struct Signer {
     pub key: SecretKey,
     pub address: Address,
     /// The account's addresses before a change of key, as the user has listed them. History may show
-    /// more, unless the list is given and empty.
+    /// more, unless the user says that there is no other.
     pub formers: Option<Vec<Address>>,
+    pub has_no_other_former: bool,
     /// Addresses that were swept to the account, and are somebody else's.
     pub strangers: Vec<Address>,
     /// By the user's word, snapshots from before this key existed, and before any former one did.
@@ -30,7 +32,8 @@ pub struct Signer {
 
 impl Signer {
     pub fn new(key: SecretKey, address: Address) -> Self {
-        Self { key, address, formers: None, strangers: Vec::new(), since: 0, former_since: 0 }
+        let (formers, has_no_other_former, strangers, since, former_since) = Default::default();
+        Self { key, address, formers, has_no_other_former, strangers, since, former_since }
     }
 }
 
@@ -136,6 +139,8 @@ pub enum Refusal {
     LongRead,
     /// This address was swept to an account and may have paid the id, but is not listed as its former.
     Unlisted(Box<Address>),
+    /// More addresses were swept to this account than are read, and one of those may have paid the id.
+    Crowded(Box<Address>),
     /// There is no entry to write an ending with.
     NoMoney,
     /// The id may have ended in history that is gone, which reaches up to this time.

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 
 use crate::memo::Earmarks;
 use crate::tally::Tally;
-use crate::{IdHash, Payout, Record, read_through};
+use crate::{IdHash, MAX_FORMERS, Payout, Record, read_through};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Memory {
@@ -36,6 +36,8 @@ pub struct Memory {
 pub(crate) struct Notes {
     /// For each address, those that were swept to it before it first spent. Anyone can do that.
     pub swept_in: BTreeMap<Address, BTreeSet<Address>>,
+    /// More were swept to these than `swept_in` has room for.
+    pub crowded: BTreeSet<Address>,
     /// The endings of these addresses are kept apart, until the user lists them.
     pub unlisted: BTreeSet<Address>,
     /// Those of them that were swept to an account that was in use already, with a journal that lacked
@@ -67,8 +69,19 @@ impl Notes {
             let through = read_through(bookmark.cursor.as_deref()?)?;
             Some((*address, Skimmed { through, at_others_through: through }))
         });
-        Self { swept_in, skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
+        let crowded = lineages.keys().copied().filter(|it| was_full(*it, lineages)).collect();
+        Self { swept_in, crowded, skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
     }
+}
+
+/// Whether release 0.6.0 had no room for another former address of this one. It kept no note of that.
+fn was_full(address: Address, lineages: &BTreeMap<Address, Lineage>) -> bool {
+    let (mut all, mut unread) = (BTreeSet::new(), vec![address]);
+    while let Some(next) = unread.pop() {
+        let formers = lineages.get(&next).into_iter().flat_map(|it| &it.formers);
+        unread.extend(formers.filter(|it| all.insert(**it)));
+    }
+    all.len() >= MAX_FORMERS
 }
 
 #[derive(

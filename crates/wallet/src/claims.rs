@@ -16,7 +16,7 @@ use headwater_format::{Address, hash_of};
 use headwater_wallet_engine::{Cache, IdHash, Place, Refusal, Scope};
 
 use crate::journal::{CACHE_FOLDER, Store};
-pub use formers::keep_formers;
+pub use formers::Formers;
 use list::List;
 
 pub struct Claims {
@@ -64,14 +64,11 @@ impl Claims {
         Ok(claims)
     }
 
-    /// See [`keep_formers`].
-    pub fn keep_formers(
-        &mut self,
-        given: &[Address],
-        strangers: &[Address],
-    ) -> Result<Vec<Address>> {
-        self.formers = keep_formers(&self.journal, self.scope, (given, strangers))?;
-        Ok(self.formers.clone())
+    /// See [`Formers::keep`].
+    pub fn keep_formers(&mut self, given: &Formers) -> Result<Formers> {
+        let all = given.keep(&self.journal, self.scope)?;
+        self.formers = all.listed.iter().copied().collect();
+        Ok(all)
     }
 
     /// Takes each id that no other scope has. Durable on return.

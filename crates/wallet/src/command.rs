@@ -18,7 +18,7 @@ use headwater_format::Transfer;
 use headwater_wallet_engine::*;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::claims::Claims;
+use crate::claims::{Claims, Formers};
 use crate::config::Remotes;
 use crate::core::{Core, Handle, Ticket};
 use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
@@ -81,9 +81,9 @@ impl Command {
         contents.memory.rewind_for_lineages();
         // Release 0.6.0 kept them only in the cache.
         let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
-        let given: Vec<_> = known.chain(self.signer.formers.iter().flatten()).copied().collect();
-        self.signer.formers = Some(self.claims.keep_formers(&given, &self.signer.strangers)?)
-            .filter(|it| !it.is_empty());
+        let known = known.chain(self.signer.formers.iter().flatten());
+        let listed = known.filter(|it| !self.signer.strangers.contains(it)).copied().collect();
+        self.claims.keep_formers(&Formers { listed, ..Formers::default() })?.tell(&mut self.signer);
         Ok(contents)
     }
 

@@ -85,7 +85,9 @@ struct AccountFiles {
     owner: Option<PublicKey>,
     /// Its addresses before a change of key.
     former: Option<Vec<HeadAddress>>,
-    /// See [`Signer`] for these three.
+    /// See [`Signer`] for these four.
+    #[serde(default)]
+    no_other_former: bool,
     #[serde(default)]
     not_former: Vec<HeadAddress>,
     #[serde(default)]
@@ -142,9 +144,10 @@ impl Setup {
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
-        for (name, AccountFiles { key, owner, former, not_former, since, former_since }) in
-            file.accounts
-        {
+        for (name, account) in file.accounts {
+            let AccountFiles { key, owner, former, not_former, since, former_since, .. } = account;
+            let has_no_other_former =
+                account.no_other_former || former.as_ref().is_some_and(Vec::is_empty);
             let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
                 Some(owner) => Address { owner, account: Some(key.public()) },
@@ -169,7 +172,16 @@ impl Setup {
             if let Some(both) = formers.iter().flatten().find(|it| strangers.contains(it)) {
                 bail!("`accounts.{name}` has {both} as both `former` and `not_former`");
             }
-            signers.insert(name, Signer { key, address, formers, strangers, since, former_since });
+            let signer = Signer {
+                key,
+                address,
+                formers,
+                has_no_other_former,
+                strangers,
+                since,
+                former_since,
+            };
+            signers.insert(name, signer);
         }
         let journal = folder.join(file.journal);
         Ok(Self { path: path.into(), journal, head, api, verifier, signers, remotes })

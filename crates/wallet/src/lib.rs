@@ -24,7 +24,7 @@ mod time;
 mod verifier;
 mod webhook;
 
-pub use claims::keep_formers;
+pub use claims::Formers;
 pub use command::Command;
 pub use config::Setup;
 pub use headwater_wallet_engine as engine;

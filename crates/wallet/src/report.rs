@@ -207,6 +207,11 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
              earlier address, list it as `former` (--former). If it is somebody else's, list it as \
              `not_former` (--not-former). Then send this again, under the same id"
         )),
+        Refusal::Crowded(account) => not_ready(&format!(
+            "over {MAX_FORMERS} addresses were swept to {account}, too many to read, and one may have \
+             paid {id}. List all of that account's earlier addresses as `former` (--former), and set \
+             `no_other_former` (--no-other-former). Then send this again, under the same id"
+        )),
         Refusal::NoMoney => not_ready(
             "every account is empty, so the head could not record how this ends: \
              pay something in, and send it again",

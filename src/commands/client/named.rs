@@ -115,7 +115,8 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
             refusal @ (Refusal::Moved(_)
             | Refusal::Served
             | Refusal::Elsewhere(_)
-            | Refusal::Unlisted(_)),
+            | Refusal::Unlisted(_)
+            | Refusal::Crowded(_)),
         ) => explain_refusal(id, refusal).to_string(),
         Err(refusal @ (Refusal::NeedsLedger | Refusal::LongRead)) => {
             format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_refusal(id, refusal))

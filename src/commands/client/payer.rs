@@ -16,7 +16,7 @@ use headwater_format::{
 };
 use headwater_http::retry::Backoff;
 use headwater_wallet::engine::{Action, Order, Scope, Signer};
-use headwater_wallet::{Time, Verifier, keep_formers};
+use headwater_wallet::{Formers, Time, Verifier};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -46,6 +46,9 @@ pub struct PayerArgs {
     /// Somebody else's address that was swept to --from, whose ids mean nothing here.
     #[arg(long, value_name = "ADDRESS")]
     not_former: Vec<HeadAddress>,
+    /// Every address that was swept to --from, and is not given as --former, is somebody else's.
+    #[arg(long)]
+    no_other_former: bool,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long, value_parser = id)]
     pub(super) id: Option<String>,
@@ -170,26 +173,32 @@ impl PayerArgs {
         }
     }
 
-    /// Notes what --former says, and gives all that the journal has been told.
-    pub fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
-        let given: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
-        let scope = Scope { head, account: self.address()? };
-        let (given, strangers) = (given.context("--former")?, self.strangers(head)?);
+    /// Notes what this run says of former addresses, and gives all that the journal has been told.
+    fn keep_formers(&self, head: HeadId) -> Result<Formers> {
+        let in_head = |all: &[HeadAddress]| -> Result<_, _> {
+            all.iter().map(|it| it.in_head(head)).collect()
+        };
+        let given = Formers {
+            listed: in_head(&self.former).context("--former")?,
+            strangers: in_head(&self.not_former).context("--not-former")?,
+            has_no_other: self.no_other_former,
+        };
         ensure!(
-            !given.iter().any(|it| strangers.contains(it)),
+            given.listed.is_disjoint(&given.strangers),
             "one address is both --former and --not-former"
         );
-        keep_formers(&self.journal_folder(head)?, scope, (&given, &strangers))
+        given.keep(&self.journal_folder(head)?, Scope { head, account: self.address()? })
     }
 
-    fn strangers(&self, head: HeadId) -> Result<Vec<Address>> {
-        self.not_former.iter().map(|it| it.in_head(head).context("--not-former")).collect()
+    pub fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
+        Ok(Vec::from_iter(self.keep_formers(head)?.listed))
     }
 
     pub(super) fn account(&self, head: HeadId) -> Result<Signer> {
         let ((key, address), since, former_since) = (self.signer()?, self.since, self.former_since);
-        let formers = Some(self.formers(head)?).filter(|all| !all.is_empty());
-        Ok(Signer { key, address, formers, strangers: self.strangers(head)?, since, former_since })
+        let mut signer = Signer { since, former_since, ..Signer::new(key, address) };
+        self.keep_formers(head)?.tell(&mut signer);
+        Ok(signer)
     }
 
     /// For a run that may never reach the member.

@@ -7,13 +7,13 @@ use serde_json::json;
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
-use super::firm::{Firm, init};
+use super::firm::{FUNDS, Firm, init};
 use super::keys::{change_key, firm_with_keys};
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
 /// Pays the key's address 1, and spends one of its entries with the memo.
-pub async fn spend_one(firm: &Firm, key: &SecretKey, to: Address, memo: Memo) {
+async fn spend_one(firm: &Firm, key: &SecretKey, to: Address, memo: Memo) {
     let from = Address::owner_only(key.public());
     firm.net.pay(member(0), Output::new(1, from)).await.unwrap();
     let coins =
@@ -43,6 +43,45 @@ async fn a_sweep_is_refused_where_history_could_tie_no_more_addresses() {
     }
     let desk = Desk::new(&firm.net, firm.folder.path());
     desk.fails(&format!("sweep --from {old} --to {new} --key old.key"), "has taken 64 sweeps");
+}
+
+/// `sweep` refuses such a target, so the old key's transfer stands for one that had passed that check.
+#[tokio::test]
+async fn sweeps_that_overtake_the_old_keys_do_not_hide_its_ids() {
+    let (firm, [old, new]) = firm_with_keys().await;
+    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
+    desk.run(&format!("pay {payee} 5 --id rent --key old.key")).unwrap();
+    for _ in 0..MAX_FORMERS {
+        spend_one(&firm, &SecretKey::generate(), new, Memo::Moved).await;
+    }
+    let old_key = read_key(&firm.folder.path().join("old.key")).unwrap();
+    spend_one(&firm, &old_key, new, Memo::Moved).await;
+    let pay = |rest: &str| format!("pay {payee} 5 --key new.key {rest}");
+    desk.fails(&pay("--id rent"), "too many to read");
+    desk.run(&pay(&format!("--id rent --former {old} --no-other-former"))).unwrap();
+    assert_eq!(desk.paid().await, 5);
+    desk.run(&pay("--id water")).unwrap();
+
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] =
+        json!({ "key": "../new.key", "former": [old], "no_other_former": true });
+    assert_eq!(firm.serve("told", &config, init).await.pay("gas", 5).await["status"], "saved");
+    assert_eq!(desk.paid().await, 15);
+}
+
+#[tokio::test]
+async fn a_journal_is_told_of_a_stranger_once_and_keeps_the_last_word() {
+    let firm = Firm::start(FUNDS).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    firm.process.stop().await.unwrap();
+    let (desk, stranger) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let own = desk.account("own", 10).await;
+    desk.run(&format!("sweep --from {stranger} --to {own} --key desk.key")).unwrap();
+    let pay = |rest: &str| format!("pay {} 1 --key own.key {rest}", firm.payee);
+    desk.run(&pay(&format!("--id a --not-former {stranger}"))).unwrap();
+    desk.run(&pay("--id b")).unwrap();
+    desk.fails(&pay(&format!("--id c --former {stranger}")), "a wallet service has used");
+    desk.fails(&pay("--id c"), "a wallet service has used");
 }
 
 /// A cache of release 0.6.0 has a stranger that swept in as if it had been listed.

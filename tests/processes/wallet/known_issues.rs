@@ -1,17 +1,12 @@
 //! What no wallet can know. `journal/what-a-payer-cannot-know.md` and
 //! `journal/strangers-and-unlisted-formers.md` show why.
 
-use headwater_files::read_key;
-use headwater_format::SecretKey;
 use headwater_wallet::Time;
-use headwater_wallet::engine::{MAX_FORMERS, Memo};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::desk::Desk;
 use super::firm::{FUNDS, Firm, init};
-use super::formers::spend_one;
-use super::keys::firm_with_keys;
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
@@ -68,26 +63,8 @@ async fn a_command_pays_although_a_strangers_service_has_swept_to_its_new_accoun
     let (desk, stranger) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
     let own = desk.account("own", 10).await;
     desk.run(&format!("sweep --from {stranger} --to {own} --key desk.key")).unwrap();
-    let pay = |rest: &str| desk.run(&format!("pay {} 1 --key own.key {rest}", firm.payee));
-    pay(&format!("--id a --not-former {stranger}")).unwrap();
     assert!(
-        pay("--id b").is_ok(),
+        desk.run(&format!("pay {} 1 --key own.key --id a", firm.payee)).is_ok(),
         "known issue: a stranger's service stops a new account's commands"
     );
-}
-
-/// `sweep` refuses such a target, so the old key's transfer stands for one that had passed that check.
-#[tokio::test]
-#[should_panic(expected = "known issue: other sweeps hide the old key")]
-async fn sweeps_that_overtake_the_old_keys_do_not_hide_its_ids() {
-    let (firm, [_, new]) = firm_with_keys().await;
-    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
-    desk.run(&format!("pay {payee} 5 --id rent --key old.key")).unwrap();
-    for _ in 0..MAX_FORMERS {
-        spend_one(&firm, &SecretKey::generate(), new, Memo::Moved).await;
-    }
-    let old = read_key(&firm.folder.path().join("old.key")).unwrap();
-    spend_one(&firm, &old, new, Memo::Moved).await;
-    let _ = desk.run(&format!("pay {payee} 5 --id rent --key new.key"));
-    assert!(desk.paid().await <= 5, "known issue: other sweeps hide the old key");
 }

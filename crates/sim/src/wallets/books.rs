@@ -5,7 +5,9 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{Address, Output, TransferId};
-use headwater_wallet_engine::{Ending, IdHash, Memo, Order, Refusal, Reply, Report, State, Unpaid};
+use headwater_wallet_engine::{
+    Ending, IdHash, MAX_FORMERS, Memo, Order, Refusal, Reply, Report, State, Unpaid,
+};
 
 use super::head::Head;
 use crate::{Paths, Verdict};
@@ -146,6 +148,10 @@ impl Books {
                 });
                 require!(W3, is_due, "{id} is refused for an address that has not ended it");
                 paths.reach("wallet: an id is refused for an unlisted address");
+                return Ok(());
+            }
+            Err(Refusal::Crowded(_)) => {
+                require!(W3, head.sweeps() > MAX_FORMERS, "{id} is refused for too few sweeps");
                 return Ok(());
             }
             Err(Refusal::Served) => {

@@ -150,6 +150,11 @@ impl Head {
         outputs.filter_map(|output| Memo::in_reference(&output.reference))
     }
 
+    /// How many entries have come with the memo of a change of key.
+    pub fn sweeps(&self) -> usize {
+        self.feeds.values().flatten().filter(|it| matches!(it.kind, ItemKind::MovedIn(..))).count()
+    }
+
     pub fn coins(&self, address: Address) -> Vec<Coin> {
         let own = self.entries.iter().filter(|(_, entry)| entry.address == address);
         own.map(|(&id, entry)| Coin { id, amount: entry.amount }).collect()

@@ -1,5 +1,6 @@
 //! Stories that take hours, or an order of events that seeds do not reach.
 
+mod crowds;
 mod stops;
 
 use headwater_format::{Body, Entry, Output};

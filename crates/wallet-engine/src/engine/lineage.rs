@@ -34,10 +34,20 @@ impl<R: Rows> Engine<R> {
     pub(super) fn add_account(&mut self, address: Address, heir: usize, is_listed: bool) {
         self.memory.bookmarks.entry(address).or_default();
         self.memory.lineages.entry(address).or_default();
-        let (purse, queue, feed, listed, memo_ms) = Default::default();
+        let (is_crowded, purse, queue, feed, listed, memo_ms) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
-        let account =
-            Account { address, heir, is_listed, purse, queue, feed, swept_at, listed, memo_ms };
+        let account = Account {
+            address,
+            heir,
+            is_listed,
+            is_crowded,
+            purse,
+            queue,
+            feed,
+            swept_at,
+            listed,
+            memo_ms,
+        };
         self.accounts.push(account);
     }
 

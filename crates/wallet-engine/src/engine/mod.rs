@@ -35,6 +35,8 @@ struct Account {
     heir: usize,
     /// False if only a sweep ties it to the account.
     is_listed: bool,
+    /// Only for a signer's: an address that history ties to it is not read.
+    is_crowded: bool,
     purse: Purse,
     /// Ids to pay, oldest first. One that no longer waits is dropped when it gets to the front.
     queue: VecDeque<IdHash>,
@@ -53,8 +55,8 @@ struct Open {
     flight: Option<u64>,
     /// Funds count as too little only after this read of the feed.
     first_read: u64,
-    /// An unlisted address has ended it, so it waits for the user to say whose that is.
-    held_by: Option<Address>,
+    /// An unlisted address may have ended it, so it waits for the user to say whose that is.
+    held_by: Option<Refusal>,
     /// The account that should write its verdict.
     writer: Option<usize>,
 }

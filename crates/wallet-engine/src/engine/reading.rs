@@ -254,7 +254,7 @@ impl<R: Rows> Engine<R> {
                 let is_stop = record.ending == Ending::Unpaid(Unpaid::Stopped);
                 if !self.accounts[index].is_listed {
                     self.cache.add_unlisted(key, spend.from, record)?;
-                    self.hold(key, spend.from);
+                    self.hold(key, Refusal::Unlisted(spend.from.into()));
                 } else if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
                 }

@@ -14,8 +14,8 @@ impl<R: Rows> Engine<R> {
         let key = IdHash::of(&request.id);
         let reply = if self.open.contains_key(&key) {
             let report = self.amend(key, &request.action);
-            if let Some(address) = self.open[&key].held_by {
-                return Ok(Err(Refusal::Unlisted(address.into())));
+            if let Some(why) = &self.open[&key].held_by {
+                return Ok(Err(why.clone()));
             }
             let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
             if may_have_ended { Err(Refusal::CatchingUp) } else { Ok(report) }
@@ -31,8 +31,10 @@ impl<R: Rows> Engine<R> {
                 true => Err(Refusal::CatchingUp),
                 false => Ok(self.report_record(record)),
             }
-        } else if let Some(address) = self.unlisted_payer(key)? {
-            Err(Refusal::Unlisted(address.into()))
+        } else if let Some(why) =
+            self.unlisted_doubt(key, request.action.order().map(|it| it.from))?
+        {
+            Err(why)
         } else {
             self.take(key, &request)?
         };
@@ -49,8 +51,8 @@ impl<R: Rows> Engine<R> {
         let created_at_ms = self.first_date(key, request)?;
         let task = Task { key, id: String::new(), order: None, created_at_ms, verdict: None };
         let is_old = !matches!(request.action, Action::Cancel(_)) && self.doubt(&task).is_some();
-        let is_refused =
-            (is_old && self.standing() == Standing::Current) || self.unlisted_payer(key)?.is_some();
+        let is_refused = (is_old && self.standing() == Standing::Current)
+            || self.unlisted_doubt(key, request.action.order().map(|it| it.from))?.is_some();
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
     }
 
@@ -176,7 +178,8 @@ impl<R: Rows> Engine<R> {
     pub(super) fn keep(&mut self, task: Task) -> io::Result<()> {
         self.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.arrivals, |open| open.arrival);
-        let (first_read, held_by) = (self.reads + 1, self.unlisted_payer(task.key)?);
+        let (first_read, held_by) =
+            (self.reads + 1, self.unlisted_doubt(task.key, task.order.as_ref().map(|it| it.from))?);
         let writer = self.account_of(&task);
         *self.open_by_account.entry(writer).or_default() += 1;
         self.open
@@ -233,8 +236,8 @@ impl<R: Rows> Engine<R> {
         for key in self.open_in_order() {
             let task = &self.open[&key].task;
             // An earlier run may have read that, and this one has only now met the address.
-            if let Some(address) = self.unlisted_payer(key)? {
-                self.hold(key, address);
+            if let Some(why) = self.unlisted_doubt(key, task.order.as_ref().map(|it| it.from))? {
+                self.hold(key, why);
             } else if let Some(doubt) = self.doubt(task).filter(|_| task.verdict.is_none()) {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(key, task.created_at_ms)?;

@@ -12,31 +12,41 @@ use super::{Account, Engine};
 use crate::*;
 
 impl<R: Rows> Engine<R> {
-    /// Adds those that history ties to any address of an account, and so on down.
-    pub(super) fn add_unlisted(&mut self) {
-        let mut index = 0;
-        while let Some(&Account { address, heir, .. }) = self.accounts.get(index) {
+    /// Adds those that history ties to any address of an account, and so on down. True if that is news.
+    pub(super) fn add_unlisted(&mut self) -> bool {
+        let mut is_news = false;
+        for index in 0.. {
+            let Some(&Account { address, heir, .. }) = self.accounts.get(index) else { break };
+            if self.signers[heir].has_no_other_former {
+                continue;
+            }
+            let mut drops_one = self.memory.notes.crowded.contains(&address);
             let swept_in = self.memory.notes.swept_in.get(&address).cloned().unwrap_or_default();
             for from in &swept_in | &self.lineage(address).formers {
-                let Signer { formers, strangers, .. } = &self.signers[heir];
-                let is_disowned =
-                    strangers.contains(&from) || formers.as_ref().is_some_and(Vec::is_empty);
+                if self.heir_of(from).is_some() || self.signers[heir].strangers.contains(&from) {
+                    continue;
+                }
                 // A stranger's own formers must not take the place of the account's.
-                let is_full = self.is_former(index)
-                    && self.accounts.iter().filter(|it| it.heir == heir).count() > MAX_FORMERS;
-                if self.heir_of(from).is_none() && !is_disowned && !is_full {
+                let unlisted = self.accounts.iter().filter(|it| it.heir == heir && !it.is_listed);
+                if self.is_former(index) && unlisted.count() >= MAX_FORMERS {
+                    drops_one = true;
+                } else {
                     self.add_account(from, heir, false);
                     self.memory.notes.unlisted.insert(from);
                     self.effects.notices.push(Notice::Succeeds(Move { from, to: address }));
+                    is_news = true;
                 }
             }
-            index += 1;
+            if drops_one && !mutant("wallet-forgets-dropped-addresses") {
+                is_news |= !std::mem::replace(&mut self.accounts[heir].is_crowded, true);
+            }
         }
+        is_news
     }
 
     /// It counts only for an address that is still new, or strangers could block ids at any time.
     pub(super) fn on_moved_in(&mut self, index: usize, from: Address, snapshot: u64) {
-        let (to, count) = (self.accounts[index].address, self.accounts.len());
+        let to = self.accounts[index].address;
         if self.lineage(to).has_spent || mutant("wallet-ignores-moves-in") {
             return;
         }
@@ -46,36 +56,46 @@ impl<R: Rows> Engine<R> {
         let is_late = (was_in_use && self.memory.gone_until_ms.is_none())
             || self.memory.notes.latecomers.contains_key(&to);
         let swept_in = self.memory.notes.swept_in.entry(to).or_default();
-        if (is_known || swept_in.len() < MAX_FORMERS) && swept_in.insert(from) {
-            if is_late && !is_known {
+        let is_noted = if is_known || swept_in.len() < MAX_FORMERS {
+            let is_new = swept_in.insert(from);
+            if is_new && is_late && !is_known {
                 self.memory.notes.latecomers.insert(from, None);
             }
-            self.add_unlisted();
-        }
-        if self.accounts.len() > count && self.has_swept() {
+            is_new
+        } else {
+            !swept_in.contains(&from) && self.memory.notes.crowded.insert(to)
+        };
+        if is_noted && self.add_unlisted() && self.has_swept() {
             self.start_again();
         }
         self.memory.lineages.entry(from).and_modify(|it| it.tally.was_moved = true);
     }
 
-    /// The address that has ended this id, if any has.
-    pub(super) fn unlisted_payer(&self, key: IdHash) -> io::Result<Option<Address>> {
+    /// Why an id with no known ending may have one at an unlisted address. `from` is its account, if known.
+    pub(super) fn unlisted_doubt(
+        &self,
+        key: IdHash,
+        from: Option<Address>,
+    ) -> io::Result<Option<Refusal>> {
         for Account { address, .. } in self.accounts.iter().filter(|it| !it.is_listed) {
             if self.cache.unlisted_record(key, *address)?.is_some() {
-                return Ok(Some(*address));
+                return Ok(Some(Refusal::Unlisted((*address).into())));
             }
         }
-        Ok(None)
+        // The other accounts go on, or strangers could halt a wallet through one that is never used.
+        let heir = from.and_then(|from| self.heir_of(from));
+        let mut crowded = self.paying_accounts().iter().filter(|it| it.is_crowded);
+        let crowded = crowded.find(|it| heir.is_none_or(|heir| it.heir == heir));
+        Ok(crowded.map(|it| Refusal::Crowded(it.address.into())))
     }
 
     /// If the id is pending, it waits for the user to say whose that address is.
-    pub(super) fn hold(&mut self, key: IdHash, by: Address) {
-        let refusal = Err(Refusal::Unlisted(by.into()));
+    pub(super) fn hold(&mut self, key: IdHash, why: Refusal) {
         match self.open.get_mut(&key) {
-            Some(_) if self.role == Role::Command => self.decide(key, refusal),
+            Some(_) if self.role == Role::Command => self.decide(key, Err(why)),
             Some(open) => {
-                open.held_by = Some(by);
-                self.effects.decided.push((key, refusal));
+                open.held_by = Some(why.clone());
+                self.effects.decided.push((key, Err(why)));
             }
             None => {}
         }

@@ -1,0 +1,114 @@
+//! More addresses are swept to an account than a wallet reads.
+
+use headwater_wallet_engine::{MAX_FORMERS, Signer};
+
+use super::*;
+
+impl World {
+    fn sweep_to_side(&mut self, from: &Signer) -> Verdict {
+        let (coins, to) = (self.head.coins(from.address), self.signers[SIDE].address);
+        let all = Output::new(coins.iter().map(|it| it.amount).sum(), to);
+        let all = Output { reference: Memo::Moved.reference([0; 7]), ..all };
+        self.offer(Body::new(coins.iter().map(|it| it.id).collect(), vec![all]).sign([&from.key]));
+        self.run_us(SECOND_US / 10)
+    }
+
+    fn sweep_in_strangers(&mut self, count: usize) -> Verdict {
+        for number in 0..count {
+            let stranger = account(&self.owner, 100 + number);
+            self.deposit(Entry { amount: 1, address: stranger.address });
+            self.run_us(SECOND_US / 10)?;
+            self.sweep_to_side(&stranger)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the old one.
+    fn replace_side_key(&mut self, number: usize) -> Signer {
+        let old = std::mem::replace(&mut self.signers[SIDE], account(&self.owner, number));
+        self.books.origins.insert(self.signers[SIDE].address, self.books.origin(old.address));
+        old
+    }
+
+    fn resend_rent_to_a_new_service(&mut self) -> Verdict<[u64; 2]> {
+        self.start_with(SERVICE, Role::Service, self.signers.clone());
+        self.order_rent(SERVICE, SIDE)?;
+        self.start_with(SERVICE, Role::Service, self.signers.clone());
+        self.order_rent(SERVICE, SIDE)?;
+        Ok(self.balances())
+    }
+}
+
+/// The side account has paid the rent, and strangers sweep to its new address before it does.
+fn overtaken() -> Verdict<World> {
+    let mut world = paid_by_command()?;
+    let old = world.replace_side_key(2);
+    world.sweep_in_strangers(MAX_FORMERS)?;
+    world.sweep_to_side(&old)?;
+    Ok(world)
+}
+
+#[test]
+fn strangers_that_overtake_the_old_key_hide_no_id() {
+    let story = || overtaken()?.resend_rent_to_a_new_service();
+    assert_eq!(story().unwrap(), [0, 1059]);
+    assert_pays_twice_without("wallet-forgets-dropped-addresses", story);
+}
+
+#[test]
+fn strangers_that_come_after_two_changes_of_key_hide_no_id() {
+    let story = || {
+        let mut world = paid_by_command()?;
+        for number in [2, 3] {
+            let old = world.replace_side_key(number);
+            world.sweep_to_side(&old)?;
+        }
+        world.sweep_in_strangers(MAX_FORMERS - 1)?;
+        world.resend_rent_to_a_new_service()
+    };
+    assert_eq!(story().unwrap(), [0, 1058]);
+    assert_pays_twice_without("wallet-forgets-dropped-addresses", story);
+}
+
+#[test]
+fn an_id_that_a_crowd_hides_is_not_called_cancelled() -> Verdict {
+    let mut world = overtaken()?;
+    world.start_with(SERVICE, Role::Service, world.signers.clone());
+    let cancel = Request { id: "rent".into(), action: Action::Cancel(None), created_at_ms: None };
+    world.request(SERVICE, cancel.clone())?;
+    world.wait(10)?;
+    assert!(matches!(world.request(SERVICE, cancel)?, Some(Err(Refusal::Crowded(_)))));
+    Ok(())
+}
+
+#[test]
+fn strangers_stop_no_account_that_has_spent() -> Verdict {
+    for side in [0, 1000] {
+        let mut world = World::with_balances([1000, side])?;
+        world.start(SERVICE, Role::Service);
+        world.wait(2)?;
+        world.wallets[SERVICE].is_frozen = true;
+        world.sweep_in_strangers(MAX_FORMERS + 1)?;
+        world.thaw(SERVICE);
+        world.wait(5)?;
+        assert!(world.order("rent", MAIN, 7)?.is_ok());
+        assert_eq!(world.order("water", SIDE, 7)?.is_ok(), side > 0);
+        world.wait(2)?;
+        assert_eq!(world.balances()[MAIN], 993);
+    }
+    Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: another account pays an id that a crowd hides")]
+    fn an_id_that_a_crowd_hides_is_not_paid_from_another_account() {
+        let mut world = overtaken().unwrap();
+        world.fund(MAIN, 1000).unwrap();
+        world.start_with(SERVICE, Role::Service, world.signers.clone());
+        let resent = world.order_rent(SERVICE, MAIN);
+        assert!(resent.is_ok(), "known issue: another account pays an id that a crowd hides");
+    }
+}
