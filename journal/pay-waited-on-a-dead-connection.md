@@ -6,6 +6,7 @@
 
 **Cause.** So that a stalled member could say whom it awaits, the command waited for as long as the member answered its status.
 
-**Fix.** It waits at most 6 s more, by when a member has failed any stalled read.
+**Fix.** The read gets `--timeout` like any other call. A first fix gave it 6 s more, by when a member has failed a stalled read and named whom it awaits. That is not needed:
+a command that gives up prints the member's status, which names them after one second. The browser test now looks for the name there.
 
-**Test.** `a_call_on_a_dead_connection_ends_though_the_member_answers_others`.
+**Test.** `a_commands_time_out_covers_a_dead_read_though_the_member_answers_others`.

@@ -13,4 +13,4 @@ Another model tester found two routes left. Wallets, `receipt --verify` and `bal
 And a current URL that took 4 s to connect lost to the stuck one. `exit` now waits up to 12 s for every URL before it takes a head to be open (`a_caller_that_is_in_no_hurry_waits_for_a_slow_url`).
 Other commands can still be misled by that pair, into a refusal.
 
-**Test.** `a_first_url_that_is_stuck_is_not_believed_over_one_that_is_ahead`.
+**Tests.** `a_first_url_that_is_stuck_is_not_believed_over_one_that_is_ahead`, and for the wallet `a_first_ledger_url_that_is_stuck_hides_no_settlement`.

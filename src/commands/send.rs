@@ -39,6 +39,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let manifest = within(timeout.unwrap_or(HEAD_TIMEOUT), client.manifest()).await?;
         let head = fingerprint(prepared.head);
         ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
+        let client = client.for_head(prepared.head);
         match prepared.purpose()? {
             Purpose::Sweep { to } => {
                 let patience = timeout.unwrap_or(HEAD_TIMEOUT);

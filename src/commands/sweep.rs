@@ -93,6 +93,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn sweep(client: Client, args: Args, out: Output) -> Result<()> {
     let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
     let head = within(patience, client.manifest()).await?.head_id();
+    let client = client.for_head(head);
     let from = args.from.in_head(head).context("--from")?;
     let to = args.to.in_head(head).context("--to")?;
     let stolen = from.account.unwrap_or(from.owner);

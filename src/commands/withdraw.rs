@@ -67,6 +67,7 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
     let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
     let member = args.payer.member(&args.node, client).await?;
+    let client = &member.client;
     let order = args.payer.order(&member, to, output)?;
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;

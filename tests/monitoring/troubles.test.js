@@ -69,7 +69,7 @@ test("a payment that cannot read names the paused member, as every page does", a
   let paying;
   await whilePaused(paused, async () => {
     await assert.rejects(headwater("pay", payee.address, "1", "--timeout", "1"), ({ stderr }) =>
-      /nothing was paid: the head is not saving: it is waiting for eToro$/m.test(stderr),
+      /Stalled: waiting for eToro\n.*nothing was paid/.test(stderr),
     );
     paying = headwater("pay", payee.address, "2", "--timeout", "300");
     await sees(page, "#headline", /^Stalled: waiting for eToro$/);

@@ -36,8 +36,8 @@ impl Client {
         Ok(Self { nodes: Arc::new(nodes), token: token.trim().into(), head: None })
     }
 
-    /// A client whose submissions a member of any other head refuses, where it would in time call
-    /// them expired.
+    /// A client whose requests a member of any other head refuses, but for its status and manifest.
+    /// It would in time call a transfer expired, and has entries and withdrawals of its own.
     pub fn for_head(&self, head: HeadId) -> Self {
         Self { head: Some(head), ..self.clone() }
     }
@@ -105,10 +105,7 @@ impl Client {
         wait: Duration,
     ) -> Result<Fetched<(Answer, Duration)>, Error> {
         let wait_ms = Some(wait.as_millis().min(MAX_WAIT_MS.into()) as u64);
-        let request = self.head.iter().fold(self.post("/v1/transfers"), |request, head| {
-            request.header(HEAD_HEADER, head.to_string())
-        });
-        let request = waiting(request, wait_ms)
+        let request = waiting(self.post("/v1/transfers"), wait_ms)
             .query(&WaitQuery { wait_ms })
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
@@ -225,7 +222,8 @@ impl Client {
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.nodes.request(method, path).bearer_auth(&self.token)
+        let request = self.nodes.request(method, path).bearer_auth(&self.token);
+        self.head.iter().fold(request, |it, head| it.header(HEAD_HEADER, head.to_string()))
     }
 
     fn get(&self, path: &str) -> RequestBuilder {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use headwater_api::{ErrorBody, ErrorCode, READ_BUFFER_BYTES};
+use headwater_api::{ErrorBody, ErrorCode, HEAD_HEADER, READ_BUFFER_BYTES};
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::failover::{Cause, Failover};
 use headwater_http::websocket::{self, Socket};
@@ -115,7 +115,8 @@ impl Nodes {
             }
             reply
         };
-        match self.failover.ask(wait, attempt, Miss::cause).await {
+        let names_head = request.headers().contains_key(HEAD_HEADER);
+        match self.failover.ask(wait, attempt, |miss| miss.cause(names_head)).await {
             Some(Ok(reply) | Err(Miss::Short(reply, _))) => {
                 Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0 })
             }
@@ -185,11 +186,12 @@ impl<T> From<Error> for Miss<T> {
 }
 
 impl<T> Miss<T> {
-    fn cause(&self) -> Cause {
+    fn cause(&self, names_head: bool) -> Cause {
         match self {
             Self::Short(_, cause) => *cause,
             Self::Failed(error) => match error.code() {
                 None => Cause::Connection,
+                Some(ErrorCode::Conflict) if names_head => Cause::Elsewhere,
                 Some(ErrorCode::Pruned) => Cause::Gone,
                 Some(ErrorCode::NotHereYet) => Cause::Coming,
                 Some(code) if code.http_status() >= 500 => Cause::Server,

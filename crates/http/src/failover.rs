@@ -18,6 +18,8 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(250);
 /// Where the cause of an error lies. Of several errors, the first of the highest is reported.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
+    /// It is in another head.
+    Elsewhere,
     Connection,
     /// It has said so itself.
     Server,
@@ -38,7 +40,7 @@ impl Cause {
             Self::Stale => Duration::from_secs(1),
             // A server waits 5 s for its object store.
             Self::Gone | Self::Coming => Duration::from_secs(6),
-            Self::Connection | Self::Server | Self::Request => REPLY_TIMEOUT,
+            Self::Elsewhere | Self::Connection | Self::Server | Self::Request => REPLY_TIMEOUT,
         }
     }
 }

@@ -212,8 +212,12 @@ impl Remotes {
         let mut nodes = Vec::new();
         for (number, Member { url, token_file, ca_file, own }) in file.members.iter().enumerate() {
             let token = Token::read(&folder.join(token_file)).context("`members`")?;
-            let more =
-                Node::of_member((number, *own), url, token.secret(), within(ca_file).as_deref());
+            let more = Node::of_member(
+                (head, number, *own),
+                url,
+                token.secret(),
+                within(ca_file).as_deref(),
+            );
             nodes.extend(more.context("`members`")?);
         }
         let partner = file.partner.as_ref().map(|Endpoint { url, token_file, ca_file }| {

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use headwater_client::Client;
+use headwater_format::HeadId;
 
 #[derive(Clone)]
 pub struct Node {
@@ -18,12 +19,14 @@ pub struct Node {
 impl Node {
     /// `urls` has one, or a group's with commas between them.
     pub fn of_member(
-        (member, is_own): (usize, bool),
+        (head, member, is_own): (HeadId, usize, bool),
         urls: &str,
         token: &str,
         ca_file: Option<&Path>,
     ) -> Result<Vec<Self>> {
-        let node = |url| Ok(Self { client: Client::new(url, token, ca_file)?, member, is_own });
+        let node = |url| {
+            Ok(Self { client: Client::new(url, token, ca_file)?.for_head(head), member, is_own })
+        };
         urls.split(',').map(node).collect()
     }
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_client::Client;
+use headwater_format::HeadId;
 use headwater_http::Token;
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Verifier};
@@ -60,10 +61,10 @@ impl NodeArgs {
     }
 
     /// The one that `client` has reached comes first.
-    fn nodes(&self, client: &Client, is_own: bool) -> Result<Vec<Node>> {
+    fn nodes(&self, client: &Client, head: HeadId, is_own: bool) -> Result<Vec<Node>> {
         let token = self.token()?;
         let mut nodes =
-            Node::of_member((0, is_own), &self.url, token.secret(), self.ca_file.as_deref())?;
+            Node::of_member((head, 0, is_own), &self.url, token.secret(), self.ca_file.as_deref())?;
         nodes.sort_by_key(|node| node.client.url() != client.url());
         Ok(nodes)
     }

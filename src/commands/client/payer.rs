@@ -21,7 +21,6 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::named::pay_once;
-use super::stall::while_it_answers;
 use super::{LedgerArgs, Member, NodeArgs, within};
 use crate::output::Output;
 
@@ -236,7 +235,8 @@ impl PayerArgs {
         self.has_id().then(|| self.require_head()).transpose()?;
         let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
         let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
-        Ok(Member { client: client.clone(), verifier, nodes: node.nodes(client, self.own_member)? })
+        let nodes = node.nodes(client, verifier.head(), self.own_member)?;
+        Ok(Member { client: client.for_head(verifier.head()), verifier, nodes })
     }
 
     pub fn journal(&self, head: HeadId, what: &str) -> Result<Journal> {
@@ -348,7 +348,7 @@ impl PayerArgs {
                 }
                 (None, None) => {
                     let preparing = prepare(&wallet, &order.output, deadline, out);
-                    let prepared = while_it_answers(client, self.head_patience(), preparing).await;
+                    let prepared = within(self.head_patience(), preparing).await;
                     let (split, transfer) = prepared.context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
                     journal.record(&signed)?;

@@ -5,13 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use headwater_client::Client;
 use headwater_client::api::Condition;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::output::Output;
 
 const PATIENCE: Duration = Duration::from_secs(2);
-/// A member fails a stalled read within this.
-const STALLED_READ: Duration = Duration::from_secs(6);
 
 /// Runs `work`. If that fails while the head is held up, it also prints the page's headline.
 pub async fn naming_stalls<T>(
@@ -42,43 +40,4 @@ pub async fn within<T, E: Into<anyhow::Error>>(
     let patience = patience.max(PATIENCE);
     let late = |_| anyhow!("the member has not answered for {} s", patience.as_secs());
     timeout(patience, call).await.map_err(late)?.map_err(Into::into)
-}
-
-/// As [`within`], for a read that a stall holds up. A member that still answers will soon say for whom it waits.
-pub async fn while_it_answers<T, E: Into<anyhow::Error>>(
-    client: &Client,
-    patience: Duration,
-    call: impl Future<Output = Result<T, E>>,
-) -> Result<T> {
-    while_so(async || within(PATIENCE, client.status()).await.map(drop), patience, call).await
-}
-
-/// The call's own connection may be dead while the member answers on others, so that has a limit too.
-async fn while_so<T, E: Into<anyhow::Error>>(
-    still_answers: impl AsyncFn() -> Result<()>,
-    patience: Duration,
-    call: impl Future<Output = Result<T, E>>,
-) -> Result<T> {
-    let call = within(patience + STALLED_READ, call);
-    let silence = async {
-        sleep(patience).await;
-        loop {
-            still_answers().await?;
-            sleep(PATIENCE).await;
-        }
-    };
-    tokio::select! { done = call => done, silent = silence => silent }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_call_on_a_dead_connection_ends_though_the_member_answers_others() {
-        let dead = std::future::pending::<Result<()>>();
-        let ended =
-            timeout(Duration::from_secs(20), while_so(async || Ok(()), PATIENCE, dead)).await;
-        assert!(ended.unwrap().is_err());
-    }
 }

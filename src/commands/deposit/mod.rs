@@ -74,6 +74,7 @@ impl Order {
         let amount = args.amount.context("give an amount")?;
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
         let manifest = args.payer.manifest(&client).await?;
+        let client = client.for_head(manifest.head_id());
         let purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
         let to = args.to.unwrap_or(from.into());

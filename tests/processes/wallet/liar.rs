@@ -51,6 +51,13 @@ pub enum Lie {
     StandsAt(u64),
     /// It gives old rounds one at a time, and two seconds late.
     Dribbles,
+    /// It never answers a listing of entries, as on a connection that has gone dead.
+    HangsOnEntries,
+    /// Once it has given its manifest, this node of another head has its URL and its token.
+    MovesTo {
+        url: String,
+        token: String,
+    },
 }
 
 #[derive(Clone)]
@@ -129,6 +136,7 @@ impl Liar {
             Lie::Replays if path.ends_with("/payments") => {
                 format!("{path}?{}", without("from=")).parse().unwrap()
             }
+            Lie::HangsOnEntries if path.ends_with("/entries") => std::future::pending().await,
             Lie::Dribbles if path == "/v1/rounds" => {
                 let Query(asked) = Query::<SnapshotsQuery>::try_from_uri(&uri).unwrap();
                 if asked.limit < Some(100) {
@@ -154,7 +162,14 @@ impl Liar {
         }
         let _open = liar.requests.lock().unwrap().clone();
         let uri = liar.altered(uri).await;
-        let request = liar.http.request(method, format!("{}{uri}", liar.member.url()));
+        let (mut at, mut headers) = (liar.member.url().to_owned(), headers);
+        if let Lie::MovesTo { url, token } = liar.lie()
+            && uri.path() != "/v1/manifest"
+        {
+            headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
+            at = url;
+        }
+        let request = liar.http.request(method, format!("{at}{uri}"));
         let Ok(reply) = request.headers(headers).body(body).send().await else {
             return (StatusCode::BAD_GATEWAY, Vec::new());
         };

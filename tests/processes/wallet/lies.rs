@@ -91,6 +91,8 @@ async fn reading_every_snapshot_finds_money_that_has_all_left_the_account() {
     firm.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
     let again = command(&firm, &liar, &format!("{all} --journal new")).unwrap();
     assert_eq!(again["id"], paid["id"]);
+    let again = command(&firm, &liar, &format!("{all} --journal own --own-member --read-all"));
+    assert_eq!(again.unwrap()["id"], paid["id"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,10 +3,13 @@
 use std::time::{Duration, SystemTime};
 
 use headwater_format::Output;
+use headwater_http::Token;
 use serde_json::{Value, json};
+use tokio::task::block_in_place;
 
 use super::desk::Desk;
 use super::firm::{FUNDS, Firm, init};
+use super::liar::{Liar, Lie};
 use crate::support::*;
 
 #[tokio::test]
@@ -223,4 +226,26 @@ async fn an_unfinished_payment_with_no_id_is_not_made_again_in_another_head() {
     later.fails(&pay, "unfinished in another head");
     assert_eq!(desk.run(&format!("{pay} --resume")).unwrap()["resumed"], true);
     assert_eq!(later.run(&pay).unwrap()["resumed"], false);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_stays_in_its_head_when_a_url_goes_to_another() {
+    let (net, next, folder) =
+        (Net::funded(spec(2)).await, Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (mut desk, moved) = (Desk::new(&net, folder.path()), Liar::start(&net).await);
+    let (own, payee) = (desk.account("own", 1000).await, net.address(member(1)));
+    next.pay(member(0), Output::new(1000, own)).await.unwrap();
+    let url = |net: &Net| net.plan().member(member(0)).api_url();
+    let token = Token::read(&next.folder(member(0)).join("token")).unwrap().secret().into();
+    moved.tell(Lie::MovesTo { url: url(&next), token });
+    let (pay, new) = (format!("pay {payee} 10"), desk.account("new", 0).await);
+    desk.node = desk.node.replace(&url(&net), &moved.url);
+    for command in [&pay, "withdraw 10 --no-wait", &format!("sweep --from {own} --to {new}")] {
+        block_in_place(|| desk.fails(&format!("{command} --key own.key"), "is for head"));
+    }
+
+    desk.node = desk.node.replace(&moved.url, &format!("{},{}", moved.url, url(&net)));
+    block_in_place(|| desk.run(&format!("{pay} --key own.key"))).unwrap();
+    assert_eq!(desk.paid().await, 10);
+    assert_eq!(next.client(member(0)).unwrap().balance(&own).await.unwrap().amount, 1000);
 }

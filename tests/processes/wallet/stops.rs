@@ -1,8 +1,11 @@
 //! What must not keep a wallet or a command from paying.
 
+use std::collections::HashMap;
 use std::path::Path;
 
-use headwater_devnet::Signal;
+use anyhow::Context;
+use axum::{Router, http::Uri};
+use headwater_devnet::{Signal, wait_for};
 use headwater_format::Output;
 use headwater_http::Token;
 use reqwest::Method;
@@ -12,7 +15,7 @@ use tokio::task::block_in_place;
 use super::desk::Desk;
 use super::firm::{FUNDS, Firm, dead_url};
 use super::liar::{Liar, Lie};
-use super::lies::firm_with_liar;
+use super::lies::{command, firm_with_liar};
 use crate::support::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -114,6 +117,44 @@ async fn a_commands_time_out_covers_its_first_request() {
     for command in ["withdraw 1".into(), format!("sweep --from {own} --to {}", firm.account)] {
         desk.fails(&format!("{command} --key own.key --timeout 2"), "not answered for 2 s");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commands_time_out_covers_a_dead_read_though_the_member_answers_others() {
+    let (firm, liar) = firm_with_liar().await;
+    liar.tell(Lie::HangsOnEntries);
+    let failure = command(&firm, &liar, "withdraw 1 --timeout 2").unwrap_err();
+    assert!(failure.contains("not answered for 2 s"), "{failure}");
+}
+
+/// Says for ever what the ledger says now of itself and of the head.
+async fn stuck_ledger(net: &Net) -> String {
+    let (ledger, mut replies) = (net.plan().ledger_url(), HashMap::new());
+    let http = headwater_http::client_builder(&ledger, None).unwrap().build().unwrap();
+    for path in ["info".into(), format!("heads/{}", net.plan().manifests[0].head_id())] {
+        for uri in [format!("/v1/{path}"), format!("/v1/{path}?stamp=1")] {
+            let reply = http.get(format!("{ledger}{uri}")).send().await.unwrap();
+            replies.insert(uri, reply.error_for_status().unwrap().bytes().await.unwrap());
+        }
+    }
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let replay = async move |uri: Uri| replies[&uri.to_string()].clone();
+    tokio::spawn(axum::serve(listener, Router::new().fallback(replay)).into_future());
+    url
+}
+
+#[tokio::test]
+async fn a_first_ledger_url_that_is_stuck_hides_no_settlement() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (ledger, stuck) = (firm.net.plan().ledger_url(), stuck_ledger(&firm.net).await);
+    firm.config["ledger"] = json!([stuck, ledger]);
+    let (head, client) = (firm.net.plan().manifests[0].head_id(), firm.net.ledger_client());
+    firm.end().await;
+    let has_settled = || async { client.settled_header(head).await?.context("not yet") };
+    wait_for(None, has_settled).await.unwrap();
+    let firm = firm.started().await;
+    assert_eq!(firm.pay("late", 1).await["code"], "head_settled");
 }
 
 #[tokio::test]

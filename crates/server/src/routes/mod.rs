@@ -15,13 +15,16 @@ mod websocket;
 
 use std::sync::Arc;
 
-use axum::extract::{MatchedPath, Request};
+use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
+use headwater_api::{ErrorCode, HEAD_HEADER};
+use headwater_format::HeadId;
 
 use crate::app::{App, Routes};
 use crate::budget::charge_token;
 use crate::limited::keep_to_accounts;
+use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
@@ -38,8 +41,9 @@ const WITH_QUERY: [&str; 8] = [
 
 pub fn router(app: Arc<App>) -> axum::Router {
     let charge = from_fn_with_state(app.clone(), charge_token);
+    let own_head = from_fn_with_state(app.head, refuse_other_heads);
     let guard = |scope, routes: Routes| {
-        let routes = routes.route_layer(from_fn(refuse_stray_query));
+        let routes = routes.route_layer(from_fn(refuse_stray_query)).route_layer(own_head.clone());
         let routes = routes.route_layer(charge.clone()).route_layer(from_fn(keep_to_accounts));
         app.access.guard_by_account(scope, routes)
     };
@@ -67,6 +71,26 @@ async fn refuse_stray_query(
 ) -> problem::Result<Response> {
     if !WITH_QUERY.iter().any(|end| route.as_str().ends_with(end)) {
         extract::require_no_query(request.uri())?;
+    }
+    Ok(next.run(request).await)
+}
+
+/// A transfer does not name its head, and any other would in time call it expired, saved or not.
+/// Nor does an address or a withdrawal's number. A status and a manifest say themselves whose they are.
+async fn refuse_other_heads(
+    State(head): State<HeadId>,
+    request: Request,
+    next: Next,
+) -> problem::Result<Response> {
+    let says_whose = matches!(request.uri().path(), "/v1/status" | "/v1/manifest");
+    if let Some(named) = request.headers().get(HEAD_HEADER).filter(|_| !says_whose) {
+        let named = named.to_str().ok().and_then(|text| text.parse::<HeadId>().ok());
+        let named =
+            named.ok_or_else(|| Problem::bad_request("Headwater-Head must be a head's id"))?;
+        if named != head {
+            let message = format!("that is for head {named}: only a member of it can answer");
+            return Err(Problem::new(ErrorCode::Conflict, message));
+        }
     }
     Ok(next.run(request).await)
 }

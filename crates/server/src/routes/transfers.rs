@@ -8,8 +8,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use headwater_api::{
-    ApiError, BINARY, ErrorCode, HEAD_HEADER, HexTransfer, RetryAfter, TransferAnswer, WaitQuery,
-    explain,
+    ApiError, BINARY, ErrorCode, HexTransfer, RetryAfter, TransferAnswer, WaitQuery, explain,
 };
 use headwater_format::{Answer, HeadId, Receipt, Refusal, Transfer, TransferId, encode};
 use headwater_head::{Reply, Request};
@@ -44,7 +43,6 @@ async fn submit(
     body: Body,
 ) -> Result<Json<TransferAnswer>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    require_head(&headers, app.head)?;
     let transfer = encoded_transfer(&headers, body, app.head)?;
     let only_at = limited::may_spend_at(&grant, &transfer)?;
     if grant.allow_transfers(1) == 0 {
@@ -56,19 +54,6 @@ async fn submit(
     let advice = app.admission.advise([answer].into_iter(), Instant::now());
     let retry_after_ms = advice.map(|wait| RetryAfter::new(wait).ms);
     Ok(Json(TransferAnswer { retry_after_ms, ..TransferAnswer::new(id, answer) }))
-}
-
-/// A transfer does not name its head, and any other would in time call it expired, saved or not.
-fn require_head(headers: &HeaderMap, head: HeadId) -> Result<()> {
-    let Some(named) = headers.get(HEAD_HEADER) else { return Ok(()) };
-    let named = named.to_str().ok().and_then(|text| text.parse::<HeadId>().ok());
-    let named = named.ok_or_else(|| Problem::bad_request("Headwater-Head must be a head's id"))?;
-    if named == head {
-        return Ok(());
-    }
-    let message =
-        format!("that transfer is for head {named}: only a member of it can tell its outcome");
-    Err(Problem::new(ErrorCode::Conflict, message))
 }
 
 fn encoded_transfer(headers: &HeaderMap, body: Body, head: HeadId) -> Result<Bytes> {
