@@ -6,20 +6,26 @@
 
 **Cause.** Any new tip renewed the lease.
 
-**Fix.** Once the lease has lapsed, or at a start with none, a new tip must also look like the present (`lookout/src/pace.rs`). Either the chain has grown as the clock says since the
-last lease, or the tip came about a block time after one that was also seen to arrive.
+**Fix.** A view says how old its tip is, by the endpoint's own clocks, and repeats a nonce from the query. The lease runs from when the query left, less that age.
+An endpoint that copies blocks tells their true age, and one that serves recorded answers has the wrong nonce. To pass, it must lie. Views that give no lease still serve for disputes.
+
+The first fix judged the pace at which tips came. It was patched four times, and was then deleted: no pace tells a replay from a ledger that has paused and goes on.
 
 | Tried or weighed | Verdict |
 |---|---|
-| Waiting until the height has made up for the lapse | Alone, it doubles every real pause of the ledger. Kept as the quick way back after a cut link |
-| Timing the first new block | No: after a long wait it looks timely, whether it ends a pause or begins a replay |
-| One timely block after hurried ones | No: one stumble of the replay gives a lease, and one lease saves all that waits. It takes up to four |
-| Judging the pace only during a lapse | No: a model tester began the replay slowly, and it then kept the lease at any speed. A run of quick tips now renews nothing. The slow blocks themselves still give one |
-| Counting quick tips, and taking one off for each timely one | No: a third model tester showed blocks 1.5, 0.75 and 0.75 block times apart, as a cache does. The count never fell, and a healthy head stalled and closed. It now counts the time gained, which one late block can make up |
-| Letting one late block make up all the time gained | No: a fourth model tester paused a fast replay once, for four block times, and got a lease. An endpoint that has gained all that is counted now needs several timely blocks (`long_pauses_in_a_fast_replay_give_no_lease`) |
-| A time in the view | It would catch every lag, but make saving depend on synchronized clocks |
+| Waiting until the height has made up for the lapse | It doubles every real pause of the ledger |
+| Timing the first new block | After a long wait it looks timely, whether it ends a pause or begins a replay |
+| One timely block after hurried ones | One stumble of the replay gave a lease, and one lease saves all that waits |
+| Judging the pace only during a lapse | A model tester began the replay slowly, and it then kept the lease at any speed |
+| Counting quick tips, and taking one off for each timely one | A third showed blocks 1.5, 0.75 and 0.75 block times apart, as a cache does. A healthy head stalled and closed |
+| Letting one late block make up all the time gained | A fourth paused a fast replay once, and got a lease. After that patch, a replay at up to 1.25 times the pace still did |
+| The tip's time, against the node's wall clock or an offset kept with the lease | Weighed only. A node on an empty disk whose clock is ahead, or a ledger whose clock is set back, looks just like a replay. Either the replay passes or a healthy head closes |
+| A paid transaction of the node's own as proof of freshness | It needs no clock at all, but costs fuel, fails in a flood, and is built from a view that may be old |
+| The nonce alone | An honest copy that is catching up would repeat it |
+| **The tip's age and the nonce** | Chosen. No clock is compared with another |
 
-**Cost.** One more block after a pause of the ledger, a reboot or a lost disk. Blocks that are mined by hand give no lease, unless the block time is the longest,
-one hour; the workload driver now sets that while it hurries its set-up. A replay at up to 1.25 times the ledger's pace is still taken for a slow ledger.
+**Cost.** The ledger must be upgraded first, and a real one must tell its tip's age. A URL that is always more than about three blocks behind gives no lease.
+A start and the end of a pause no longer wait for a further block. A second ledger process that mines on a copy of the journal is a fork, which nothing here detects.
 
-**Tests.** `an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles`, with every offer answered, `blocks_that_are_seen_unevenly_at_the_right_pace_keep_the_lease_and_win_it_back`, and `a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none`.
+**Tests.** `a_replay_at_the_ledgers_own_pace_gives_no_lease` puts a tape before a real ledger, with offers answered, and failed before. `old_blocks_give_no_lease_at_any_pace` and
+`new_blocks_give_a_lease_at_any_pace_and_at_once_after_a_pause` have every pace above.

@@ -70,8 +70,8 @@ a refusal lets `deposit` forget the transfer, which is safe only if no other end
 
 ## What is left
 
-One URL that replays old blocks at the ledger's pace, or resyncs after an outage, renews the lease. Only a second URL
-or block times can show that.
+One URL that replayed old blocks renewed the lease. Views now [tell their tip's age](lease-from-old-blocks.md), which also
+replaced the rule of two tips above.
 
 ## How it is checked
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
@@ -27,7 +28,7 @@ use serde::de::DeserializeOwned;
 use crate::endpoints::{Call, Endpoints, Way};
 use crate::wire::{
     BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest, RollbackRequest,
-    VIEW_VERSION, ViewRequest,
+    TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -150,22 +151,33 @@ impl LedgerClient {
 
     /// With `wait_past`, answers once the tip is another or about a block has passed.
     pub async fn view(&self, query: &ViewQuery, wait_past: Option<BlockRef>) -> Answer<HeadView> {
+        Ok(self.view_with_age(query, wait_past).await?.0)
+    }
+
+    /// Also tells the tip's age in ms, if the endpoint has said it in answer to this very call.
+    pub(crate) async fn view_with_age(
+        &self,
+        query: &ViewQuery,
+        wait_past: Option<BlockRef>,
+    ) -> Answer<(HeadView, Option<u64>)> {
+        let asked = &ViewParameters { version: Some(VIEW_VERSION), nonce: Some(rand::random()) };
         let (wait_ms, timeout) = self.poll_times();
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
         let body = &Bytes::from(encode(&ViewRequest { query, wait_past, wait_ms }));
         let wait = Duration::from_millis(wait_past.map_or(0, |_| wait_ms));
         let view = self.endpoints.any(wait, |call| async move {
-            let request = call
-                .request(Method::POST, &format!("view?version={VIEW_VERSION}"))
-                .timeout(timeout);
+            let request = call.request(Method::POST, "view").query(asked).timeout(timeout);
             let reply = call.send_unchecked(request.body(body.clone())).await?;
-            let view: HeadView = decode(&reply).map_err(|error| call.garbled(error))?;
+            let mut rest = &reply[..];
+            let view = HeadView::deserialize(&mut rest).map_err(|error| call.garbled(error))?;
             call.check(Stamp::of(&view))?;
-            Ok(view)
+            // A ledger before 0.7.0 says no age. Its view will still do for a dispute.
+            let age = decode::<TipAge>(rest).ok().filter(|age| Some(age.nonce) == asked.nonce);
+            Ok((view, age.and_then(|age| age.ms)))
         });
-        let view = view.await?;
+        let (view, age_ms) = view.await?;
         self.block_ms.store(view.block_ms, Relaxed);
-        Ok(view)
+        Ok((view, age_ms))
     }
 
     /// Asks one endpoint only, so that a refusal means that no endpoint has it from this call.

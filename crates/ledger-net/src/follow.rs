@@ -88,11 +88,11 @@ impl Poll {
                 let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
                 let (sent, began) = (now(), Instant::now());
                 let view = tokio::select! {
-                    view = self.client.view(&query, wait_past) => view,
+                    view = self.client.view_with_age(&query, wait_past) => view,
                     // The lease must not wait for a block to hear of it.
                     Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
                 };
-                let Some(view) = retry.check(view).await else { continue };
+                let Some((view, tip_age_ms)) = retry.check(view).await else { continue };
                 if wait_past == Some(view.tip) {
                     // A stuck endpoint may answer at once, for ever.
                     let block = Duration::from_millis(view.block_ms);
@@ -101,7 +101,7 @@ impl Poll {
                 break Sighting {
                     endpoint: self.endpoint,
                     sent,
-                    received: now(),
+                    tip_age_ms,
                     known_final: query.known_final,
                     view,
                     inherited: None,

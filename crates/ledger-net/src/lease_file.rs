@@ -1,4 +1,5 @@
-//! Lets a restarted process use what is left of its lease, so that it need not wait for a block.
+//! Lets a restarted process use what is left of its lease, so that it need not wait for a block
+//! from a ledger that has restarted too, and no longer knows how old its tip is.
 //!
 //! A lease passes on only within one boot, where the boot clock still measures its age. So the
 //! file needs no sync, and without it the process only waits.
@@ -90,7 +91,7 @@ mod tests {
             std::fs::write(folder.path().join(FILE), bytes).unwrap();
             LeaseFile::open(folder.path(), Stamp { ledger: LEDGER_ID, final_height: 0 }).inherited
         };
-        let renewal = Renewal { sent: Now { mono_us: 1, wall_ms: 2 }, final_height: 3 };
+        let renewal = Renewal { since: Now { mono_us: 1, wall_ms: 2 }, final_height: 3 };
         let of = |boot: String| borsh::to_vec(&(boot, renewal)).unwrap();
         let whole = of(headwater_files::boot_id().unwrap());
         assert_eq!(inherited_from(&whole), Some(renewal));

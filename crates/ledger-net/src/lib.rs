@@ -23,11 +23,11 @@ pub use apart::ledger_thread;
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
 pub use follow::{Polls, Views, mono_us, now};
 pub use headwater_ledger::{
-    Block, Config, DepositState, DepositStatus, Diversion, EntryCursor, EntryPage, Erased, Flood,
-    HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout, PayoutReason, Rollback, Supply,
-    TransferStatus, Violation,
+    BY_HAND_BLOCK_MS, Block, Config, DepositState, DepositStatus, Diversion, EntryCursor,
+    EntryPage, Erased, Flood, HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout,
+    PayoutReason, Rollback, Supply, TransferStatus, Violation,
 };
-pub use headwater_lookout::{BY_HAND_BLOCK_MS, Lookout, Stamp};
+pub use headwater_lookout::{Lookout, Stamp};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::Offers;

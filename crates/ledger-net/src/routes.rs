@@ -26,7 +26,7 @@ use crate::service::{Failure, Service};
 use crate::threads::Threads;
 use crate::wire::{
     BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
-    MineRequest, RollbackRequest, VIEW_VERSION, ViewRequest, ViewVersion,
+    MineRequest, RollbackRequest, TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
 };
 
 const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
@@ -140,8 +140,8 @@ async fn info(State(app): Shared, Query(query): Query<InfoQuery>) -> Reply {
     json(app.service.info()?)
 }
 
-async fn view(State(app): Shared, Query(version): Query<ViewVersion>, body: Bytes) -> Reply {
-    if version.version != Some(VIEW_VERSION) {
+async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Bytes) -> Reply {
+    if asked.version != Some(VIEW_VERSION) {
         let why = format!(
             "this ledger serves only `view?version={VIEW_VERSION}`; upgrade the older program"
         );
@@ -149,8 +149,10 @@ async fn view(State(app): Shared, Query(version): Query<ViewVersion>, body: Byte
     }
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
-    let view = app.service.read(|ledger| ledger.view(&request.query))?;
-    Ok(encode(&view).into_response())
+    let (view, ms) = app.service.view(&request.query)?;
+    let mut reply = encode(&view);
+    reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
+    Ok(reply.into_response())
 }
 
 async fn offer(State(app): Shared, body: Bytes) -> Reply {

@@ -11,16 +11,19 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Entry, EntryId, Hash, LedgerId, Transfer, decode, encode};
+use headwater_format::{
+    Entry, EntryId, Hash, HeadView, LedgerId, Transfer, ViewQuery, decode, encode,
+};
 use headwater_ledger::{
     Candidate, Config, ControlError, Flood, Ledger, OfferError, Offered, Rollback, Rules, Verified,
 };
+use headwater_lookout::Now;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::journal::Journal;
 use crate::wire::MAX_WAIT_MS;
-use crate::{ConfigChange, Info, RolledBack, ServerOptions};
+use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
@@ -58,6 +61,8 @@ pub(crate) enum Failure {
 struct Durable {
     ledger: Ledger,
     journal: Journal,
+    /// None for a tip from before this start.
+    tip_made: Option<Now>,
 }
 
 pub(crate) struct Service {
@@ -84,7 +89,7 @@ impl Service {
         ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");
         let service = Self {
             tip: watch::Sender::new(ledger.tip().hash),
-            durable: RwLock::new(Durable { ledger, journal }),
+            durable: RwLock::new(Durable { ledger, journal, tip_made: None }),
             disk_error: watch::Sender::new(None),
             slowest_block_ms: AtomicU64::new(0),
         };
@@ -107,6 +112,13 @@ impl Service {
         let durable = self.durable.read();
         self.check_disk()?;
         Ok(query(&durable.ledger))
+    }
+
+    /// With its tip's age in ms.
+    pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>), Failure> {
+        let durable = self.durable.read();
+        self.check_disk()?;
+        Ok((durable.ledger.view(query), durable.tip_made.map(|made| now().ms_since(made))))
     }
 
     pub fn info(&self) -> Result<Info, Failure> {
@@ -141,7 +153,7 @@ impl Service {
     /// Not synced: the next block's sync covers it, and until then it is only queued.
     pub fn admit(&self, verified: Verified) -> Result<Result<Offered, OfferError>, Failure> {
         let record = encode(&Record::Offered(verified.transfer().clone()));
-        let Durable { ledger, journal } = &mut *self.durable.write();
+        let Durable { ledger, journal, .. } = &mut *self.durable.write();
         self.check_disk()?;
         let turned_away_fee = ledger.turned_away_fee();
         let outcome = ledger.admit(verified);
@@ -193,13 +205,15 @@ impl Service {
         &self,
         change: impl FnOnce(&mut Ledger) -> Result<(T, Vec<Record>), ControlError>,
     ) -> Result<T, Failure> {
-        let Durable { ledger, journal } = &mut *self.durable.write();
+        let Durable { ledger, journal, tip_made } = &mut *self.durable.write();
         self.check_disk()?;
         let (result, records) = change(ledger)?;
         let written = records.iter().try_for_each(|record| journal.append(&encode(record)));
         self.or_stop(written.and_then(|()| journal.sync()))?;
         let hash = ledger.tip().hash;
-        self.tip.send_if_modified(|tip| std::mem::replace(tip, hash) != hash);
+        if self.tip.send_if_modified(|tip| std::mem::replace(tip, hash) != hash) {
+            *tip_made = Some(now());
+        }
         Ok(result)
     }
 

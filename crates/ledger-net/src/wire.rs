@@ -92,10 +92,19 @@ pub(crate) struct ViewRequest {
     pub wait_ms: u64,
 }
 
-/// Borsh does not describe itself, so a subscriber names the layout that it can read.
-#[derive(Deserialize)]
-pub(crate) struct ViewVersion {
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ViewParameters {
+    /// Borsh does not describe itself, so a subscriber names the layout that it can read.
     pub version: Option<u8>,
+    /// Asks for a [`TipAge`] after the view.
+    pub nonce: Option<u64>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct TipAge {
+    /// The request's. An answer that was kept and is served again has another.
+    pub nonce: u64,
+    pub ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

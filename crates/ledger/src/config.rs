@@ -7,7 +7,8 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::ControlError;
 
-const MAX_BLOCK_MS: u64 = 3_600_000;
+/// The longest block time, for a ledger whose operator makes the blocks.
+pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
 const MAX_TX_PER_BLOCK: u32 = 100_000;
 const MAX_QUEUE_TX: u32 = 1_000_000;
 
@@ -46,7 +47,7 @@ impl Default for Config {
 impl Config {
     pub fn check(&self) -> Result<(), ControlError> {
         for (name, value, least, most) in [
-            ("block_ms", self.block_ms, 1, MAX_BLOCK_MS),
+            ("block_ms", self.block_ms, 1, BY_HAND_BLOCK_MS),
             ("tx_per_block", self.tx_per_block.into(), 1, MAX_TX_PER_BLOCK.into()),
             ("background_tx", self.background_tx.into(), 0, self.tx_per_block.into()),
             ("max_tx_bytes", self.max_tx_bytes.into(), 1, u32::MAX.into()),

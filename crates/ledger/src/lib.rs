@@ -22,7 +22,7 @@ mod window;
 pub use block::{Block, Diversion, Included, LedgerEntry, Payout, PayoutReason};
 pub use candidate::{Candidate, Verified};
 pub use chain::{Ledger, Rules};
-pub use config::{Config, Flood};
+pub use config::{BY_HAND_BLOCK_MS, Config, Flood};
 pub use error::{ControlError, OfferError, Violation};
 pub use fork::{Erased, Rollback};
 pub use offer::{Offered, Screened, Unverified, Witnessed};

@@ -4,13 +4,11 @@
 //! stuck, behind or serving another ledger. None of that proves anything, so it is waited out.
 
 mod lookout;
-mod pace;
 mod stamp;
 #[cfg(test)]
 mod tests;
 
 pub use lookout::{LEASE_BLOCKS, Lapse, Lookout, Renewal, Sighting, probe_interval_ms};
-pub use pace::BY_HAND_BLOCK_MS;
 pub use stamp::{Stamp, Unusable};
 
 #[derive(
@@ -31,5 +29,10 @@ impl Now {
             return by_boot_clock;
         }
         by_boot_clock.max(self.wall_ms.saturating_sub(then.wall_ms))
+    }
+
+    fn earlier_by(self, ms: u64) -> Self {
+        let mono_us = self.mono_us.saturating_sub(ms.saturating_mul(1000));
+        Self { mono_us, wall_ms: self.wall_ms.saturating_sub(ms) }
     }
 }

@@ -1,20 +1,17 @@
 //! Judging one view after another: which to use, whether finality holds, and the lease.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{BlockRef, HeadView};
 use headwater_mutants::mutant;
 
-use crate::pace::Pace;
 use crate::{Now, Stamp, Unusable};
 
 /// A close that a lookout has not heard of is at most this old, which is far inside any window.
 pub const LEASE_BLOCKS: u64 = 5;
 /// Older tips have a lower final height, which gives them away.
 const REMEMBERED_TIPS: usize = 32;
-/// A chain that is short of what the clock predicts by no more than this is the present one.
-const SLACK_BLOCKS: u64 = 2;
 /// Each probe takes a new connection.
 const SHORTEST_PROBE_INTERVAL_MS: u64 = 500;
 
@@ -30,7 +27,9 @@ pub struct Sighting {
     pub endpoint: usize,
     /// When the query left. The answer may have sat in a buffer for any length of time.
     pub sent: Now,
-    pub received: Now,
+    /// How long before the answer its tip was made. None if the endpoint does not know, or if it
+    /// has passed on the answer to another query.
+    pub tip_age_ms: Option<u64>,
     /// The query's, which is what `view.final_erased` speaks of.
     pub known_final: Option<BlockRef>,
     pub view: HeadView,
@@ -40,11 +39,11 @@ pub struct Sighting {
     pub offer_answered: Option<Now>,
 }
 
-/// An endpoint was seen to move to a new tip.
+/// An endpoint has shown a young tip.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Renewal {
-    /// When the query left.
-    pub sent: Now,
+    /// The tip was made no earlier.
+    pub since: Now,
     pub final_height: u64,
 }
 
@@ -62,7 +61,7 @@ impl Lapse {
         match self {
             Self::NoAnswer => "the main ledger is not answering",
             Self::NoNewBlock => "the main ledger answers, but has shown no new block",
-            Self::OldBlocks => "the main ledger's blocks come too fast to be new ones",
+            Self::OldBlocks => "the main ledger's URL shows old blocks, or does not say their age",
             Self::NoOffers => "offers do not get through to the main ledger",
         }
     }
@@ -74,9 +73,8 @@ pub struct Lookout {
     newest: Option<Newest>,
     /// Those of the views that were used, oldest first.
     tips: VecDeque<BlockRef>,
-    /// What each endpoint showed last.
-    endpoint_tips: BTreeMap<usize, BlockRef>,
-    paces: BTreeMap<usize, Pace>,
+    /// When the last query left that took the view to a new tip.
+    moved: Option<Now>,
     renewal: Option<Renewal>,
     offer_answered: Option<Now>,
     first_sent: Option<Now>,
@@ -100,8 +98,7 @@ impl Lookout {
             least,
             newest: None,
             tips: VecDeque::new(),
-            endpoint_tips: BTreeMap::new(),
-            paces: BTreeMap::new(),
+            moved: None,
             renewal: None,
             offer_answered: None,
             first_sent: None,
@@ -119,11 +116,9 @@ impl Lookout {
         let &Sighting { endpoint, sent, ref view, .. } = sighting;
         Stamp::of(view).check(self.least)?;
         let erases_final = self.erases_final(sighting)?;
-        let is_present = self.shows_present(sighting);
         let answers = self.offer_answered.into_iter().chain(sighting.offer_answered);
         self.offer_answered = answers.max_by_key(|it| it.mono_us);
         let is_new = !self.tips.contains(&view.tip);
-        let before = self.endpoint_tips.insert(endpoint, view.tip);
         // An endpoint may itself go back in a rollback. Another that shows a former tip is late.
         let is_elsewhere = |newest: &Newest| newest.endpoint != endpoint && newest.tip != view.tip;
         if !is_new && self.newest.as_ref().is_some_and(is_elsewhere) {
@@ -131,25 +126,9 @@ impl Lookout {
         }
 
         let final_height = view.last_final.height;
-        let inherited = sighting.inherited.filter(|it| it.final_height <= final_height);
-        self.renewal = self.renewal.or(inherited.filter(|it| lasts(it.sent, sent, view.block_ms)));
-        // An endpoint's first tip may be of any age, even if it is higher than all others.
-        let is_unbroken = self.renewal.is_some_and(|it| lasts(it.sent, sent, view.block_ms));
-        // A replay may begin slowly enough to be given a lease, and must not keep it.
-        let goes_on = is_unbroken && !self.paces[&endpoint].is_hurried();
-        let is_fresh = before.map_or(mutant("lease-from-first-view"), |tip| {
-            // A lookout that goes by when answers arrive sees no lapse in a pause of its own.
-            tip != view.tip
-                && (goes_on || (is_present && !is_unbroken) || mutant("lease-from-receipt"))
-        });
-        if (is_new && is_fresh) || mutant("lease-without-new-block") {
-            if !is_unbroken {
-                self.paces.values_mut().for_each(Pace::forgive);
-            }
-            let later = self.renewal.filter(|it| it.sent.mono_us > sent.mono_us);
-            self.renewal = later.or(Some(Renewal { sent, final_height }));
-        }
+        self.renew(sighting);
         if is_new {
+            self.moved = self.newest.is_some().then_some(sent);
             if self.tips.len() == REMEMBERED_TIPS {
                 self.tips.pop_front();
             }
@@ -163,18 +142,18 @@ impl Lookout {
         Ok(())
     }
 
-    /// Whether a new tip may end a lapse: it came at the ledger's own pace, or the chain has grown
-    /// by about as much as the clock says since the last lease.
-    fn shows_present(&mut self, sighting: &Sighting) -> bool {
-        let &Sighting { endpoint, received, ref view, .. } = sighting;
-        let pace = self.paces.entry(endpoint).or_insert_with(|| Pace::new(view, received));
-        let has_kept_up = |last: Renewal| {
-            let due = last.final_height + received.ms_since(last.sent) / view.block_ms.max(1);
-            view.last_final.height.saturating_add(SLACK_BLOCKS) >= due
-        };
-        let is_on_time =
-            !pace.is_hurried() && self.renewal.or(sighting.inherited).is_some_and(has_kept_up);
-        pace.is_kept_by(view, received) || is_on_time
+    /// Only spans of time pass between the ledger and a lookout, so their clocks need not agree.
+    fn renew(&mut self, sighting: &Sighting) {
+        let &Sighting { sent, tip_age_ms, inherited, ref view, .. } = sighting;
+        let is_credulous = mutant("lease-without-new-block")
+            || (self.newest.is_none() && mutant("lease-from-first-view"));
+        let final_height = view.last_final.height;
+        let shown = (if is_credulous { Some(0) } else { tip_age_ms })
+            .map(|age_ms| Renewal { since: sent.earlier_by(age_ms), final_height });
+        let inherited = inherited.filter(|it| it.final_height <= final_height);
+        let offered = [inherited, shown].into_iter().flatten();
+        let offered = offered.filter(|it| lasts(it.since, sent, view.block_ms));
+        self.renewal = offered.chain(self.renewal).max_by_key(|it| it.since.mono_us);
     }
 
     /// Only for a view that is not behind: below its final height, another block is no mere fork.
@@ -199,12 +178,12 @@ impl Lookout {
     pub fn lease(&self, now: Now) -> Result<(), Lapse> {
         let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
         let is_recent = |then| lasts(then, now, newest.block_ms);
-        if self.renewal.is_some_and(|it| is_recent(it.sent)) {
+        if self.renewal.is_some_and(|it| is_recent(it.since)) {
             let is_answered = self.is_recent_for_probe(self.offer_answered, now);
             if is_answered { Ok(()) } else { Err(Lapse::NoOffers) }
         } else if !is_recent(newest.sent) {
             Err(Lapse::NoAnswer)
-        } else if self.paces[&newest.endpoint].is_hurried() {
+        } else if self.moved.is_some_and(is_recent) {
             Err(Lapse::OldBlocks)
         } else {
             Err(Lapse::NoNewBlock)
@@ -226,12 +205,12 @@ impl Lookout {
         self.renewal
     }
 
-    /// The time since the tip was last seen to move, or else was first seen.
+    /// The time since the lease was last renewed, or else since the first view.
     pub fn lag_ms(&self, now: Now) -> u64 {
-        self.renewal.map(|it| it.sent).or(self.first_sent).map_or(0, |then| now.ms_since(then))
+        self.renewal.map(|it| it.since).or(self.first_sent).map_or(0, |then| now.ms_since(then))
     }
 }
 
-pub(crate) fn lasts(then: Now, now: Now, block_ms: u64) -> bool {
+fn lasts(then: Now, now: Now, block_ms: u64) -> bool {
     now.ms_since(then) < block_ms.saturating_mul(LEASE_BLOCKS)
 }

@@ -37,8 +37,14 @@ fn ask(lookout: &Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Sighti
     let (fuel, known_final) = (testkit::key("fuel", 0).public(), lookout.known_final());
     let query = ViewQuery { head: HeadId([0; 32]), fuel, events_after: 0, known_final };
     let (now, view, inherited) = (at(time), ledger.view(&query), None);
-    let offer_answered = Some(now);
-    Sighting { endpoint, sent: now, received: now, known_final, view, inherited, offer_answered }
+    let (offer_answered, tip_age_ms) = (Some(now), Some(0));
+    Sighting { endpoint, sent: now, tip_age_ms, known_final, view, inherited, offer_answered }
+}
+
+/// Shows a tip that was made at the time `made`.
+fn see_made(it: &mut Lookout, endpoint: usize, ledger: &Ledger, made: u64, time: u64) {
+    let tip_age_ms = Some((time - made) * BLOCK_MS);
+    it.take(&Sighting { tip_age_ms, ..ask(it, endpoint, ledger, time) }).unwrap();
 }
 
 fn see(it: &mut Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Result<(), Unusable> {
@@ -48,90 +54,104 @@ fn see(it: &mut Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Result<
 /// With a lease from time 1.
 fn following(blocks: u64) -> Lookout {
     let mut lookout = lookout();
-    see(&mut lookout, 0, &chain(blocks - 2), 0).unwrap();
-    see(&mut lookout, 0, &chain(blocks - 1), 0).unwrap();
     see(&mut lookout, 0, &chain(blocks), 1).unwrap();
     lookout
 }
 
 #[test]
-fn a_start_gives_no_lease_until_the_tip_has_moved_twice() {
-    let mut lookout = lookout();
-    assert_eq!(lookout.lease(at(0)), Err(Lapse::NoAnswer));
-    for time in 0..3 {
-        see(&mut lookout, 0, &chain(30), time).unwrap();
-        assert_eq!(lookout.lease(at(time)), Err(Lapse::NoNewBlock));
-    }
-    see(&mut lookout, 0, &chain(31), 3).unwrap();
-    assert_eq!(lookout.lease(at(3)), Err(Lapse::NoNewBlock));
-    see(&mut lookout, 0, &chain(32), 4).unwrap();
-    assert_eq!(lookout.lease(at(4)), Ok(()));
+fn a_first_view_gives_what_its_tips_age_leaves_of_a_lease() {
+    let (mut young, mut old) = (lookout(), lookout());
+    assert_eq!(young.lease(at(100)), Err(Lapse::NoAnswer));
+    see_made(&mut young, 0, &chain(30), 98, 100);
+    assert_eq!((young.lease(at(102)), young.lease(at(103))), (Ok(()), Err(Lapse::NoNewBlock)));
+    see_made(&mut old, 0, &chain(30), 95, 100);
+    assert_eq!(old.lease(at(100)), Err(Lapse::NoNewBlock));
 }
 
-/// Shows the blocks after `from`, each so many ms after the last. Returns the lease after each.
-fn show(lookout: &mut Lookout, from: u64, start: u64, gaps_ms: &[u64]) -> Vec<Result<(), Lapse>> {
-    let mut ms = start * BLOCK_MS;
+/// From time 100 on, shows the blocks after 30, each so many ms after the last and as old as
+/// `age_ms` says of its height and the time. Returns the lease after each.
+fn show(
+    lookout: &mut Lookout,
+    gaps_ms: &[u64],
+    age_ms: impl Fn(u64, u64) -> Option<u64>,
+) -> Vec<Result<(), Lapse>> {
+    let mut ms = 100 * BLOCK_MS;
     let next = |(height, gap_ms): (u64, &u64)| {
         ms += gap_ms;
-        let now = Now { mono_us: ms * 1000, wall_ms: ms };
-        let (sighting, offer_answered) = (ask(lookout, 0, &chain(height), 0), Some(now));
-        lookout.take(&Sighting { sent: now, received: now, offer_answered, ..sighting }).unwrap();
-        lookout.lease(now)
+        let (sent, tip_age_ms) = (Now { mono_us: ms * 1000, wall_ms: ms }, age_ms(height, ms));
+        let (sighting, offer_answered) = (ask(lookout, 0, &chain(height), 0), Some(sent));
+        lookout.take(&Sighting { sent, tip_age_ms, offer_answered, ..sighting }).unwrap();
+        lookout.lease(sent)
     };
-    (from + 1..).zip(gaps_ms).map(next).collect()
+    (31..).zip(gaps_ms).map(next).collect()
 }
 
-#[test]
-fn an_endpoint_that_catches_up_gives_no_lease_even_if_it_stumbles() {
-    let mut answered_throughout = following(30);
-    (2..100).for_each(|time| see(&mut answered_throughout, 0, &chain(30), time).unwrap());
-    for mut lookout in [following(30), answered_throughout, lookout()] {
-        let gaps_ms = [0, 250, 250, 250, 1000, 250, 250, 9000, 1000, 250, 250];
-        let leases = show(&mut lookout, 30, 100, &gaps_ms);
-        assert!(leases.iter().all(Result::is_err), "{leases:?}");
-        assert_eq!(leases.last(), Some(&Err(Lapse::OldBlocks)));
-        assert_eq!(show(&mut lookout, 41, 113, &[1000; 4]).last(), Some(&Ok(())));
-    }
-}
+/// Steady, fast, stumbling, in batches, and as caches show them.
+const PACES: [&[u64]; 10] = [
+    &[1000],
+    &[667],
+    &[250],
+    &[0, 250, 250, 250, 1000, 250, 250, 9000, 1000, 250, 250],
+    &[250, 250, 250, 250, 250, 250, 250, 250, 250, 250, 250, 250, 4300],
+    &[1000, 1000, 1000, 1000, 250, 250, 250, 250],
+    &[0, 0, 0, 1000],
+    &[1500, 750, 750],
+    &[500, 500, 2000],
+    &[790, 790, 790, 790, 790, 2050],
+];
 
 #[test]
-fn a_replay_at_one_and_a_half_times_the_pace_gives_no_lease() {
-    assert!(show(&mut following(30), 30, 100, &[667; 20]).iter().all(Result::is_err));
-}
-
-#[test]
-fn blocks_that_are_seen_unevenly_at_the_right_pace_keep_the_lease_and_win_it_back() {
-    for uneven in [&[1500, 750, 750][..], &[500, 500, 2000], &[790, 790, 790, 790, 790, 2050]] {
-        let gaps_ms = uneven.repeat(10);
-        for (start, settled_from) in [(1, 0), (100, 12)] {
-            let leases = show(&mut following(30), 30, start, &gaps_ms);
-            assert!(leases[settled_from..].iter().all(Result::is_ok), "{uneven:?}: {leases:?}");
+fn old_blocks_give_no_lease_at_any_pace() {
+    let of_a_copy = |height: u64, ms: u64| Some(ms - (height - 29) * BLOCK_MS);
+    let of_a_tape = |_, _| None;
+    for pace in PACES {
+        for age_ms in [of_a_copy, of_a_tape] {
+            for mut lookout in [following(30), lookout()] {
+                let leases = show(&mut lookout, &pace.repeat(4), age_ms);
+                assert!(leases.iter().all(Result::is_err), "{pace:?}: {leases:?}");
+                assert_eq!(leases.last(), Some(&Err(Lapse::OldBlocks)));
+            }
         }
     }
 }
 
 #[test]
-fn long_pauses_in_a_fast_replay_give_no_lease() {
-    for pauses in [&[4300][..], &[2200, 2200], &[4300, 4300, 4300]] {
-        let gaps_ms = [&[250; 12][..], pauses, &[250; 12]].concat();
-        let leases = show(&mut following(30), 30, 100, &gaps_ms);
-        assert!(leases.iter().all(Result::is_err), "{pauses:?}: {leases:?}");
+fn new_blocks_give_a_lease_at_any_pace_and_at_once_after_a_pause() {
+    for pace in PACES {
+        for mut lookout in [following(30), lookout()] {
+            let leases = show(&mut lookout, &pace.repeat(4), |height, _| Some(height % 3 * 900));
+            assert!(leases.iter().all(Result::is_ok), "{pace:?}: {leases:?}");
+        }
     }
 }
 
 #[test]
-fn a_replay_that_begins_slowly_loses_its_lease_once_it_hurries() {
-    let gaps_ms = [[1000; 4].as_slice(), &[250; 24]].concat();
-    let leases = show(&mut following(30), 30, 100, &gaps_ms);
-    assert_eq!((leases[3], leases[27]), (Ok(()), Err(Lapse::OldBlocks)));
+fn an_endpoint_that_falls_behind_little_by_little_loses_the_lease() {
+    let leases = show(&mut following(30), &[1100; 60], |height, _| Some((height - 30) * 100));
+    assert_eq!((leases[48], leases[49]), (Ok(()), Err(Lapse::OldBlocks)));
 }
 
 #[test]
-fn a_long_pause_of_the_ledger_costs_one_block_more_and_an_outage_of_the_link_none() {
-    let mut paused = following(30);
-    see(&mut paused, 0, &chain(30), 500).unwrap();
-    assert_eq!(show(&mut paused, 30, 500, &[1000, 1000]), [Err(Lapse::NoNewBlock), Ok(())]);
-    assert_eq!(show(&mut following(30), 128, 100, &[0]), [Ok(())]);
+fn a_wall_clock_that_is_set_costs_the_lease_only_until_the_next_view() {
+    for wall_ms in [0, u64::MAX / 2] {
+        let mut lookout = following(30);
+        see(&mut lookout, 0, &chain(31), 100).unwrap();
+        let sent = Now { wall_ms, ..at(101) };
+        let (sighting, offer_answered) = (ask(&lookout, 0, &chain(32), 101), Some(sent));
+        lookout.take(&Sighting { sent, offer_answered, ..sighting }).unwrap();
+        assert_eq!(lookout.lease(sent), Ok(()));
+    }
+}
+
+#[test]
+fn an_endpoint_that_is_first_with_each_tip_and_cannot_date_it_costs_no_lease() {
+    let mut lookout = following(30);
+    for time in 2..20 {
+        let undated = Sighting { tip_age_ms: None, ..ask(&lookout, 1, &chain(29 + time), time) };
+        lookout.take(&undated).unwrap();
+        see(&mut lookout, 0, &chain(29 + time), time).unwrap();
+        assert_eq!(lookout.lease(at(time)), Ok(()));
+    }
 }
 
 #[test]
@@ -152,7 +172,8 @@ fn a_restart_keeps_the_rest_of_the_lease_unless_the_endpoint_is_behind_it() {
     let inherited = following(30).renewal();
     let restarted = |blocks, time| {
         let mut lookout = lookout();
-        lookout.take(&Sighting { inherited, ..ask(&lookout, 0, &chain(blocks), time) }).unwrap();
+        let sighting = ask(&lookout, 0, &chain(blocks), time);
+        lookout.take(&Sighting { inherited, tip_age_ms: None, ..sighting }).unwrap();
         lookout
     };
     assert_eq!(restarted(30, 3).lease(at(5)), Ok(()));
@@ -164,7 +185,7 @@ fn a_restart_keeps_the_rest_of_the_lease_unless_the_endpoint_is_behind_it() {
 #[test]
 fn a_stuck_endpoint_does_not_renew_the_lease() {
     let mut lookout = following(30);
-    see(&mut lookout, 0, &chain(30), 5).unwrap();
+    see_made(&mut lookout, 0, &chain(30), 1, 5);
     assert_eq!(lookout.lease(at(5)), Ok(()));
     assert_eq!(lookout.lease(at(6)), Err(Lapse::NoNewBlock));
     assert_eq!(lookout.lag_ms(at(6)), 5 * BLOCK_MS);
@@ -174,11 +195,10 @@ fn a_stuck_endpoint_does_not_renew_the_lease() {
 #[test]
 fn two_stuck_endpoints_do_not_add_up_to_one_that_moves() {
     let mut lookout = following(20);
-    see(&mut lookout, 1, &fork(20), 50).unwrap();
+    see_made(&mut lookout, 1, &fork(20), 2, 50);
     assert_eq!(see(&mut lookout, 0, &chain(20), 50), Err(Unusable::Behind));
-    see(&mut lookout, 2, &chain(25), 50).unwrap();
-    assert_eq!(lookout.lease(at(50)), Err(Lapse::NoNewBlock));
-    see(&mut lookout, 2, &chain(26), 51).unwrap();
+    see_made(&mut lookout, 2, &chain(25), 7, 50);
+    assert_eq!(lookout.lease(at(50)), Err(Lapse::OldBlocks));
     see(&mut lookout, 2, &chain(27), 52).unwrap();
     assert_eq!(lookout.lease(at(52)), Ok(()));
 }
@@ -229,19 +249,4 @@ fn a_reply_to_an_old_query_cannot_hide_a_broken_finality() {
     assert_eq!(lookout.take(&slow), Err(Unusable::Overtaken));
     see(&mut lookout, 1, &fork(40), 2).unwrap();
     assert!(lookout.is_finality_broken());
-}
-
-mod known_issues {
-    use super::*;
-
-    /// It shows just what a ledger shows that has paused and then goes on.
-    #[test]
-    #[should_panic(expected = "known issue: old blocks at the ledger's own pace give a lease")]
-    fn a_replay_at_the_ledgers_own_pace_gives_no_lease() {
-        let leases = show(&mut following(30), 30, 100, &[1000; 4]);
-        assert!(
-            leases.iter().all(Result::is_err),
-            "known issue: old blocks at the ledger's own pace give a lease"
-        );
-    }
 }

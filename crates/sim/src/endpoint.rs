@@ -51,7 +51,7 @@ impl World {
 
     /// Answers the node's long poll, if the ledger's tip is not the one of its last answer.
     pub(crate) fn serve_follower(&mut self, node: usize) {
-        let tip = self.ledger.tip();
+        let (tip, age_us) = (self.ledger.tip(), self.agenda.now_us() - self.tip_made_us);
         let this = &mut self.nodes[node];
         let Some(process) = this.process.as_mut().filter(|_| !this.ledger_cut) else { return };
         if process.last_tip == Some(tip) {
@@ -64,6 +64,7 @@ impl World {
         if let Some(shown) = &this.false_view {
             view = as_answer_to(&query, shown);
         }
+        let tip_age_ms = this.false_view.is_none().then_some(age_us / 1000);
         if this.lies {
             self.heads[this.head].plot.blinker(&mut view);
         }
@@ -71,7 +72,7 @@ impl World {
         let sighting = Sighting {
             endpoint: 0,
             sent,
-            received: self.nodes[node].clock(self.now_us() + delay_us),
+            tip_age_ms,
             known_final: query.known_final,
             view,
             inherited: None,

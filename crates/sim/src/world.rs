@@ -90,6 +90,7 @@ pub struct World {
     pub(crate) depositors_made: usize,
     pub(crate) audited_height: u64,
     pub blocks_mined: u64,
+    pub(crate) tip_made_us: u64,
     pub(crate) outsiders: Outsiders,
     pub(crate) rollbacks: u64,
 }
@@ -116,6 +117,7 @@ impl World {
             depositors_made: 0,
             audited_height: 0,
             blocks_mined: 0,
+            tip_made_us: 0,
             outsiders: Outsiders::default(),
             rollbacks: 0,
         };

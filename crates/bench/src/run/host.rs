@@ -158,7 +158,6 @@ impl Host<'_> {
         }
         milestones.wait_for(Milestone::Up, &self.all_hosts).await?;
         let members = stage.devnet.plan().all_machines().count() as u32;
-        // At any other block time, members would take hurried blocks for old ones.
         stage.admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
         let hurry = async {
             loop {

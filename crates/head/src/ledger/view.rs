@@ -83,7 +83,7 @@ impl LedgerView {
         self.view.as_ref().map(|view| view.block_ms.saturating_mul(1000))
     }
 
-    /// Since the tip was last seen to move.
+    /// Since the lease was last renewed.
     pub fn lag_ms(&self, out: &Outbox) -> u64 {
         self.lookout.lag_ms(out.now())
     }

@@ -247,7 +247,7 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let sighting = Sighting {
         endpoint: 0,
         sent: at(0),
-        received: at(0),
+        tip_age_ms: None,
         known_final: None,
         inherited: None,
         offer_answered: None,
