@@ -1,8 +1,9 @@
 //! A group whose nodes keep different amounts of history.
 
-use headwater_format::{Answer, Rejection, Transfer};
+use headwater_format::{Answer, Rejection, Transfer, encode};
 use headwater_head::{NodeTrouble, Reply, Request};
 use headwater_sim::{Fault, Verdict, World};
+use headwater_store::Horizon;
 
 use crate::groups::{GROUP, roles, setup};
 use crate::history::long_past;
@@ -25,6 +26,12 @@ fn expire(world: &mut World, nodes: &[usize]) -> Verdict {
         assert!(db.history_from() > 20, "{}", db.history_from());
     }
     world.run_blocks(4)
+}
+
+fn has_forgotten(world: &World, node: usize, transfer: &Transfer) -> bool {
+    let at = Horizon { saved: world.saved(), settled: false };
+    let db = world.nodes[node].db().expect("it is up");
+    matches!(db.verdict(transfer.id(), Some(&encode(transfer)), None, at), Ok(Answer::Forgotten))
 }
 
 #[test]
@@ -142,6 +149,12 @@ fn nothing_is_called_gone_while_one_node_has_all_history() {
         }
         world.run_blocks(4)?;
         expire(&mut world, &[leader, other])?;
+        // An index can outlast its rounds for a while, and show that the rival was never saved.
+        while !has_forgotten(&world, leader, &rival) {
+            assert!(world.saved() < 4_000, "the index is never cut");
+            world.trade(40)?;
+            expire(&mut world, &[leader, other])?;
+        }
         assert!(world.status_of(leader)?.history_from > spent_in);
         let spent = Answer::Rejected(Rejection::Spent { by: winner.id() });
         assert_eq!(world.answer_to(other, &rival)?, spent);

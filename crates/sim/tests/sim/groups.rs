@@ -236,11 +236,16 @@ fn a_transfer_that_a_dead_leader_took_is_not_refused_by_the_next() {
 #[test]
 fn a_node_that_is_cut_off_from_its_group_starts_no_close() {
     assert_script_catches("follower-starts-a-close", || {
-        let (mut world, leader, [lonely, other]) = grouped(impatient())?;
-        cut_off(&mut world, lonely, &[leader, other])?;
-        world.deposit_for(0, 100);
-        world.run_blocks(60)?;
-        assert_eq!(world.phase(0), Some(Phase::Open));
+        // Only a node that has led takes a deposit for its work, so each gets a turn.
+        for place in 0..3 {
+            let (mut world, leader, [one, other]) = grouped(impatient())?;
+            let mut nodes = [one, other, leader];
+            nodes.rotate_left(place);
+            cut_off(&mut world, nodes[0], &nodes[1..])?;
+            world.deposit_for(0, 100);
+            world.run_blocks(60)?;
+            assert_eq!(world.phase(0), Some(Phase::Open));
+        }
         Ok(())
     });
     assert_script_catches("close-uncommitted", || {

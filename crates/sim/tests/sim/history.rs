@@ -121,7 +121,8 @@ fn history_that_every_member_lost_is_said_to_be_gone() -> Verdict {
 fn fill_in_beside_a_liar() -> Verdict {
     let (mut world, paid) = long_past(Setup { liars: 1, ..Setup::default() })?;
     world.inject(Fault::Lie { head: 0, lie: Lie::InStateTransfer, victims: u16::MAX })?;
-    for _ in 0..12 {
+    // The liar is not always asked, and only some of its lies pass the first check.
+    for _ in 0..60 {
         world.lose_history(1)?;
         world.trade(2)?;
         world.require_whole_history(0)?;

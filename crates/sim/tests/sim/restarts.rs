@@ -156,6 +156,11 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     world.trade(2)?;
     assert_eq!((log_start(&world, 1), checkpoint(&world)), (round + 1, round));
     world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;
+    // A later checkpoint soon cuts the log further.
+    world.wait_for("the checkpoint", |world| {
+        world.nodes[0].db().is_some_and(|it| it.rounds().start > round)
+    })?;
+    assert_eq!(log_start(&world, 0), round + 1);
     world.run_blocks(2)?;
     world.trade(2)?;
     assert_eq!(world.paths.count("checkpoint fetched"), 2);
@@ -164,7 +169,7 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     assert!(!world.heads[0].model.saved_in.contains_key(&id));
     let reply = world.reply_to(0, Request::Receipt { id })?;
     assert!(matches!(reply, Some(Reply::Receipt(Err(Answer::Unknown)))), "{reply:?}");
-    assert_eq!(log_start(&world, 0), round + 1);
+    assert!(log_start(&world, 0) > round);
     world.exit(0)
 }
 
