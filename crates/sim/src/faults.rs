@@ -381,6 +381,7 @@ impl World {
         twin.has_lost_data = true;
         if has_copy {
             (twin.disk, twin.had_rot) = (self.nodes[node].disk.copy(), self.nodes[node].had_rot);
+            twin.has_postponed = self.nodes[node].has_postponed;
         }
         twin.disk.set_capacity(None);
         self.paths.reach("second process with the same key");

@@ -34,8 +34,11 @@ fn run_hidden_rounds(world: &mut World, chains: usize) -> Verdict {
     world.inject(lie(Lie::HideCertificates))?;
     let chain = bulky_chain(world);
     // A member that is recovering takes whatever it is given.
+    world.inject(Fault::Pause { node: 1 })?;
     world.restart(0)?;
     world.submit(0, (0..chains).flat_map(|_| chain.clone()).collect());
+    world.run_us(100_000)?;
+    world.heal(Fault::Pause { node: 1 })?;
     world.run_blocks(4)
 }
 
