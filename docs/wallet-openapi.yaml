@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
-    that you do not know. An order or cancellation with a `headwater-head` header is refused in any other head.
+    that you do not know. An order, cancellation or look-up with a `headwater-head` header gets 409 in any other head.
     `x-scope` is the least scope that a token needs.
   license: { name: MIT, identifier: MIT }
 servers:
@@ -216,8 +216,9 @@ components:
     Payment:
       type: object
       description: The order's fields are missing for an unpaid id that this wallet had no order for.
-      required: [status, final, message]
+      required: [head, status, final, message]
       properties:
+        head: { $ref: "#/components/schemas/Hash", description: The only head that this report speaks for. }
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of." }
         status:
           description: A `stopped` id is not paid from now on, but history that is gone may have paid it.

@@ -35,7 +35,7 @@ OK = b"HTTP/1.1 200 OK\r\n"
 Serve = Callable[..., str]
 
 
-def reply(status: int, **fields: object) -> bytes:
+def reply(status: int, /, **fields: object) -> bytes:
     return b"HTTP/1.0 %d X\r\n\r\n" % status + json.dumps(fields).encode()
 
 
@@ -64,13 +64,13 @@ def heads_named() -> list[str | None]:
 def node(heads_named: list[str | None]) -> Iterator[Serve]:
     """Starts nodes that give one reply to everything, and then any more bytes without end."""
 
-    def start(first: bytes, without_end: bytes = b"") -> str:
+    def start(first: bytes | Callable[[str | None], bytes], without_end: bytes = b"") -> str:
         class Node(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                heads_named.append(self.headers.get("Headwater-Head"))
+                heads_named.append(named := self.headers.get("Headwater-Head"))
                 with suppress(OSError):
-                    self.wfile.write(first)
+                    self.wfile.write(first(named) if callable(first) else first)
                     self.wfile.writelines(repeat(without_end) if without_end else [])
 
             def do_POST(self) -> None:
@@ -179,3 +179,28 @@ def test_a_submission_is_not_refused_if_another_node_may_have_taken_it(
     assert Client([broken, refusing], "token").submit(TRANSFER).outcome == "unknown"
     forged = node(answer("refused", code="bad_witness", can_retry=False))
     assert Client([broken, forged], "token").submit(TRANSFER).code == "bad_witness"
+
+
+def wallet_in(head: str, status: str, is_final: bool) -> Callable[[str | None], bytes]:
+    """Its reply does for one order and for a batch."""
+    report = {"id": "a", "head": head, "status": status, "final": is_final, "message": ""}
+    own = reply(200, payments=[report], **report)
+    return lambda named: own if named in (None, head) else error(409, "conflict")
+
+
+def test_an_order_stays_in_the_head_that_first_reported_on_it(node: Serve) -> None:
+    paying, ended = wallet_in("01" * 32, "saved", False), wallet_in("02" * 32, "failed", True)
+    urls, order = [node(paying), node(ended)], Order(id="a", amount=1)
+    assert WalletService(urls, "token").withdraw(order, 1).status == "saved"
+    assert WalletService(urls, "token").pay_all([order], 1)[0].status == "saved"
+
+
+def test_an_id_is_not_called_unpaid_while_the_partner_is_in_another_head(node: Serve) -> None:
+    paying, ended = wallet_in("01" * 32, "saved", True), wallet_in("02" * 32, "failed", True)
+    urls, order = [node(ended), node(paying)], Order(id="a", amount=1)
+    for ask in [WalletService.pay, WalletService.report, lambda it, one: it.pay_all([one])]:
+        with pytest.raises(ApiError, match="different heads"):
+            ask(WalletService(urls, "token"), order)
+    assert WalletService(urls, "token", head="01" * 32).pay(order).status == "saved"
+    for partner in [ended, b""]:
+        assert WalletService([urls[0], node(partner)], "token").pay(order).status == "failed"

@@ -11,6 +11,7 @@ import type { ClientOptions } from "./client.js";
 import { ensure, HeadwaterError } from "./errors.js";
 import { Amount, Count, fromJson, Hex32 } from "./json.js";
 import { Nodes } from "./nodes.js";
+import { OneHead } from "./one-head.js";
 import { ErrorBody } from "./replies.js";
 
 const PAGE_ITEMS = 1000;
@@ -31,6 +32,7 @@ export interface Order {
 
 const Report = z.object({
   id: z.string().optional(),
+  head: Hex32.optional(),
   status: z.enum(["pending", "saved", "cancelled", "failed", "stopped"]),
   final: z.boolean(),
   message: z.string(),
@@ -76,14 +78,16 @@ const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
 /** No error means that a payment failed, and every call is safe to repeat. */
 export class WalletService {
   readonly #nodes: Nodes;
+  readonly #head: string | undefined;
 
-  /** `url` may be two: a wallet and its partner. */
+  /** `url` may be two: a wallet and its partner. With `head`, none in another takes its orders. */
   constructor(
     url: string | readonly string[],
     token: string,
-    { timeoutMs = 30_000 }: ClientOptions = {},
+    { timeoutMs = 30_000, head }: ClientOptions & { head?: string } = {},
   ) {
     this.#nodes = new Nodes(url, token, timeoutMs);
+    this.#head = head;
   }
 
   /** Sends the order until its report is final, or time is up. */
@@ -102,14 +106,16 @@ export class WalletService {
     return this.#settle(["payments", id, "cancel"], { query, body: encoded({}) }, timeoutMs);
   }
 
-  report(order: Order | string): Promise<Report> {
+  async report(order: Order | string): Promise<Report> {
     const { id, query } = locate(order);
-    return call(this.#nodes, Report, ["payments", id], { query });
+    const head = new OneHead(this.#nodes, this.#head);
+    return noted(head, await head.send(Report, ["payments", id], { query }));
   }
 
   /** As `pay`, in batches. The results are in the same order. */
   payAll(orders: readonly Order[], timeoutMs = 600_000): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
+    const head = new OneHead(this.#nodes, this.#head);
     const sendOpen = async (deadline: number) => {
       ensure(
         new Set(orders.map(({ id }) => id)).size === orders.length,
@@ -119,12 +125,14 @@ export class WalletService {
       const left = orders.filter(({ id }) => !isOver(results.get(id)));
       for (let at = 0; at < left.length; at += BATCH_ORDERS) {
         const body = encoded({ payments: left.slice(at, at + BATCH_ORDERS) });
-        const reply = await call(this.#nodes, BatchReport, ["batches"], {
+        const reply = await head.send(BatchReport, ["batches"], {
           body,
           waitMs: WAIT_MS,
           deadline,
         });
-        for (const result of reply.payments) results.set(result.id, result);
+        for (const result of reply.payments) {
+          results.set(result.id, "error" in result ? result : await noted(head, result, deadline));
+        }
       }
       return orders.flatMap(({ id }) => results.get(id) ?? []);
     };
@@ -156,8 +164,11 @@ export class WalletService {
   }
 
   #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {
-    const send = (deadline: number) =>
-      call(this.#nodes, Report, path, { ...options, waitMs: WAIT_MS, deadline });
+    const head = new OneHead(this.#nodes, this.#head);
+    const send = async (deadline: number) => {
+      const report = await head.send(Report, path, { ...options, waitMs: WAIT_MS, deadline });
+      return noted(head, report, deadline);
+    };
     return this.#repeat(send, isOver, timeoutMs);
   }
 
@@ -226,6 +237,12 @@ function locate(order: Order | string): { id: string; query: Call["query"] } {
   const { id, created_at } =
     typeof order === "string" ? { id: order, created_at: undefined } : order;
   return { id, query: { created_at: created_at?.toISOString() ?? null } };
+}
+
+async function noted(head: OneHead, report: Report, deadline?: number): Promise<Report> {
+  const isUnpaid = report.final && report.status !== "saved";
+  await head.note(report.head, isUnpaid ? report.id : undefined, deadline);
+  return report;
 }
 
 function isOver(result: Report | Refused | undefined): boolean {

@@ -43,7 +43,7 @@ async function nodes(context, ...replies) {
   };
   const [urls, options] = [await Promise.all(replies.map(start)), { timeoutMs: 86_400_000 }];
   const client = new Client(urls, "token", options);
-  return { client, wallet: new WalletService(urls, "token", options), headsNamed };
+  return { client, wallet: new WalletService(urls, "token", options), headsNamed, urls };
 }
 
 test("a transfer goes on from a node that gives it no outcome", async (context) => {
@@ -133,4 +133,34 @@ test("a submission is not refused if another node may have taken it", async (con
   }
   const forged = answer("refused", { code: "bad_witness", can_retry: false });
   assert.equal((await submit(broken, forged)).code, "bad_witness");
+});
+
+/** Its reply does for one order and for a batch. */
+function walletIn(head, status, final) {
+  const report = { id: "a", head, status, final, message: "" };
+  const own = reply(200, { ...report, payments: [report] });
+  return (response) => {
+    const named = response.req.headers["headwater-head"] ?? head;
+    (named === head ? own : error(409, "conflict"))(response);
+  };
+}
+const [HEAD, ORDER] = ["01".repeat(32), { id: "a", amount: 1n }];
+const ENDED = walletIn("02".repeat(32), "failed", true);
+
+test("an order stays in the head that first reported on it", async (context) => {
+  const wallet = async () => (await nodes(context, walletIn(HEAD, "saved", false), ENDED)).wallet;
+  assert.equal((await (await wallet()).withdraw(ORDER, 1000)).status, "saved");
+  assert.equal((await (await wallet()).payAll([ORDER], 1000))[0].status, "saved");
+});
+
+test("an id is not called unpaid while the partner is in another head", async (context) => {
+  const { urls } = await nodes(context, ENDED, walletIn(HEAD, "saved", true));
+  const wallet = (options) => new WalletService(urls, "token", options);
+  await assert.rejects(wallet().pay(ORDER), /different heads/);
+  await assert.rejects(wallet().report(ORDER), /different heads/);
+  await assert.rejects(wallet().payAll([ORDER]), /different heads/);
+  assert.equal((await wallet({ head: HEAD }).pay(ORDER)).status, "saved");
+  for (const partner of [ENDED, (response) => response.destroy()]) {
+    assert.equal((await (await nodes(context, ENDED, partner)).wallet.pay(ORDER)).status, "failed");
+  }
 });

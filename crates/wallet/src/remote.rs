@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use headwater_client::api::{ErrorBody, MAX_LIMIT};
+use headwater_client::api::{ErrorBody, HEAD_HEADER, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
 use headwater_http::{ReadError, Token, client_builder, read_reply};
 use reqwest::{Method, RequestBuilder};
@@ -16,9 +16,6 @@ use serde::de::DeserializeOwned;
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Several times a full page, or the status of a wallet with the most accounts.
 const MAX_REPLY_BYTES: usize = 16 << 20;
-
-/// A wallet in another head refuses a request that has this.
-pub(crate) const HEAD_HEADER: &str = "headwater-head";
 
 #[derive(Clone)]
 pub struct RemoteWallet {

@@ -48,6 +48,7 @@ impl FromStr for PaymentId {
 #[derive(Debug, Serialize)]
 pub struct PaymentJson {
     id: Option<String>,
+    head: HeadId,
     status: &'static str,
     #[serde(rename = "final")]
     is_final: bool,
@@ -86,6 +87,7 @@ impl PaymentJson {
         let output = order.as_ref().map(|order| &order.output);
         Self {
             id,
+            head,
             status,
             is_final: state.is_final(),
             from: former.or(order.as_ref().map(|order| order.from)),

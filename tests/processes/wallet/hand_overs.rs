@@ -53,7 +53,11 @@ async fn nothing_passes_to_a_partner_in_another_head() {
     let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
     let cancel = http.post(format!("{url}/v1/payments/wage/cancel")).bearer_auth(&second.token);
     let head = firm.net.plan().manifests[0].head_id().to_string();
-    assert_eq!(cancel.header("headwater-head", head).send().await.unwrap().status(), 400);
+    let look = http.get(format!("{url}/v1/payments/wage")).bearer_auth(&second.token);
+    for request in [cancel, look] {
+        assert_eq!(request.header("headwater-head", &head).send().await.unwrap().status(), 409);
+    }
+    assert_eq!(ending(&first).await["head"], head);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -2,6 +2,8 @@
 
 import base64
 import hmac
+import math
+import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Literal
@@ -11,6 +13,7 @@ from pydantic import AwareDatetime, ConfigDict, Field
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .errors import HeadwaterError, require
 from .model import AddressField, Amount, Hex32, Model, SparseModel
+from .one_head import OneHead
 from .replies import Problem
 
 _PAGE_ITEMS = 1000
@@ -45,6 +48,7 @@ class Report(Model):
     """Until it is `final`, send the same order again, and never pay another way."""
 
     id: str | None = None
+    head: Hex32 | None = None
     status: Literal["pending", "saved", "cancelled", "failed", "stopped"]
     final: bool
     message: str
@@ -108,7 +112,20 @@ class WalletService(Connected):
     """Safe to share between threads. `url` may be two: a wallet and its partner.
 
     No error means that a payment failed, and every call is safe to repeat.
+    With `head`, no wallet in another head takes its orders.
     """
+
+    def __init__(
+        self,
+        url: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_s: float = 30,
+        head: str | None = None,
+    ) -> None:
+        super().__init__(url, token, ca_file=ca_file, timeout_s=timeout_s)
+        self._head = head
 
     def pay(self, order: Order, timeout_s: float = 60) -> Report:
         """Sends the order until its report is final, or time is up."""
@@ -124,12 +141,16 @@ class WalletService(Connected):
         return self._settle(f"{path}/cancel", "{}", timeout_s, query)
 
     def report(self, order: Order | str) -> Report:
-        return call(self._nodes, Report, *_locate(order))
+        head = OneHead(self._nodes, self._head)
+        report = head.send(Report, *_locate(order), None, None, math.inf)
+        _note(head, report, math.inf)
+        return report
 
     def pay_all(self, orders: Sequence[Order], timeout_s: float = 600) -> list[Report | Refused]:
         """As `pay`, in batches. The results are in the same order."""
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
+        head = OneHead(self._nodes, self._head)
 
         def send_open(deadline: float) -> bool:
             left = [order for order in orders if not _is_over(results.get(order.id))]
@@ -137,14 +158,10 @@ class WalletService(Connected):
                 body = (
                     _Batch(payments=tuple(left[at : at + _BATCH_ORDERS])).model_dump_json().encode()
                 )
-                reply = call(
-                    self._nodes,
-                    _BatchReport,
-                    "/v1/batches",
-                    wait_ms=_WAIT_MS,
-                    body=body,
-                    deadline=deadline,
-                )
+                reply = head.send(_BatchReport, "/v1/batches", None, body, _WAIT_MS, deadline)
+                for result in reply.payments:
+                    if isinstance(result, Report):
+                        _note(head, result, deadline)
                 results.update((result.id, result) for result in reply.payments)
             return all(map(_is_over, results.values()))
 
@@ -181,19 +198,11 @@ class WalletService(Connected):
         self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
     ) -> Report:
         reports: list[Report] = []
+        head = OneHead(self._nodes, self._head)
 
         def send(deadline: float) -> bool:
-            reports[:] = [
-                call(
-                    self._nodes,
-                    Report,
-                    path,
-                    query,
-                    wait_ms=_WAIT_MS,
-                    body=body.encode(),
-                    deadline=deadline,
-                )
-            ]
+            reports[:] = [head.send(Report, path, query, body.encode(), _WAIT_MS, deadline)]
+            _note(head, reports[0], deadline)
             return reports[0].final
 
         self._repeat(send, timeout_s)
@@ -236,6 +245,11 @@ def _locate(order: Order | str) -> tuple[str, dict[str, str]]:
     return f"/v1/payments/{segment(name)}", {
         "created_at": created_at.isoformat()
     } if created_at else {}
+
+
+def _note(head: OneHead, report: Report, deadline: float) -> None:
+    is_unpaid = report.final and report.status != "saved"
+    head.note(report.head, report.id if is_unpaid else None, deadline)
 
 
 def _is_over(result: Report | Refused | None) -> bool:

@@ -10,14 +10,13 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::middleware::map_request_with_state;
 use axum::{Extension, Router};
-use headwater_client::api::ErrorCode;
+use headwater_client::api::{ErrorCode, HEAD_HEADER};
 use headwater_format::Address;
 use headwater_http::Scope;
 use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
 
 use crate::core::Wallet;
-use crate::remote::HEAD_HEADER;
 use crate::state::ServiceState;
 
 type Shared = State<Arc<ServiceState>>;
@@ -27,12 +26,11 @@ type Routes = Router<Arc<ServiceState>>;
 pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let in_head = map_request_with_state(service.clone(), require_head);
-    let (whole, orders) = (whole.layer(in_head.clone()), orders::routes().layer(in_head));
+    let [whole, orders, reads] =
+        [whole, orders::routes(), orders::reads()].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
-        .merge(
-            access.guard_by_account(Scope::Read, orders::reads().merge(lists::incoming_routes())),
-        )
+        .merge(access.guard_by_account(Scope::Read, reads.merge(lists::incoming_routes())))
         .merge(access.guard_by_account(Scope::Pay, orders));
     problem::with_fallbacks(all).with_state(service)
 }
@@ -42,7 +40,10 @@ async fn require_head(State(service): Shared, request: Request) -> Result<Reques
     let head = service.core.members.head;
     match request.headers().get(HEAD_HEADER).is_none_or(|named| *named == head.to_string()) {
         true => Ok(request),
-        false => Err(bad(format!("this wallet is in another head, {head}"))),
+        false => Err(Problem::new(
+            ErrorCode::Conflict,
+            format!("this wallet is in another head, {head}"),
+        )),
     }
 }
 
