@@ -11,7 +11,6 @@ shows no hole yet, so such a node counts as lacking all until it has looked agai
 
 Denying slack while any node fills in would be simpler, but would hold up a reboot for hours while two whole copies exist.
 
-**Still open.** History below a gap that nobody can fill is served, but is not copied between nodes, and slack does not count it. Moving all three loses it, unless a
-store has it. A node should take a mate's parts below a gap as it takes a store's. A test in `known_issues` shows it.
+That left out [history below a gap](a-move-lost-history-below-a-gap.md).
 
 **Test.** `slack_never_shows_while_one_node_has_the_only_copy_of_history`, which fails without the rule.

@@ -24,6 +24,8 @@ pub(crate) struct Health {
     /// It has all history from this round on, and whether it may yet get more.
     pub history_from: u64,
     pub is_filling_in: bool,
+    /// It lacks history that only one of the others has, which may lie below a gap.
+    pub lacks_single_copy: bool,
     /// Its disk has long synced nothing, so it cannot greet a node that starts.
     pub is_disk_hung: bool,
     /// Whether it has links to both others, and both have started.

@@ -376,6 +376,7 @@ mod tests {
         is_adrift: false,
         history_from: 1,
         is_filling_in: false,
+        lacks_single_copy: false,
         waited_us: None,
         close_hold: None,
         is_disk_hung: false,

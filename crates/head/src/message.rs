@@ -1,5 +1,6 @@
 //! What members send each other.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -163,6 +164,8 @@ pub enum Fetch {
     Skipped {
         from_file: u32,
     },
+    /// Which rounds its history has. Only mates ask for it.
+    Held,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -181,6 +184,7 @@ pub enum Found {
     },
     /// Rounds whose certificate is too far on for one reply to have all up to it.
     RoundsBefore(Vec<FetchedRound>, Onward),
+    Held(Vec<Range<u64>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

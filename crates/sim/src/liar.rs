@@ -389,6 +389,7 @@ impl World {
             Found::Index(_)
             | Found::EarlierCheckpoint(_)
             | Found::Skipped { .. }
+            | Found::Held(_)
             | Found::Nothing => {}
         }
         Some(found)

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use headwater_head::{self as head, Condition, LedgerStatus, NodeRole, NodeTrouble, Status};
+use headwater_head::{self as head, Condition, Held, LedgerStatus, NodeRole, NodeTrouble, Status};
 use headwater_mutants::mutant;
 
 use super::Replica;
@@ -74,7 +74,7 @@ impl Replica {
 
     pub(super) fn health(&self) -> Health {
         let (is_leading, outlook) = (self.stage.is_leading(), self.member.outlook());
-        let (history_from, is_filling_in) = self.history();
+        let Held { from: history_from, is_filling_in, lacks_single_copy, .. } = self.history();
         Health {
             role: self.role(),
             term: self.standing().term,
@@ -90,6 +90,7 @@ impl Replica {
             is_adrift: self.reports.led_us + ADRIFT_US <= self.now.mono_us,
             history_from,
             is_filling_in,
+            lacks_single_copy,
             waited_us: self.leaderless.waited().map(|it| it.time_us),
             close_hold: outlook.close_hold,
             synced: self.log.synced(),
@@ -109,10 +110,10 @@ impl Replica {
     }
 
     /// A log that has started afresh shows its hole only to a look after it has a certified round.
-    fn history(&self) -> (u64, bool) {
+    fn history(&self) -> Held {
         let known = self.member.outlook().history.filter(|it| it.seen_us > self.reports.bare_us);
-        known
-            .map_or((self.log.content().starts_after() + 1, true), |it| (it.from, it.is_filling_in))
+        let from = self.log.content().starts_after() + 1;
+        known.unwrap_or(Held { from, is_filling_in: true, lacks_single_copy: false, seen_us: 0 })
     }
 
     pub(super) fn report(&mut self) {

@@ -71,6 +71,7 @@ fn risk(node: &Health, all: &[Health]) -> Option<NodeTrouble> {
     let oldest = all.iter().map(|it| it.history_from).min();
     let has_one_copy = all.iter().filter(|it| Some(it.history_from) == oldest).count() == 1;
     let lacks_copy = node.is_filling_in && Some(node.history_from) > oldest && has_one_copy;
+    let lacks_copy = lacks_copy || (node.lacks_single_copy && !mutant("slack-below-a-gap"));
     let lacks_path = node.role == NodeRole::Follower && !has_heir;
     let risks = [
         (!node.has_both_mates && !mutant("slack-with-a-link-missing"), NodeTrouble::NoLink),

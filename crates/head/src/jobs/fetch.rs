@@ -17,6 +17,7 @@ pub(crate) fn find(db: &Database, asked: Fetch) -> io::Result<Found> {
     match asked {
         Fetch::Rounds { from } => find_rounds(db, from, false),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
+        Fetch::Held => Ok(Found::Held(db.held_history())),
         Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
             Some((file, transfers)) => Found::Skipped { file, transfers },
             None => Found::Nothing,

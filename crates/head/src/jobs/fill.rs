@@ -25,6 +25,11 @@ pub(crate) enum FillStep {
         manifest: Arc<Manifest>,
         offers: Offers,
     },
+    /// From a mate.
+    TakeBelowGap {
+        manifest: Arc<Manifest>,
+        part: Vec<u8>,
+    },
     Pause {
         end: u64,
         for_good: bool,
@@ -43,6 +48,7 @@ pub(crate) enum Taking {
     /// The other sources must be asked for the same rounds.
     Uncompared(Vec<u8>),
     Disputed(Notice),
+    BelowGap(Filled),
 }
 
 pub(crate) struct FillProgress {
@@ -54,6 +60,7 @@ pub(crate) struct FillProgress {
     /// The object store is being asked for the newest of them.
     pub awaits_store: bool,
     pub history_from: u64,
+    pub holes: Vec<Range<u64>>,
 }
 
 /// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
@@ -67,6 +74,7 @@ fn count_uncertified(before: u64, rounds: &[AppliedRound]) -> Option<u64> {
 impl FillJob {
     pub(super) fn run(self, db: &Database) -> FillProgress {
         let Self { step, mut uncertified } = self;
+        let is_trusted = matches!(step, FillStep::Take { is_trusted: true, .. });
         let mut take = |manifest: &Manifest, rounds: Result<Vec<_>, Taking>| {
             let rounds = match rounds {
                 Ok(rounds) => rounds,
@@ -76,11 +84,12 @@ impl FillJob {
                 return Ok(Some(Taking::Done(Filled::False("it leaves out certificates".into()))));
             };
             uncertified = count;
-            db.fill_history(manifest, rounds).map(|it| Some(Taking::Done(it)))
+            let fill = if is_trusted { Database::fill_from_mate } else { Database::fill_history };
+            fill(db, manifest, rounds).map(|it| Some(Taking::Done(it)))
         };
         let filled = match step {
             FillStep::Look => Ok(None),
-            FillStep::Take { manifest, part, is_trusted } => {
+            FillStep::Take { manifest, part, .. } => {
                 db.decode_offer(&manifest, &part).and_then(|rounds| match rounds {
                     Ok(it) if !is_trusted && needs_comparing(&it) => {
                         Ok(Some(Taking::Uncompared(part)))
@@ -90,6 +99,9 @@ impl FillJob {
             }
             FillStep::TakeIfAgreed { manifest, offers } => {
                 offers.agreed(db, &manifest).and_then(|agreed| take(&manifest, agreed))
+            }
+            FillStep::TakeBelowGap { manifest, part } => {
+                db.fill_below_gap(&manifest, &part).map(|it| Some(Taking::BelowGap(it)))
             }
             FillStep::Pause { end, for_good } => db.pause_filling(end, for_good).map(|()| None),
         };
@@ -103,6 +115,7 @@ impl FillJob {
             _ if wanted.is_none() => _ = db.note_trouble(TASK, None),
             _ => {}
         }
-        FillProgress { filled, uncertified, wanted, awaits_store, history_from: db.history_from() }
+        let (history_from, holes) = (db.history_from(), db.holes());
+        FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes }
     }
 }

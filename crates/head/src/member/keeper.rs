@@ -250,6 +250,7 @@ impl Keeper {
                 self.serving.relaying.on_fetched(link, asked, &found);
                 self.filling.on_fetched(link, asked, found, &mut self.out);
             }
+            Fetch::Held => self.filling.on_fetched(link, asked, found, &mut self.out),
             Fetch::Skipped { from_file } => {
                 self.skipped.on_fetched(link, from_file, found, &mut self.out);
             }

@@ -5,7 +5,8 @@
 //! said that it lacks it. A follower asks its mates instead, and gives up only what one of
 //! them has. Once the head has ended, those that are out of reach are not waited for: they may never
 //! return. Version 1 history is taken from a peer only if every other that has it agrees. No
-//! source gives more rounds without a certificate than an honest one can have.
+//! source gives more rounds without a certificate than an honest one can have. Below a gap, only a
+//! mate's rounds are taken with no header to lead down to them.
 
 #[cfg(test)]
 mod certificate_tests;
@@ -18,8 +19,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use headwater_mutants::mutant;
 use headwater_store::{Filled, Offer};
 
+use super::copies::Copies;
 use super::sources::{Asked, Candidates, Chooser, Source};
 use crate::config::{Identity, LinkId};
 use crate::jobs::Task;
@@ -43,6 +46,7 @@ enum Stage {
         until_us: u64,
     },
     Asked(Asked),
+    AskedBelowGap(Asked),
     Working,
     /// The other sources are yet to be asked for the same rounds.
     Uncompared(Offers),
@@ -65,6 +69,8 @@ pub struct Held {
     /// All from this round on.
     pub from: u64,
     pub is_filling_in: bool,
+    /// It lacks some that only one of its mates has, or cannot tell yet.
+    pub lacks_single_copy: bool,
     /// When the look began that showed this.
     pub seen_us: u64,
 }
@@ -77,7 +83,11 @@ pub(crate) struct Filling {
     is_follower: bool,
     has_ended: bool,
     history_from: u64,
+    holes: Vec<Range<u64>>,
     held: Option<Held>,
+    copies: Copies,
+    /// Nobody had more of a hole, so it is time for one try below a gap.
+    is_below_gap_due: bool,
     chooser: Chooser,
     lacks: BTreeMap<Source, Lack>,
     /// How many rounds each has given since the last certificate, in offers that had none.
@@ -102,7 +112,10 @@ impl Filling {
             is_follower: false,
             has_ended: false,
             history_from: 1,
+            holes: Vec::new(),
             held: None,
+            copies: Copies::default(),
+            is_below_gap_due: false,
             lacks: BTreeMap::new(),
             uncertified: BTreeMap::new(),
             has_progressed: false,
@@ -120,6 +133,11 @@ impl Filling {
     /// None until it has looked.
     pub fn held(&self) -> Option<Held> {
         self.held
+    }
+
+    fn compare_copies(&mut self) {
+        let is_single = self.copies.may_be_single(&self.holes);
+        self.held.iter_mut().for_each(|held| held.lacks_single_copy = is_single);
     }
 
     /// The source may be back with more, or with another disk.
@@ -142,7 +160,19 @@ impl Filling {
             (self.is_follower, self.has_ended) = (is_follower, has_ended);
             self.start_over();
         }
+        if self.copies.advance(candidates.mates, !self.holes.is_empty(), out) {
+            self.compare_copies();
+        }
+        if matches!(self.stage, Stage::Waiting { .. }) && std::mem::take(&mut self.is_below_gap_due)
+        {
+            self.ask_below_gap(candidates, out);
+        }
         match self.stage {
+            Stage::AskedBelowGap(asked) => {
+                if asked.is_lost(candidates) || is_overdue(&asked, out) {
+                    self.try_later(out);
+                }
+            }
             Stage::Asked(asked) => {
                 if asked.is_lost(candidates) || is_overdue(&asked, out) {
                     self.pass_over(out);
@@ -207,6 +237,17 @@ impl Filling {
         out.wake_by(asked.at_us + OFFER_TIMEOUT_US);
     }
 
+    fn ask_below_gap(&mut self, candidates: Candidates, out: &mut Outbox) {
+        let given_up = self.holes.iter().rev().filter(|hole| hole.end <= self.history_from);
+        let next = given_up.filter_map(|hole| self.copies.below_gap(hole)).next();
+        if let Some((link, rounds)) = next.filter(|_| !mutant("copy-nothing-below-a-gap"))
+            && let Some(mate) = candidates.mates.iter().position(|it| it.link == Some(link))
+            && let Some(asked) = candidates.ask(Source::Mate(mate), fetch_of(&rounds), out)
+        {
+            self.stage = Stage::AskedBelowGap(asked);
+        }
+    }
+
     fn rest(&mut self, end: u64, candidates: Candidates, out: &mut Outbox) {
         self.chooser.forgive_all();
         if std::mem::take(&mut self.has_progressed) {
@@ -223,6 +264,7 @@ impl Filling {
             candidates.all().all(|it| lack(it).is_some() || (self.has_ended && is_away(it)))
         };
         self.back_off(out);
+        self.is_below_gap_due = true;
         self.run(FillStep::Pause { end, for_good }, out);
     }
 
@@ -245,6 +287,17 @@ impl Filling {
     }
 
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &mut Outbox) {
+        if let Found::Held(held) = &found
+            && fetch == Fetch::Held
+        {
+            self.copies.on_held(link, held.clone(), out);
+            return self.compare_copies();
+        }
+        if matches!(self.stage, Stage::AskedBelowGap(it) if it.is_answered_by(link, fetch)) {
+            let Found::History(Offer::Part(part)) = found else { return self.try_later(out) };
+            let manifest = self.identity.manifest.clone();
+            return self.run(FillStep::TakeBelowGap { manifest, part }, out);
+        }
         if let Stage::Comparing { offers, awaited } = &mut self.stage
             && let Some(place) = awaited.iter().position(|it| it.is_answered_by(link, fetch))
         {
@@ -279,7 +332,8 @@ impl Filling {
     }
 
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
-        let FillProgress { filled, uncertified, wanted, awaits_store, history_from } = progress;
+        let FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes } =
+            progress;
         let mut next = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         match filled {
             Ok(None) => {}
@@ -295,6 +349,10 @@ impl Filling {
                 out.notify(dispute);
                 self.back_off(out);
             }
+            // The rest of that stretch is now a hole like any other.
+            Ok(Some(Taking::BelowGap(Filled::Some))) => self.start_over(),
+            Ok(Some(Taking::BelowGap(Filled::False(why)))) => out.notify(Notice::CannotFillIn(why)),
+            Ok(Some(Taking::BelowGap(Filled::Nothing | Filled::Later))) => {}
             Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rests) = (true, RESTS.build());
                 match uncertified {
@@ -335,7 +393,9 @@ impl Filling {
         }
         let from = wanted.as_ref().map_or(history_from, |it| it.end.max(history_from));
         let (is_filling_in, seen_us) = (history_from < from, self.job_began_us);
-        self.held = Some(Held { from, is_filling_in, seen_us });
+        let lacks_single_copy = self.copies.may_be_single(&holes);
+        self.held = Some(Held { from, is_filling_in, lacks_single_copy, seen_us });
+        self.holes = holes;
         (self.wanted, self.awaits_store, self.history_from) = (wanted, awaits_store, history_from);
         self.stage = next;
     }

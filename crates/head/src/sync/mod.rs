@@ -1,6 +1,7 @@
 //! Brings this member and its peers level, after a new link or a loss of data.
 
 mod catch_up;
+mod copies;
 mod filling;
 mod greeting;
 mod guests;

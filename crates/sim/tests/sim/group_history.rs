@@ -3,7 +3,7 @@
 use headwater_format::{Answer, Rejection, Transfer, encode};
 use headwater_head::{NodeTrouble, Reply, Request};
 use headwater_sim::{Fault, Verdict, World};
-use headwater_store::Horizon;
+use headwater_store::{Disk, Horizon, PartName};
 
 use crate::groups::{GROUP, roles, setup};
 use crate::history::long_past;
@@ -165,45 +165,82 @@ fn nothing_is_called_gone_while_one_node_has_all_history() {
     });
 }
 
-mod known_issues {
-    use headwater_store::{Disk, PartName};
+/// No node and no peer has one part, which is newer than the payment.
+fn group_with_a_gap() -> Verdict<(World, Transfer, Answer)> {
+    let (mut world, payment, saved) = old_group()?;
+    let parts = |world: &World| {
+        let mut names = world.nodes[GROUP].disk.folder("history").list().expect("it has one");
+        names.retain(|name| PartName::parse(name).is_some());
+        names.sort();
+        names
+    };
+    while parts(&world).len() < 5 {
+        assert!(world.saved() < 2_000, "history has too few parts");
+        world.trade(20)?;
+    }
+    world.run_blocks(4)?;
+    expire(&mut world, &[0, 1])?;
+    let (nodes, lost) = (world.machines(GROUP), parts(&world).swap_remove(2));
+    nodes.iter().for_each(|&node| world.crash(node, false));
+    for &node in &nodes {
+        world.nodes[node].disk.folder("history").remove(&lost).expect("all have that part");
+        world.start(node)?;
+    }
+    world.run_blocks(20)?;
+    Ok((world, payment, saved))
+}
 
-    use super::*;
-
-    fn lookup_after_moving_every_node() -> Verdict<(Option<Reply>, Answer)> {
-        let (mut world, payment, saved) = old_group()?;
-        let parts = |world: &World| {
-            let mut names = world.nodes[GROUP].disk.folder("history").list().expect("it has one");
-            names.retain(|name| PartName::parse(name).is_some());
-            names.sort();
-            names
-        };
-        while parts(&world).len() < 5 {
-            assert!(world.saved() < 2_000, "history has too few parts");
-            world.trade(20)?;
-        }
-        world.run_blocks(4)?;
-        expire(&mut world, &[0, 1])?;
-        let (nodes, lost) = (world.machines(GROUP), parts(&world).swap_remove(2));
-        nodes.iter().for_each(|&node| world.crash(node, false));
-        for &node in &nodes {
-            world.nodes[node].disk.folder("history").remove(&lost).expect("all have that part");
-            world.start(node)?;
-        }
-        world.run_blocks(20)?;
-        for node in nodes {
-            if world.status_of(node)?.group.is_some_and(|it| it.has_slack) {
-                world.lose_history(node)?;
-                world.run_blocks(20)?;
+/// Each goes as soon as the next says that there is slack.
+fn move_every_node() -> Verdict {
+    let (mut world, payment, saved) = group_with_a_gap()?;
+    let held = |world: &World, node: usize| {
+        let db = world.nodes[node].db().expect("it is up");
+        (db.holes(), db.newest_hole().and_then(|gap| db.applied_round(gap.start - 1).ok()))
+    };
+    let (nodes, before) = (world.machines(GROUP), held(&world, GROUP));
+    for &node in nodes.iter().cycle().take(6) {
+        world.lose_history(node)?;
+        // A power cut is silent, so a node's word is out of date until it misses the other.
+        let others: Vec<_> = nodes.iter().copied().filter(|&it| it != node).collect();
+        for (has_slack, other) in [(false, others[0]), (true, others[0]), (true, others[1])] {
+            let mut steps = 0..100_000;
+            while world.status_of(other)?.group.is_some_and(|it| it.has_slack) != has_slack {
+                assert!(steps.next().is_some(), "slack never becomes {has_slack}");
+                world.run_us(1_000)?;
             }
         }
-        Ok((world.reply_to(GROUP, Request::Lookup { id: payment.id() })?, saved))
     }
+    world.run_blocks(20)?;
+    for node in nodes {
+        assert_eq!(held(&world, node), before);
+        let id = payment.id();
+        assert_eq!(world.reply_to(node, Request::Lookup { id })?, Some(Reply::Lookup(saved)));
+    }
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: history below a gap")]
-    fn moving_nodes_with_slack_keeps_the_history_below_a_gap() {
-        let (reply, saved) = lookup_after_moving_every_node().expect("no other promise breaks");
-        assert!(reply == Some(Reply::Lookup(saved)), "known issue: history below a gap is lost");
-    }
+#[test]
+fn moving_nodes_with_slack_keeps_the_history_below_a_gap() {
+    assert_script_catches("copy-nothing-below-a-gap", move_every_node);
+}
+
+#[test]
+fn slack_never_shows_while_one_node_has_the_only_copy_below_a_gap() {
+    assert_script_catches("slack-below-a-gap", || {
+        let (mut world, ..) = group_with_a_gap()?;
+        let (leader, followers) = roles(&world);
+        let holes = |world: &World, node: usize| world.nodes[node].db().map(|it| it.holes());
+        for node in followers {
+            world.nodes[node].sync_us = Some(1_500_000);
+            world.lose_history(node)?;
+        }
+        while world.status_of(leader)?.group.is_some_and(|it| it.has_slack) {
+            world.run_us(5_000)?;
+        }
+        while followers.into_iter().all(|node| holes(&world, node) != holes(&world, leader)) {
+            assert!(world.status_of(leader)?.group.is_some_and(|it| !it.has_slack));
+            world.run_us(5_000)?;
+        }
+        world.require_level_groups(0)
+    });
 }

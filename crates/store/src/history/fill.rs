@@ -2,12 +2,13 @@
 //!
 //! A hole is filled from its newest round down. The header above it names the hash of that round's,
 //! so all that is taken in is tied to this member's own chain. Only below a gap that nobody can fill
-//! are the parts of its own object store taken on their certificates alone.
+//! are the parts of its own object store taken on their certificates alone, and a mate's on its word.
 
 use std::{io, ops::Range};
 
 use headwater_format::{AppliedRound, Hash, Header, Manifest, TransferId, encoded_len};
 use headwater_mutants::mutant;
+use rangemap::RangeSet;
 
 use super::block::{Packed, Packer};
 use super::holdings::{GONE_PREFIX, with};
@@ -15,6 +16,10 @@ use super::keys::{Posting, post};
 use super::offer::newest_header;
 use super::{HistoryError, PartName, check_rounds, decode_part, encode_part};
 use crate::{Database, files};
+
+/// The drafts of a part and of its index. The two tasks may run at once.
+const ADOPTED: (&str, &str) = ("draft-adopted", "draft-adopted-index");
+const FILLED: (&str, &str) = ("draft-filled", "draft-filled-index");
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Filled {
@@ -40,11 +45,16 @@ pub struct Filling {
 }
 
 impl Database {
-    /// The holes in history, oldest first. Each ends at a round that it has.
-    pub fn holes(&self) -> Vec<Range<u64>> {
+    /// With those that have expired.
+    pub(super) fn rounds_at_hand(&self) -> RangeSet<u64> {
         // In this order, a round that moves from the log to a part is seen in one of them.
         let logged = self.certified_rounds();
-        let held = with(self.history().holdings.lock().at_hand(), logged);
+        with(self.history().holdings.lock().at_hand(), logged)
+    }
+
+    /// The holes in history, oldest first. Each ends at a round that it has.
+    pub fn holes(&self) -> Vec<Range<u64>> {
+        let held = self.rounds_at_hand();
         held.last().map_or(Vec::new(), |newest| held.gaps(&(1..newest.end)).collect())
     }
 
@@ -106,7 +116,38 @@ impl Database {
     pub fn fill_history(
         &self,
         manifest: &Manifest,
+        rounds: Vec<AppliedRound>,
+    ) -> io::Result<Filled> {
+        self.fill(manifest, rounds, false)
+    }
+
+    /// Likewise, and also a version 1 round that has none before it to be checked against.
+    pub fn fill_from_mate(
+        &self,
+        manifest: &Manifest,
+        rounds: Vec<AppliedRound>,
+    ) -> io::Result<Filled> {
+        self.fill(manifest, rounds, true)
+    }
+
+    /// Takes an offer that no later header leads down to. It must come from this member's own group.
+    pub fn fill_below_gap(&self, manifest: &Manifest, offer: &[u8]) -> io::Result<Filled> {
+        let _filling = self.history().filling.lock();
+        let (part, rounds) = match decode_part(offer) {
+            Ok(decoded) => decoded,
+            Err(error) => return Ok(Filled::False(error.to_string())),
+        };
+        match check_rounds(manifest, None, &rounds) {
+            Ok(ids) => self.keep_whole(FILLED, part, offer, &rounds, &ids),
+            Err(why) => Ok(Filled::False(why.to_string())),
+        }
+    }
+
+    fn fill(
+        &self,
+        manifest: &Manifest,
         mut rounds: Vec<AppliedRound>,
+        is_trusted: bool,
     ) -> io::Result<Filled> {
         let mut filling = self.history().filling.lock();
         let Some(wanted) = self.wanted(&filling) else { return Ok(Filled::Nothing) };
@@ -122,7 +163,7 @@ impl Database {
             Ok(checked) => checked,
             Err(filled) => return Ok(filled),
         };
-        let taken = rounds.iter().zip(&ids).skip(usize::from(!is_first_checked));
+        let taken = rounds.iter().zip(&ids).skip(usize::from(!is_first_checked && !is_trusted));
         let Some(first) = taken.clone().next().map(|(round, _)| round.header.clone()) else {
             return Ok(Filled::Nothing);
         };
@@ -163,7 +204,7 @@ impl Database {
             Ok((ids, _)) => ids,
             Err(filled) => return Ok(filled),
         };
-        self.keep_whole(part, bytes, &rounds, &ids)
+        self.keep_whole(ADOPTED, part, bytes, &rounds, &ids)
     }
 
     /// Likewise, for a part that no later header leads down to. It takes the rounds up to the part's
@@ -188,20 +229,21 @@ impl Database {
             Err(why) => return Ok(Filled::False(why.to_string())),
         };
         match rounds.len() == count {
-            true => self.keep_whole(part, bytes, &rounds, &ids),
+            true => self.keep_whole(ADOPTED, part, bytes, &rounds, &ids),
             false => encode_part(&rounds)
-                .and_then(|(part, bytes)| self.keep_whole(part, &bytes, &rounds, &ids)),
+                .and_then(|(part, bytes)| self.keep_whole(ADOPTED, part, &bytes, &rounds, &ids)),
         }
     }
 
     fn keep_whole(
         &self,
+        (draft, index_draft): (&str, &str),
         part: PartName,
         bytes: &[u8],
         rounds: &[AppliedRound],
         ids: &[Vec<TransferId>],
     ) -> io::Result<Filled> {
-        let (history, mut postings, draft) = (self.history(), Vec::new(), "draft-adopted");
+        let (history, mut postings) = (self.history(), Vec::new());
         let secret = history.index().secret();
         rounds
             .iter()
@@ -210,7 +252,7 @@ impl Database {
         self.shared.config.require_room(&*history.disk)?;
         history.write_whole(draft, &part.to_string(), bytes)?;
         history.disk.sync_directory()?;
-        self.publish_part(part, "draft-adopted-index", postings).map(|()| Filled::Some)
+        self.publish_part(part, index_draft, postings).map(|()| Filled::Some)
     }
 
     /// `last` is the hash that the last header must have, if history does not tell yet.
@@ -286,10 +328,10 @@ impl Database {
     }
 
     fn store(&self, Filling { rounds, first, blocks, postings, .. }: Filling) -> io::Result<()> {
-        let mut file = self.create_part("draft-filled")?;
+        let mut file = self.create_part(FILLED.0)?;
         blocks.iter().rev().try_for_each(|blocks| file.append(blocks))?;
         let part = file.finish(&*self.history().disk, rounds, first.highest_time_ms())?;
-        self.publish_part(part, "draft-filled-index", postings)
+        self.publish_part(part, FILLED.1, postings)
     }
 
     /// Indexes a durable part, and shows it to readers. If indexing fails, it is done again later.
