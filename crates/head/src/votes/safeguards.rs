@@ -6,6 +6,7 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Hash, HeadView};
 use headwater_marks::Reply as TowerReply;
+use headwater_mutants::mutant;
 use headwater_store::Summary;
 
 use super::{Tower, Votes};
@@ -32,7 +33,10 @@ impl Votes {
             self.tower.on_lost();
             return false;
         }
-        self.vouching.on_tower(certificate.is_some().then(|| reply.memory.highest()));
+        // No hold waits for a group's, so that may lag by any number of saved snapshots.
+        if self.tower.is_listed() || mutant("let-a-groups-tower-vouch") {
+            self.vouching.on_tower(certificate.is_some().then(|| reply.memory.highest()));
+        }
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
         self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));

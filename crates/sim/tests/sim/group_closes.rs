@@ -182,6 +182,24 @@ fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
     });
 }
 
+#[test]
+fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() {
+    assert_script_catches("let-a-groups-tower-vouch", || {
+        let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
+        let tower = Fault::TowerDown { node: GROUP };
+        world.inject(tower)?;
+        world.crash(away, false);
+        world.trade(3)?;
+        [0, 1, down].into_iter().for_each(|node| world.crash(node, false));
+        let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
+        world.inject(loss)?;
+        [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
+        world.start(away)?;
+        world.pay(away, 1)?;
+        stays_open(&mut world)
+    });
+}
+
 mod known_issues {
     use super::*;
 
