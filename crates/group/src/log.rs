@@ -112,6 +112,12 @@ impl Log {
         self.unproposed.get_or_insert_default();
     }
 
+    /// For a proposal that no follower can sync. The member acts on it once this disk has it.
+    pub fn close_uncommitted(&mut self, out: &mut Dispatch) {
+        self.add(Record::Closing, out);
+        self.backings.iter_mut().for_each(|backing| backing.synced = out.appended());
+    }
+
     /// It goes to the disk with the position of the entry or image that has brought it.
     pub fn set_pair(&mut self, pair: Option<Pair>) {
         self.trailer.standing.pair = pair;

@@ -5,10 +5,11 @@ use headwater_head::{CloseHold, GroupLog, NodeRole};
 use headwater_mutants::mutant;
 
 use super::Replica;
+use super::roles::Stage;
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
-use crate::timing::UNCOUNTED_GAP_US;
+use crate::timing::{HUNG_DISK_US, UNCOUNTED_GAP_US};
 
 impl Replica {
     /// A node that gets no entries must still be able to contest. In a close, so must one that has
@@ -23,12 +24,47 @@ impl Replica {
         }
     }
 
+    /// Followers whose disks hang keep a leader in office, and let it commit nothing. If one has stood
+    /// by its term since it decided, no other leader had saved or postponed anything by then.
+    pub(super) fn close_if_long_uncommitted(&mut self) {
+        let (Stage::Leading { proposed_close, .. }, Some(consensus)) =
+            (&mut self.stage, &mut self.consensus)
+        else {
+            return;
+        };
+        if !self.log.proposes_close() || self.log.content().facts().closing {
+            return;
+        }
+        let now_us = self.now.mono_us;
+        let (at_us, asked) = *proposed_close.get_or_insert_with(|| (now_us, consensus.confirm()));
+        if asked <= consensus.confirmed()
+            && self.out.is_due(at_us + HUNG_DISK_US)
+            && !mutant("wait-for-hung-followers")
+        {
+            self.log.close_uncommitted(&mut self.out);
+            consensus.step_down(0, now_us);
+            self.note_deposed();
+        }
+    }
+
+    /// One that has won a term, and cannot commit its first entry, does not count.
+    fn knows_of_leader(&self) -> bool {
+        let is_unled = self.consensus.as_ref().is_some_and(|it| match it.leader() {
+            Some(seat) => self.mates.health(seat).is_some_and(|it| it.role != NodeRole::Leader),
+            None => it.is_leader(),
+        });
+        let own = (self.role(), self.standing().term);
+        let unled = Some(own.1).filter(|_| is_unled && !mutant("count-a-winner-as-leader"));
+        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        healths.map(|it| (it.role, it.term)).chain([own]).any(|(role, term)| {
+            role == NodeRole::Leader || (role == NodeRole::Follower && Some(term) != unled)
+        })
+    }
+
     /// Call it before this poll's calls are sent, and so perhaps turned away.
     pub(super) fn close_if_long_leaderless(&mut self) {
         let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        let has_leader = matches!(self.role(), NodeRole::Leader | NodeRole::Follower)
-            || healths().any(|it| it.has_leader());
-        if has_leader || self.mates.is_retired() || self.member.outlook().is_closing {
+        if self.knows_of_leader() || self.mates.is_retired() || self.member.outlook().is_closing {
             self.leaderless.end();
             return self.log.set_waited(None);
         }

@@ -142,6 +142,7 @@ impl Replica {
         self.note_deposed();
         self.feed_member();
         self.promote_if_ready();
+        self.close_if_long_uncommitted();
         self.close_if_long_leaderless();
         self.send_calls();
         self.open_gate();

@@ -22,6 +22,8 @@ pub(super) enum Stage {
         rules: Rules,
         /// A term that a peer remembers, and the confirmation that shows it to be no rival's.
         outranked: Option<(u64, u64)>,
+        /// When it proposed a close, and the confirmation that it asked for then.
+        proposed_close: Option<(u64, u64)>,
     },
 }
 
@@ -138,7 +140,8 @@ impl Replica {
         self.out.notify(Notice::Leads { term });
         self.out.push(Effect::Speak(incarnation));
         let rules = Rules::new(self.log.content().last_round());
-        self.stage = Stage::Leading { term, gate: Gate::default(), rules, outranked: None };
+        let (gate, outranked, proposed_close) = Default::default();
+        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close };
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();

@@ -1,7 +1,7 @@
 //! When a group with no leader closes the head, and when it must not.
 
 use headwater_format::{Answer, Phase};
-use headwater_head::{CloseHold, Condition, Failure, Reply, Request};
+use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
 use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup};
@@ -197,6 +197,52 @@ fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk()
         world.start(away)?;
         world.pay(away, 1)?;
         stays_open(&mut world)
+    });
+}
+
+#[test]
+fn a_leader_closes_although_no_follower_can_sync() {
+    assert_script_catches("wait-for-hung-followers", || {
+        for (is_third_down, hung) in [(true, 1), (false, 2), (false, 3)] {
+            let (mut world, leader, [follower, third]) = grouped(impatient())?;
+            if is_third_down {
+                world.vanish(third);
+            }
+            world.run_blocks(4)?;
+            (0..2).for_each(|peer| world.vanish(peer));
+            for &node in &[follower, third, leader][..hung] {
+                world.inject(Fault::HungDisk { node })?;
+            }
+            world.pay(leader, 1)?;
+            let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
+            assert!(world.run_until(4 * STALL_LIMIT_BLOCKS, is_closed)?, "with {hung} hung");
+            assert_eq!(world.number_on_ledger(0), world.saved());
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
+    assert_script_catches("count-a-winner-as-leader", || {
+        let (mut world, leader, nodes) = grouped(impatient())?;
+        nodes.into_iter().for_each(|node| world.nodes[node].sync_us = Some(30_000));
+        [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
+        let follows = |world: &mut World, node| {
+            Ok(world.status_of(node)?.group.is_some_and(|it| it.role == NodeRole::Follower))
+        };
+        while follows(&mut world, nodes[0])? || follows(&mut world, nodes[1])? {
+            world.run_us(100)?;
+        }
+        while !follows(&mut world, nodes[0])? && !follows(&mut world, nodes[1])? {
+            world.run_us(100)?;
+        }
+        let node = nodes[usize::from(follows(&mut world, nodes[1])?)];
+        world.inject(Fault::HungDisk { node })?;
+        world.pay(node, 1)?;
+        assert_eq!(world.leader_of(GROUP), None);
+        assert!(world.run_until(4 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        Ok(())
     });
 }
 
