@@ -18,8 +18,7 @@ stall limit, through the same function as any close.
 
 **What it cost.** A tester put one node's volume back to a snapshot, while the second lagged, the third was down and the peers stayed away. The two closed without
 a saved payment, where before they would have waited for ever. Their disks are the same, bit for bit, as if that payment had never been made, and then they
-must close. So no rule at these two can tell the cases apart. A copied or empty folder is noticed. A peer, a watchtower or the third node that returns within
-the window contests. A test in `known_issues` shows the rest.
+must close. [That is now narrowed](a-mate-notices-a-restored-volume.md), and a test in `known_issues` shows the rest.
 
 **Tests.** `group_closes.rs` in the simulator, with a mutant for the close, for the lone node and for a mate's objection. In random worlds the
 operator now retires no node to get a close, and half of the restarts come before a pair has formed.

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_head::{CloseHold, NodeRole, NodeTrouble};
 
+use crate::pair::NodeId;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Health {
     pub role: NodeRole,
@@ -36,6 +38,8 @@ pub(crate) struct Health {
     /// What it has counted, while transfers want a leader and it has none.
     pub waited_us: Option<u64>,
     pub close_hold: Option<CloseHold>,
+    /// The nodes that it has seen come back with less than they had synced.
+    pub set_back: [Option<NodeId>; 2],
 }
 
 impl Health {

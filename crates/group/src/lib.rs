@@ -25,6 +25,7 @@ mod pulse;
 mod recalls;
 mod replica;
 mod roster;
+mod setbacks;
 mod start;
 mod timing;
 mod trailer;

@@ -379,6 +379,7 @@ mod tests {
         lacks_single_copy: false,
         waited_us: None,
         close_hold: None,
+        set_back: [None; 2],
         is_disk_hung: false,
         has_both_mates: false,
         is_tower_out: false,

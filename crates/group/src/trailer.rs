@@ -9,6 +9,7 @@ use crate::consensus::Position;
 use crate::content::Content;
 use crate::leaderless::Waited;
 use crate::roster::Roster;
+use crate::setbacks::Setbacks;
 use crate::start::Standing;
 
 /// No leader has this term. It ranks logs that no leader vouches for by their length.
@@ -22,6 +23,7 @@ pub(crate) struct Trailer {
     pub proposes_close: bool,
     pub roster: Roster,
     pub waited: Option<Waited>,
+    pub setbacks: Setbacks,
 }
 
 impl Trailer {
@@ -58,17 +60,28 @@ impl Trailer {
             proposes_close,
             roster,
             waited,
+            setbacks,
         } = self;
-        Record::Group(encode(&(term, position, last_round, proposes_close, roster, pair, waited)))
+        Record::Group(encode(&(
+            term,
+            position,
+            last_round,
+            proposes_close,
+            roster,
+            pair,
+            waited,
+            setbacks,
+        )))
     }
 
     fn read(mut bytes: &[u8]) -> Option<Self> {
         let (term, position, last_round, proposes_close, roster) =
             BorshDeserialize::deserialize(&mut bytes).ok()?;
         // Release 0.5 ended here, and 0.6 with a bare pair if it had one. No two lengths are equal.
-        let (pair, waited) = match bytes {
-            [] => (None, None),
-            _ => decode(bytes).or_else(|_| decode(bytes).map(|pair| (Some(pair), None))).ok()?,
+        let of_0_6 = |pair| (Some(pair), None, Setbacks::default());
+        let (pair, waited, setbacks) = match bytes {
+            [] => Default::default(),
+            _ => decode(bytes).or_else(|_| decode(bytes).map(of_0_6)).ok()?,
         };
         Some(Self {
             standing: Standing { term, position, pair },
@@ -76,6 +89,7 @@ impl Trailer {
             proposes_close,
             roster,
             waited,
+            setbacks,
         })
     }
 }

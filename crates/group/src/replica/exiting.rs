@@ -91,10 +91,27 @@ impl Replica {
         }
     }
 
-    /// The linked node that has waited longest for a leader.
+    pub(super) fn note_setback(&mut self, seat: Seat, health: &Health) {
+        let Some(node) = self.mates.id(seat) else { return };
+        let mut setbacks = self.log.setbacks();
+        setbacks.on_health(node, self.mates.id(Seat::BOTH[1 - seat.index()]), health);
+        self.log.set_setbacks(setbacks, self.now.mono_us);
+    }
+
+    /// The linked node that has waited longest for a leader. If either has seen the other set back,
+    /// it counts as one that doubts its data.
     fn fellow_waiter(&self) -> Option<Health> {
-        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        healths
+        let with_doubt = |seat| {
+            let health = self.mates.health(seat)?;
+            let is_set_back = self.log.setbacks().nodes().contains(&self.mates.id(seat))
+                || health.set_back.contains(&Some(self.mates.my_id()));
+            let doubt =
+                (is_set_back && !mutant("overlook-a-setback")).then_some(CloseHold::Unvouched);
+            Some(Health { close_hold: health.close_hold.or(doubt), ..health })
+        };
+        Seat::BOTH
+            .into_iter()
+            .filter_map(with_doubt)
             .filter(|it| it.waited_us.is_some())
             .max_by_key(|it| (it.close_hold.is_none(), it.waited_us))
     }

@@ -252,6 +252,7 @@ impl Replica {
             }
             Body::Health(health) => {
                 self.mates.on_health(seat, health);
+                self.note_setback(seat, &health);
                 self.share_certificate(seat, health);
             }
             Body::Status(status) => self.leader_status = Some((seat, status)),

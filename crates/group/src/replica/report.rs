@@ -93,6 +93,7 @@ impl Replica {
             lacks_single_copy,
             waited_us: self.leaderless.waited().map(|it| it.time_us),
             close_hold: outlook.close_hold,
+            set_back: self.log.setbacks().nodes(),
             synced: self.log.synced(),
             is_disk_hung: self.out.disk_wait_us() >= HUNG_DISK_US && !self.has_log_failed,
             has_both_mates: Seat::BOTH.into_iter().all(|seat| self.mates.is_present(seat)),

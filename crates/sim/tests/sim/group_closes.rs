@@ -246,20 +246,54 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
     });
 }
 
+/// Two nodes are left: one that has missed payments, and one on a snapshot of its volume from before
+/// those. The first saw `later` payments that the snapshot lacks.
+fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {
+    let (mut world, down, [restored, away]) = grouped(impatient())?;
+    let snapshot = world.nodes[restored].disk.copy();
+    if later > 0 {
+        world.trade(later)?;
+        world.run_blocks(3)?;
+    }
+    world.crash(away, false);
+    world.trade(3)?;
+    [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
+    world.inject(Fault::LoseData { node: restored, damage: Damage::Wipe })?;
+    world.nodes[restored].disk = snapshot;
+    [restored, away].into_iter().try_for_each(|node| world.start(node))?;
+    world.pay(away, 1)?;
+    Ok((world, [down, restored, away]))
+}
+
+#[test]
+fn two_nodes_start_no_close_while_one_has_seen_the_other_come_back_with_less() {
+    assert_script_catches("overlook-a-setback", || {
+        let (mut world, [down, restored, away]) = after_a_restore(1)?;
+        stays_open(&mut world)?;
+        // By now it has fetched all that the other had seen.
+        [away, restored].into_iter().try_for_each(|node| world.restart(node))?;
+        stays_open(&mut world)?;
+        for node in [restored, away] {
+            assert_eq!(world.status_of(node)?.close_held_by, Some(CloseHold::Unvouched));
+        }
+
+        [0, 1, down].into_iter().try_for_each(|node| world.start(node))?;
+        world.require_level_groups(0)?;
+        world.run_blocks(2)?;
+        [0, 1, down].into_iter().for_each(|node| world.vanish(node));
+        world.restart(restored)?;
+        world.pay(away, 1)?;
+        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+        world.finish()
+    });
+}
+
 mod known_issues {
     use super::*;
 
     /// Whether the head is closed without a payment that only the node which is down still has.
     fn closes_on_an_old_snapshot() -> Verdict<bool> {
-        let (mut world, down, [restored, away]) = grouped(impatient())?;
-        let snapshot = world.nodes[restored].disk.copy();
-        world.crash(away, false);
-        world.trade(3)?;
-        [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
-        world.inject(Fault::LoseData { node: restored, damage: Damage::Wipe })?;
-        world.nodes[restored].disk = snapshot;
-        [restored, away].into_iter().try_for_each(|node| world.start(node))?;
-        world.pay(away, 1)?;
+        let (mut world, _) = after_a_restore(0)?;
         let is_closed =
             world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?;
         Ok(is_closed && world.number_on_ledger(0) < world.saved())
