@@ -14,7 +14,7 @@ node, having never asked that what it had forgotten. The test showed this, when 
 
 Keeping the names in peers' memory only would have left the bug to any restart of a peer.
 
-**What remains.** If the group lost two disks, and no leader had told a peer, the retirement is gone with them.
+**What remains.** If the group lost two disks, and no leader had told a peer, the retirement is gone with them. [That is outside the promises](a-retirement-lost-with-both-disks.md).
 
 **Cost.** A group that is rebuilt from nothing cannot use a name again that it once retired.
 

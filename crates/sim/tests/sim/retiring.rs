@@ -47,6 +47,28 @@ fn one_that_only_one_disk_has_takes_effect_and_is_not_confirmed() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn it_outlasts_the_loss_of_both_disks_in_turn_though_no_peer_was_told() -> Verdict {
+    let (mut world, other, [asked, gone]) = grouped(setup())?;
+    [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
+    world.run_blocks(1)?;
+    let reply = world.reply_to(asked, Request::Retire { node: name_of(gone) })?;
+    assert_eq!(reply, Some(Reply::Accepted));
+    for node in [asked, other] {
+        let loss = Fault::LoseData { node, damage: Damage::Wipe };
+        world.inject(loss)?;
+        world.heal(loss)?;
+        while role_of(&mut world, node)? == NodeRole::Starting {
+            world.run_us(1_000)?;
+        }
+        world.run_us(10_000)?;
+    }
+    world.start(gone)?;
+    world.run_blocks(10)?;
+    assert_eq!(role_of(&mut world, gone)?, NodeRole::Retired);
+    Ok(())
+}
+
 /// Two nodes were a pair. One is retired, and the other comes back on a disk from before that.
 fn starts_a_second_group() -> Verdict {
     let (mut world, retired, [partner, third]) = grouped(setup())?;
