@@ -194,8 +194,9 @@ fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk()
         let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
         world.inject(loss)?;
         [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
+        world.pay(wiped, 2)?;
+        assert_eq!(world.status_of(wiped)?.close_held_by, Some(CloseHold::Unvouched));
         world.start(away)?;
-        world.pay(away, 1)?;
         stays_open(&mut world)
     });
 }

@@ -1,5 +1,7 @@
 //! A group whose nodes keep different amounts of history.
 
+use std::collections::BTreeSet;
+
 use headwater_format::{Answer, Rejection, Transfer, encode};
 use headwater_head::{NodeTrouble, Reply, Request};
 use headwater_sim::{Fault, Verdict, World};
@@ -165,28 +167,34 @@ fn nothing_is_called_gone_while_one_node_has_all_history() {
     });
 }
 
-/// No node and no peer has one part, which is newer than the payment.
+/// No node and no peer has some rounds, which are newer than the payment.
 fn group_with_a_gap() -> Verdict<(World, Transfer, Answer)> {
     let (mut world, payment, saved) = old_group()?;
-    let parts = |world: &World| {
-        let mut names = world.nodes[GROUP].disk.folder("history").list().expect("it has one");
-        names.retain(|name| PartName::parse(name).is_some());
-        names.sort();
-        names
+    let parts = |world: &World, node: usize| {
+        let names = world.nodes[node].disk.folder("history").list().expect("it has one");
+        names.iter().filter_map(|name| PartName::parse(name)).collect::<BTreeSet<_>>()
     };
-    while parts(&world).len() < 5 {
-        assert!(world.saved() < 2_000, "history has too few parts");
+    let lost = world.saved() + 1;
+    while world.nodes.iter().any(|node| node.db().is_some_and(|it| it.rounds().start < lost + 80)) {
+        assert!(world.saved() < 2_000, "the logs are never cut");
         world.trade(20)?;
     }
     world.run_blocks(4)?;
     expire(&mut world, &[0, 1])?;
-    let (nodes, lost) = (world.machines(GROUP), parts(&world).swap_remove(2));
+    let nodes = world.machines(GROUP);
     nodes.iter().for_each(|&node| world.crash(node, false));
     for &node in &nodes {
-        world.nodes[node].disk.folder("history").remove(&lost).expect("all have that part");
+        for part in parts(&world, node).iter().filter(|it| it.rounds().contains(&lost)) {
+            world.nodes[node]
+                .disk
+                .folder("history")
+                .remove(&part.to_string())
+                .expect("it is listed");
+        }
         world.start(node)?;
     }
     world.run_blocks(20)?;
+    assert!(world.status_of(GROUP)?.history_from > lost);
     Ok((world, payment, saved))
 }
 
