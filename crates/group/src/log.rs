@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use headwater_format::encode;
+use headwater_format::{Hold, encode};
 use headwater_head::GroupLog;
 use headwater_mutants::mutant;
 use headwater_store::Record;
@@ -45,6 +45,10 @@ pub(crate) struct Log {
     /// The newest certified round on disk, and likewise those on their way there.
     synced: u64,
     syncing: VecDeque<(u64, u64)>,
+    /// Likewise the newest full set of holds, which shows what is saved.
+    holds: Vec<Hold>,
+    syncing_holds: VecDeque<(u64, Vec<Hold>)>,
+    are_holds_news: bool,
 }
 
 impl Log {
@@ -52,6 +56,9 @@ impl Log {
         Self {
             synced: content.certified(),
             syncing: VecDeque::new(),
+            holds: content.facts().holds.clone(),
+            syncing_holds: VecDeque::new(),
+            are_holds_news: false,
             content,
             written: trailer.clone(),
             trailer,
@@ -91,6 +98,11 @@ impl Log {
                 out.append(self.written.record());
             }
             _ => {}
+        }
+        if let Record::Holds(holds) = &record {
+            let is_early = mutant("follow-unsynced-holds");
+            self.syncing_holds
+                .push_back((if is_early { 0 } else { out.appended() + 1 }, holds.clone()));
         }
         out.append(record);
         self.is_trailer_due = true;
@@ -204,6 +216,14 @@ impl Log {
         self.writes.extend(write.map(|(write, _)| (out.appended(), write)));
     }
 
+    /// The newest holds on this disk, if a follower's member has yet to get them.
+    pub fn take_synced_holds(&mut self, out: &Dispatch) -> Option<Vec<Hold>> {
+        while let Some((_, holds)) = self.syncing_holds.pop_front_if(|it| it.0 <= out.durable()) {
+            (self.holds, self.are_holds_news) = (holds, true);
+        }
+        std::mem::take(&mut self.are_holds_news).then(|| self.holds.clone())
+    }
+
     /// The newest of the consensus's writes that is now durable.
     pub fn take_written(&mut self, out: &Dispatch) -> Option<u64> {
         std::iter::from_fn(|| self.writes.pop_front_if(|(records, _)| *records <= out.durable()))
@@ -224,7 +244,7 @@ impl Log {
     /// The member has stopped leading, and so can no longer act on what a majority may lack.
     pub fn on_deposed(&mut self) {
         self.backings.iter_mut().for_each(|backing| backing.committed = 0);
-        (self.close_at, self.unproposed) = (None, None);
+        (self.close_at, self.unproposed, self.are_holds_news) = (None, None, true);
     }
 
     /// How many of the member's records are durable, if more than before.

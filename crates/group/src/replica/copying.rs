@@ -236,6 +236,7 @@ impl Replica {
     pub(super) fn feed_member(&mut self) {
         let seated = Seat::BOTH.into_iter().filter(|&seat| self.mates.name(seat).is_some());
         self.tell(GroupNews::Mates(seated.map(|seat| self.as_source(seat)).collect()));
+        self.tell_holds();
         if self.stage.is_leading() {
             return;
         }
@@ -245,6 +246,12 @@ impl Replica {
         let may_load = self.mates.leader().is_none() && self.out.durable() == self.out.appended();
         if self.member.keep_up(self.now, self.log.content(), may_load) {
             self.out.wake_by(0);
+        }
+    }
+
+    pub(super) fn tell_holds(&mut self) {
+        if let Some(holds) = self.log.take_synced_holds(&self.out) {
+            self.tell(GroupNews::SyncedHolds(holds));
         }
     }
 

@@ -120,6 +120,7 @@ impl Replica {
         // With a failed log, a close is accepted though it can never be committed.
         let is_accepted = self.has_log_failed && self.log.proposes_close();
         self.member.follow(self.now, self.log.content().facts().closing || is_accepted);
+        self.tell_holds();
         self.out.push(Effect::FallSilent);
         self.out.wake_by(0);
     }

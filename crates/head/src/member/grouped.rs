@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_api::{CloseHold, Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, CheckpointRef, Chunk, Round};
+use headwater_format::{Certificate, CheckpointRef, Chunk, Hold, Round};
 use headwater_mutants::mutant;
 use headwater_store::Summary;
 
@@ -44,6 +44,8 @@ pub trait GroupLog {
 pub enum GroupNews {
     /// The log has taken in an entry.
     Logged,
+    /// The newest full set on this node's own disk. A follower shows nothing newer as saved.
+    SyncedHolds(Vec<Hold>),
     /// The log has dropped its rounds above `last`, which this member may have run as the leader.
     Rewound { last: u64 },
     /// Another node of the group has it.
@@ -135,6 +137,7 @@ impl Member {
         let reached = outlook.certified.filter(is_level).filter(|_| !outlook.is_busy)?;
         let rounds = log.rounds(reached + 1..=u64::MAX)?;
         self.keeper.take_facts(log.facts());
+        self.keeper.votes.copy_holds(&log.facts().holds);
         if !mutant("lead-without-the-logged-rounds") {
             self.start_logged(rounds);
         }
@@ -197,6 +200,7 @@ impl Member {
         keeper.out.set_now(now);
         match (news, &mut self.role) {
             (GroupNews::Logged, Role::Follower(follower)) => follower.has_new_facts = true,
+            (GroupNews::SyncedHolds(holds), Role::Follower(_)) => keeper.votes.copy_holds(&holds),
             (GroupNews::Rewound { last }, _) if keeper.executor.last_logged() > last => {
                 self.load_again();
             }

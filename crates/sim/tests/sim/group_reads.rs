@@ -44,3 +44,25 @@ fn a_node_that_is_cut_from_its_mates_answers_in_time_and_blames_no_other_member(
         world.heal_and_finish()
     });
 }
+
+#[test]
+fn a_follower_shows_as_saved_only_what_its_own_disk_shows_after_a_power_cut() {
+    assert_script_catches("follow-unsynced-holds", || {
+        let (mut world, leader, [follower, _]) = grouped(setup())?;
+        let before = world.saved();
+        for node in [0, 1, follower] {
+            world.nodes[node].sync_us = Some(if node == follower { 20_000 } else { 100_000 });
+        }
+        let payment = world.payment();
+        world.send_transfer(leader, &payment);
+        while world.status_of(follower)?.saved == before {
+            world.run_us(100)?;
+        }
+        let shown = world.status_of(follower)?.saved;
+        (0..world.nodes.len()).for_each(|node| world.crash(node, true));
+        world.start(follower)?;
+        world.run_blocks(2)?;
+        assert_eq!(world.status_of(follower)?.saved, shown);
+        Ok(())
+    });
+}
