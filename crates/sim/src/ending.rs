@@ -210,8 +210,8 @@ impl World {
         Ok(has_paid)
     }
 
-    /// A new deposit must be credited, and every withdrawal paid. Then the head must fall still.
-    fn require_rest(&mut self, head: usize) -> Verdict {
+    /// Whether a new deposit is credited in time, and every withdrawal paid.
+    fn does_money_move(&mut self, head: usize) -> Verdict<bool> {
         let has_room = self.heads[head].model.last_saved().entries.len() + 20
             < self.setup.terms.max_entries as usize;
         let entry = Entry { amount: 1, address: self.heads[head].cast.addresses[0] };
@@ -221,8 +221,15 @@ impl World {
             saved.header.withdrawals.first_unpaid == saved.header.withdrawals.count
                 && deposit.is_none_or(|deposit| saved.credited.contains(&deposit))
         };
-        let is_funded = self.run_until(FUNDING_BLOCKS, is_funded)?;
-        require!(Progress, is_funded, "a deposit or a withdrawal is stuck");
+        self.run_until(FUNDING_BLOCKS, is_funded)
+    }
+
+    /// Money must move in and out. Then the head must fall still.
+    fn require_rest(&mut self, head: usize) -> Verdict {
+        // A member may have paid for a header from its reserve since its last transfer was saved.
+        let has_moved =
+            self.does_money_move(head)? || (self.refuel(head)? && self.does_money_move(head)?);
+        require!(Progress, has_moved, "a deposit or a withdrawal is stuck");
         let writes = |world: &Self| {
             world.nodes.iter().filter(|it| it.head == head).map(|it| it.disk.writes()).sum::<u64>()
         };
