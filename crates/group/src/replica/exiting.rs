@@ -91,13 +91,6 @@ impl Replica {
         }
     }
 
-    pub(super) fn note_setback(&mut self, seat: Seat, health: &Health) {
-        let Some(node) = self.mates.id(seat) else { return };
-        let mut setbacks = self.log.setbacks();
-        setbacks.on_health(node, self.mates.id(Seat::BOTH[1 - seat.index()]), health);
-        self.log.set_setbacks(setbacks, self.now.mono_us);
-    }
-
     /// The linked node that has waited longest for a leader. If either has seen the other set back,
     /// it counts as one that doubts its data.
     fn fellow_waiter(&self) -> Option<Health> {

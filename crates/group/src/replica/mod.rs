@@ -4,6 +4,7 @@ mod beating;
 mod clients;
 mod copying;
 mod exiting;
+mod losses;
 mod pairing;
 mod probes;
 mod report;
@@ -55,6 +56,8 @@ pub struct Replica {
     retiring: Vec<retiring::Order>,
     /// The leader's newest, and whose it is.
     leader_status: Option<(Seat, Box<Status>)>,
+    /// It has seen two nodes lack their data at once, and has joined no leader since.
+    has_seen_two_lost: bool,
     is_stopping: bool,
     has_log_failed: bool,
 }
@@ -101,6 +104,7 @@ impl Replica {
             pairing: Default::default(),
             retiring: Vec::new(),
             leader_status: None,
+            has_seen_two_lost: false,
             is_stopping: false,
             has_log_failed: false,
         }
@@ -253,6 +257,7 @@ impl Replica {
             Body::Health(health) => {
                 self.mates.on_health(seat, health);
                 self.note_setback(seat, &health);
+                self.count_losses();
                 self.share_certificate(seat, health);
             }
             Body::Status(status) => self.leader_status = Some((seat, status)),
@@ -268,6 +273,7 @@ impl Replica {
             }
             Body::Receiving => self.on_sign_of_life(seat),
             Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
+            Body::TwoLost => self.doubt_own_log(),
             Body::Image { position, image } => self.on_image(seat, position, image),
             Body::Portion { term, records, pieces } => self.on_portion(term, records, pieces),
             Body::Behind { target, newest } => self.on_behind(seat, target, newest),

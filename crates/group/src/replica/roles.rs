@@ -146,6 +146,7 @@ impl Replica {
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();
+        self.has_seen_two_lost = false;
         self.handover.reset(self.now.mono_us);
     }
 

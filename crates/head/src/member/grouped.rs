@@ -66,6 +66,8 @@ pub enum GroupNews {
     Retired(BTreeSet<String>),
     /// A look-up or a receipt that another node's history could not settle.
     Recall { ticket: Ticket, request: Request, bytes: Option<Bytes> },
+    /// Two nodes have lost data, so this one's log may lack what was saved.
+    TwoLost,
     /// Some peer may be waiting for this leader in vain.
     Knocked,
     /// While its node is, a leader neither seals nor starts a round.
@@ -95,6 +97,7 @@ pub struct Outlook<'a> {
     pub is_closing: bool,
     /// By bit.
     pub linked_peers: u16,
+    pub has_heard_peers: bool,
     /// Its group's, with those that peers have handed back.
     pub retired: &'a BTreeSet<String>,
     /// Those on this node's disk. Each is of a certified round.
@@ -218,6 +221,7 @@ impl Member {
                 keeper.learn(certificate.clone());
                 keeper.votes.count_as_own(certificate);
             }
+            (GroupNews::TwoLost, _) => keeper.votes.doubt_newest(&mut keeper.out),
             (GroupNews::Paths(paths), _) => keeper.set_paths(paths),
             (GroupNews::FromPeer { message: Message::Retired(all), .. }, _) => {
                 _ = keeper.retirements.on_welcome(all);
@@ -270,6 +274,7 @@ impl Member {
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             is_closing: life.is_closing(),
+            has_heard_peers: self.keeper.links.have_all_synced(),
             linked_peers: self.keeper.links.linked(),
             retired: self.keeper.retirements.own(),
             checkpoints: executor.checkpoints(),

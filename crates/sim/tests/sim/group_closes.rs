@@ -247,6 +247,30 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
     });
 }
 
+#[test]
+fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() {
+    assert_script_catches("let-one-node-vouch", || {
+        let (mut world, leader, [other, away]) = grouped(impatient())?;
+        world.crash(away, false);
+        world.trade(3)?;
+        (0..2).for_each(|peer| world.crash(peer, false));
+        [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
+        world.start(away)?;
+        world.pay(away, 1)?;
+        stays_open(&mut world)?;
+        world.restart(roles(&world).0)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(away)?.close_held_by, Some(CloseHold::Unvouched));
+
+        (0..2).try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(10)?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        world.pay(away, 1)?;
+        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+        world.finish()
+    });
+}
+
 /// Two nodes are left: one that has missed payments, and one on a snapshot of its volume from before
 /// those. The first saw `later` payments that the snapshot lacks.
 fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {

@@ -1,0 +1,14 @@
+# One lagging node vouched for its whole group
+
+**Found by** a model tester, on real processes. Two nodes saved a payment while the third was away, and both came back empty. The third was elected. With the peer away, it closed on its old snapshot.
+
+**Cause.** A node's doubt ends with its leader's image. That is sound after one loss, as the leader then has all that was saved. After two, the leader's own log is whole and may still be old, and nothing made it doubt.
+
+**Fix.** A node that starts hears both others, and so sees whether two of the three doubt their data, or have come back with less. It then says so before it joins.
+A leader that has not heard every peer logs the doubt for the group, ahead of the image.
+
+**Not chosen.** Leaving it to the winner to look at its mates. It needs only one of them, and may never hear the other.
+
+**Test.** `a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks`, with a mutant.
+
+**Cost.** A lone member that becomes a group has two empty nodes too. Until it has heard every peer once, it closes only on its operator's order.
