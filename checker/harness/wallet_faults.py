@@ -53,11 +53,15 @@ class WalletFaults:
         old, (file, new) = callers.accounts[account], await callers.new_key(account)
         self.follow(new)
 
+        insisting: list[str] = []
+
         async def swept() -> bool:
             node = self.rng.choice(cluster.machines)
             options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
-            status, _, errors = await cluster.try_cli(file.parent, "sweep", *options)
+            status, _, errors = await cluster.try_cli(file.parent, "sweep", *options, *insisting)
+            if "history is gone that could show" in errors:
+                insisting.append("--to-used")
             if "is empty, but" in errors:
                 # An empty account cannot be marked as replaced. Its key is not used again here.
                 return bool((await node.get(f"/v1/addresses/{old}/balance")).get("amount") == "0")

@@ -45,7 +45,7 @@ pub struct Args {
         required_unless_present = "prepare"
     )]
     key: Option<PathBuf>,
-    /// Go on although --to has spent before. It then keeps the ids of --from only where that is listed as former.
+    /// Go on although --to has spent before, or may have. It then keeps the ids of --from only where that is listed as former.
     #[arg(long)]
     to_used: bool,
     /// Send nothing: write the transfers to this file, for `headwater sign`. It needs no key.
@@ -139,9 +139,14 @@ async fn require_unused(
         Some(payer) => payer == from || (others.insert(payer) && others.len() >= MAX_FORMERS),
         None => is_spend(it),
     };
-    let first = find_payment(client, to, is_use, patience).await.with_context(|| {
+    let (first, is_whole) = find_payment(client, to, is_use, patience).await.with_context(|| {
         format!("nothing was moved, as the member does not show whether {to} has spent. To go on at once, {otherwise}")
     })?;
+    ensure!(
+        first.is_some() || is_whole,
+        "nothing was moved, as history is gone that could show whether {to} has spent. If it has, it could pay the old \
+         address's ids again. To go on, {otherwise}"
+    );
     ensure!(
         first.is_none_or(|it| swept_from(&it) == Some(from)),
         "nothing was moved: {to} has spent before, or has taken {MAX_FORMERS} sweeps, so history would not tie it to the ids of the \
@@ -157,7 +162,7 @@ async fn require_swept(client: &Client, from: Address, patience: Duration) -> Re
             if matches!(&outputs[..], [only] if Memo::in_reference(&only.reference) == Some(Memo::Moved)))
     };
     let sweep = find_payment(client, from, is_sweep, patience).await;
-    sweep.and_then(|it| it.context("history shows no sweep from it")).map(drop).with_context(|| {
+    sweep.and_then(|it| it.0.context("history shows no sweep from it")).map(drop).with_context(|| {
         format!(
             "{from} is empty, but could pay ids again once money reaches it: pay it 1 with no id, and \
              run the same command again. List it as `former` in any case"
@@ -176,13 +181,15 @@ fn swept_from(payment: &Payment) -> Option<Address> {
     (Memo::in_reference(reference) == Some(Memo::Moved)).then_some(payer)
 }
 
-/// The address's first that `is_it`. It takes the member's word, as a thief would not wait.
+/// The address's first that `is_it`, and whether no history is gone. It takes the member's word, as a
+/// thief would not wait.
 async fn find_payment(
     client: &Client,
     address: Address,
     mut is_it: impl FnMut(&Payment) -> bool,
     patience: Duration,
-) -> Result<Option<Payment>> {
+) -> Result<(Option<Payment>, bool)> {
+    let mut is_whole = true;
     let mut query = PaymentsQuery { limit: Some(MAX_LIMIT), ..Default::default() };
     loop {
         let page =
@@ -192,14 +199,14 @@ async fn find_payment(
                 Err(Error::Api(ApiError { history_from: Some(first), .. }))
                     if query.from.is_none() =>
                 {
-                    query.from = Some(first.to_string());
+                    (query.from, is_whole) = (Some(first.to_string()), false);
                     continue;
                 }
                 page => page?,
             };
         let found = page.payments.into_iter().find(&mut is_it);
         if found.is_some() || page.caught_up || query.from.as_ref() == Some(&page.next) {
-            return Ok(found);
+            return Ok((found, is_whole));
         }
         query.from = Some(page.next);
     }

@@ -47,6 +47,10 @@ impl Client {
         self.nodes.current_url()
     }
 
+    pub fn node_count(&self) -> usize {
+        self.nodes.count()
+    }
+
     /// Starts the next call at another node, as this one's replies lead nowhere.
     pub fn move_on(&self) {
         self.nodes.move_on();

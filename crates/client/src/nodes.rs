@@ -47,6 +47,10 @@ impl Nodes {
         Ok(Self { failover: Failover::new(all.len()), all })
     }
 
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn are_several(&self) -> bool {
         self.all.len() > 1
     }

@@ -43,6 +43,8 @@ pub(crate) struct Notes {
     /// Those of them that were swept to an account that was in use already, with a journal that lacked
     /// nothing. Each has how late its history reaches that is gone, which counts only once it is listed.
     pub latecomers: BTreeMap<Address, Option<u64>>,
+    /// The accounts that were added to a journal in use, each with how far that had read.
+    pub added: BTreeMap<Address, u64>,
     pub skimmed: BTreeMap<Address, Skimmed>,
     /// History that is gone may have been stepped over, and a withdrawal's number with it.
     pub has_skipped: bool,

@@ -4,14 +4,15 @@
 mod item;
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Error;
 use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
-use headwater_store::Cursor;
-use headwater_wallet_engine::{Depth, Signer};
+use headwater_store::{Cursor, Movement, MovementKind};
+use headwater_wallet_engine::{Depth, Memo, Move, Signer};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,6 +41,8 @@ pub struct Account {
     pub formers: Vec<Address>,
     since: u64,
     former_since: u64,
+    /// Through this snapshot, the engine knows of every sweep from `address`.
+    checked_through: AtomicU64,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
 }
@@ -48,13 +51,15 @@ impl Account {
     pub fn new(&Signer { address, ref formers, since, former_since, .. }: &Signer) -> Self {
         let (formers, second_opinions) =
             (formers.clone().unwrap_or_default(), (Instant::now(), 0).into());
-        Self { address, formers, since, former_since, second_opinions }
+        Self { address, formers, since, former_since, checked_through: 0.into(), second_opinions }
     }
 }
 
 pub struct Feed<'a> {
     service: &'a ServiceState,
     name: &'a str,
+    /// The engine's number for the account.
+    index: usize,
     account: &'a Account,
     /// Each address with its last snapshot. After a former one's first sweep, a thief could pay in
     /// there, have that credited, and take it back.
@@ -68,6 +73,8 @@ pub struct Page {
     pub next: Cursor,
     pub caught_up: bool,
     pub is_far_behind: bool,
+    /// It has a sweep from the present address.
+    shows_move: bool,
 }
 
 impl<'a> Feed<'a> {
@@ -89,7 +96,7 @@ impl<'a> Feed<'a> {
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(account.address, u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        Ok(Self { service, name, account, sources, left_out })
+        Ok(Self { service, name, index, account, sources, left_out })
     }
 
     /// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
@@ -104,6 +111,7 @@ impl<'a> Feed<'a> {
                 page = other;
             }
             drop(turn);
+            self.require_present_key(from, &page).await?;
             if let Some(left_out) = page.payments.drain(limit.min(page.payments.len())..).next() {
                 (page.next, page.caught_up) = (left_out.at, false);
             }
@@ -119,6 +127,39 @@ impl<'a> Feed<'a> {
             }
             from = page.next;
         }
+    }
+
+    /// Fails if the address has been swept to one that this wallet does not list. The page would lack
+    /// what came in there, and have what a thief pays in here.
+    async fn require_present_key(&self, from: Cursor, page: &Page) -> Result<()> {
+        let (index, checked) = (self.index, &self.account.checked_through);
+        let through =
+            page.next.snapshot.saturating_sub(1).max(from.snapshot * u64::from(from.position > 0));
+        let is_checked = !page.shows_move && from <= Cursor::start_of(checked.load(Relaxed) + 1);
+        let deadline = Instant::now() + FORMERS_PATIENCE;
+        loop {
+            let look = self.service.core.inspect(move |it| {
+                let is_read = is_checked || it.read_through_of(index) >= through;
+                (!is_read).then(|| it.want_all_read());
+                (it.move_of(index), is_read)
+            });
+            match look.await.context("stopping")? {
+                (Some(Move { from, to }), _) => {
+                    bail!("{from} was swept to {to}: give this wallet the new key")
+                }
+                (None, true) => break,
+                (None, false) => ensure!(Instant::now() < deadline, "the wallet is catching up"),
+            }
+            sleep(SHORTEST_HINT).await;
+        }
+        checked.fetch_max(through, Relaxed);
+        Ok(())
+    }
+
+    /// Whether the present address had no key before the snapshot `first`, and so got nothing.
+    pub async fn is_newer_than(&self, first: u64) -> Option<bool> {
+        let index = self.index;
+        self.service.core.inspect(move |it| first <= it.keyless_through(index) + 1).await
     }
 
     /// Returns once a member says that the address has done something, which is taken for no more.
@@ -154,7 +195,7 @@ impl<'a> Feed<'a> {
         let (Account { address: present, formers, since, former_since, .. }, members) =
             (self.account, &self.service.core.members);
         let (mut payments, mut through) = (Vec::new(), u64::MAX);
-        let (mut caught_up, mut is_far_behind) = (true, false);
+        let (mut caught_up, mut is_far_behind, mut shows_move) = (true, false, false);
         for &(address, last) in self.sources.iter().filter(|it| it.1 >= from.snapshot) {
             let since = if address == *present { *since } else { *former_since };
             let depth = Depth { since, ..Depth::default() };
@@ -167,6 +208,7 @@ impl<'a> Feed<'a> {
                 caught_up &= feed.end.is_some() && address == *present;
                 is_far_behind |= feed.is_far_behind;
             }
+            shows_move |= address == *present && feed.movements.iter().any(is_move);
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
             payments
                 .extend(own.filter_map(|it| Incoming::of(it, (self.name, formers), members.head)));
@@ -174,6 +216,11 @@ impl<'a> Feed<'a> {
         payments.retain(|it| it.at.snapshot <= through);
         payments.sort_by_key(|it| it.at);
         let next = from.max(Cursor::start_of(through.saturating_add(1)));
-        Ok(Page { payments, next, caught_up, is_far_behind })
+        Ok(Page { payments, next, caught_up, is_far_behind, shows_move })
     }
+}
+
+fn is_move(movement: &Movement) -> bool {
+    let MovementKind::Spent { outputs, .. } = &movement.kind else { return false };
+    outputs.iter().any(|it| Memo::in_reference(&it.reference) == Some(Memo::Moved))
 }

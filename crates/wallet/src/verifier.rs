@@ -134,7 +134,13 @@ impl Verifier {
         }
         let after = wanted.start().checked_sub(1).ok_or_else(|| lie("snapshot 0 is empty"))?;
         let (count, began) = (wanted.end() - after, Instant::now());
-        let mut rounds = fetch_rounds(client, after, Some(count), true).await?;
+        // A node that is cut off gives none, and the client then turns to its next.
+        let mut rounds = Vec::new();
+        for _ in 0..client.node_count() {
+            if rounds.is_empty() {
+                rounds = fetch_rounds(client, after, Some(count), true).await?;
+            }
+        }
         let Some((last, earlier)) = rounds.split_last_mut() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
         };

@@ -73,14 +73,19 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             let date =
                 |it: Node| async move { members.verifier.time_before(&it.client, first).await };
             let Some(until_ms) = reading.check(members.ask(date).await).await else { continue };
+            let (present, kept) = (service.accounts[name].address, Cursor::start_of(first));
+            if delivered.place(present) < kept && feed.is_newer_than(first).await? {
+                delivered.advance([present].into_iter(), kept);
+                continue;
+            }
             error!(
                 account = name,
                 first, "what came in before this snapshot is not posted: that history is gone"
             );
-            let account = (name, service.accounts[name].address);
+            let account = (name, present);
             post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
                 .await?;
-            delivered.advance(addresses(), Cursor::start_of(first));
+            delivered.advance(addresses(), kept);
             continue;
         }
         let Some(page) = reading.check(page).await else { continue };

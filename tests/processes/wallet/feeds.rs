@@ -6,8 +6,9 @@ use anyhow::ensure;
 use axum::{Json, Router, routing::post};
 use futures_util::future::join_all;
 use headwater_devnet::wait_for;
-use headwater_files::{Readers, write_new};
+use headwater_files::{Readers, read_json, write_new};
 use headwater_format::{Address, Output};
+use headwater_wallet::engine::read_through;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -15,7 +16,7 @@ use tokio::net::TcpListener;
 use super::desk::Desk;
 use super::firm::{FUNDS, Firm, Service, init};
 use super::keys::{change_key, firm_with_keys};
-use super::liar::Lie;
+use super::liar::{Liar, Lie};
 use super::lies::{firm_with_liar, newest, pay};
 use crate::support::*;
 
@@ -190,4 +191,64 @@ async fn waiting_readers_share_a_few_connections_to_the_member() {
         pages = readers => assert!(pages.iter().all(|it| it["payments"] == json!([]))),
         () = counting => panic!("each reader has a request of its own at the member"),
     }
+}
+
+#[tokio::test]
+async fn a_wallet_that_still_has_the_old_key_gives_no_feed_and_no_list() {
+    let (firm, keys @ [old, new]) = firm_with_keys().await;
+    let firm = firm.started().await;
+    let mut before = "1".to_owned();
+    listed(&firm, &mut before).await;
+    firm.process.stop().await.unwrap();
+    change_key(&firm, keys);
+    let after = pay_in(&firm, new, "customer").await;
+    pay_in(&firm, old, "thief").await;
+    for path in
+        [format!("incoming?from={after}"), format!("incoming?from={before}"), "payments".into()]
+    {
+        firm.crash().await;
+        let path = format!("/v1/{path}");
+        let is_told = |it: &Value| {
+            assert!(it["caught_up"] != true && it["payments"][0].is_null(), "{path}: {it}");
+            it.to_string().contains("was swept to")
+        };
+        firm.until(Method::GET, &path, &Value::Null, is_told).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_key_needs_no_history_from_before_its_since() {
+    let (mut firm, keys @ [_, new]) = firm_with_keys().await;
+    let (shop, forgetful) = (Shop::of(&mut firm).await, Liar::start(&firm.net).await);
+    firm.config["members"].as_array_mut().unwrap().pop();
+    firm.config["members"][0]["url"] = json!(forgetful.url);
+    let firm = firm.started().await;
+    let first = pay_in(&firm, keys[0], "before").await;
+    shop.until("before").await;
+    // A stop saves how far the wallet has read, but not how far it has posted.
+    let saved = || async {
+        let (cursors, _): (Value, Value) = read_json(&firm.home.join("journal/webhook.json"))?;
+        let cursor = cursors[keys[0].to_string()].as_str().and_then(read_through);
+        ensure!(cursor >= Some(first));
+        Ok(())
+    };
+    wait_for(None, saved).await.unwrap();
+    firm.pay("rent", 5).await;
+    firm.until(Method::GET, "/v1/payments", &Value::Null, |it| it["caught_up"] == true).await;
+    firm.process.stop().await.unwrap();
+    forgetful.tell(Lie::Pruned(first));
+    let since = newest(&firm).await;
+    let mut config = change_key(&firm, keys);
+    config["accounts"]["desk"]["since"] = json!(since);
+    let text = toml::to_string(&config).unwrap();
+    firm.crash_and(|home| std::fs::write(home.join("wallet.toml"), text).unwrap()).await;
+    assert!(firm.status_when(|it| it["role"] == "paying").await["history_gone_until"].is_null());
+    assert_eq!(firm.pay("water", 5).await["status"], "saved");
+    pay_in(&firm, new, "after").await;
+    assert!(shop.until("after").await.iter().all(|it| it["type"] != "history.gone"));
+
+    // Its `since` might be another head's.
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "since": since, "former": [] });
+    let fresh = firm.serve("fresh", &config, init).await;
+    assert!(fresh.status_when(|it| it["role"] == "paying").await["history_gone_until"].is_string());
 }

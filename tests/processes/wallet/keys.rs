@@ -6,6 +6,7 @@ use headwater_format::{Address, Body, Output};
 use headwater_wallet::engine::{IdHash, Memo};
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::task::block_in_place;
 
 use super::desk::Desk;
 use super::firm::{Firm, init};
@@ -200,6 +201,21 @@ async fn a_sweep_does_not_take_an_address_for_new_that_it_cannot_see() {
         run(&at, &format!("{sweep} --to-used"))
     };
     assert_eq!(tokio::task::spawn_blocking(both).await.unwrap()["amount"], "1000");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sweep_does_not_take_an_address_for_new_whose_history_is_gone() {
+    let (firm, [old, new]) = firm_with_keys().await;
+    let (mut desk, liar) = (Desk::new(&firm.net, firm.folder.path()), Liar::start(&firm.net).await);
+    firm.net.pay(member(0), Output::new(5, new)).await.unwrap();
+    desk.run(&format!("pay {old} 5 --id long-ago --key new.key")).unwrap();
+    liar.tell(Lie::Pruned(firm.net.send(0, 0, 1).await));
+    desk.node = desk.node.replace(&firm.net.plan().member(member(0)).api_url(), &liar.url);
+    let sweep = format!("sweep --from {old} --to {new} --key old.key");
+    block_in_place(|| {
+        desk.fails(&sweep, "history is gone that could show");
+        assert_eq!(desk.run(&format!("{sweep} --to-used")).unwrap()["amount"], "1005");
+    });
 }
 
 #[tokio::test]

@@ -51,6 +51,8 @@ pub enum Lie {
     StandsAt(u64),
     /// It gives old rounds one at a time, and two seconds late.
     Dribbles,
+    /// As a node that is cut off has none of the newest.
+    HasNoRounds,
     /// It never answers a listing of entries, as on a connection that has gone dead.
     HangsOnEntries,
     /// Once it has given its manifest, this node of another head has its URL and its token.
@@ -180,6 +182,9 @@ impl Liar {
                 && Query::<SnapshotsQuery>::try_from_uri(&uri).unwrap().after < Some(first - 1)
             {
                 return pruned(first);
+            }
+            if let (Lie::HasNoRounds, "rounds") = (liar.lie(), route) {
+                body = encode(&Vec::<headwater_format::AppliedRound>::new());
             }
             if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
                 let mut rounds: Vec<headwater_format::AppliedRound> =

@@ -127,6 +127,18 @@ async fn a_commands_time_out_covers_a_dead_read_though_the_member_answers_others
     assert!(failure.contains("not answered for 2 s"), "{failure}");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawals_rerun_leaves_a_node_that_lacks_its_round() {
+    let (firm, behind) = firm_with_liar().await;
+    let mut desk = Desk::new(&firm.net, firm.folder.path());
+    desk.account("own", 10).await;
+    let withdraw = "withdraw 3 --id a --no-wait --key own.key";
+    let first = desk.run(withdraw).unwrap();
+    behind.tell(Lie::HasNoRounds);
+    desk.node = desk.node.replace("--url ", &format!("--url {},", behind.url));
+    assert_eq!(block_in_place(|| desk.run(withdraw)).unwrap()["id"], first["id"]);
+}
+
 /// Says for ever what the ledger says now of itself and of the head.
 async fn stuck_ledger(net: &Net) -> String {
     let (ledger, mut replies) = (net.plan().ledger_url(), HashMap::new());

@@ -12,6 +12,11 @@ use crate::*;
 impl<R: Rows> Engine<R> {
     pub(super) fn list_accounts(&mut self) {
         let signers = self.signers.clone();
+        let cursors = self.memory.bookmarks.values().filter_map(|it| it.cursor.as_deref());
+        if let Some(read) = cursors.filter_map(read_through).max() {
+            let new = signers.iter().filter(|it| !self.memory.bookmarks.contains_key(&it.address));
+            self.memory.notes.added.extend(new.map(|it| (it.address, read)));
+        }
         signers.iter().enumerate().for_each(|(heir, it)| self.add_account(it.address, heir, true));
         // Any other former that the cache has is unlisted now. Release 0.6.0 took in whoever swept first.
         for (heir, Signer { address, formers, strangers, .. }) in signers.into_iter().enumerate() {
@@ -71,6 +76,13 @@ impl<R: Rows> Engine<R> {
             (end.is_some() || (is_audited && self.has_read_all(1))).then_some((*former, end))
         };
         formers.iter().map(end).collect()
+    }
+
+    /// Through this snapshot an account had no key, so history that is gone hides nothing of it. A new
+    /// journal takes no `since` for that, as one may be left over from another head.
+    pub fn keyless_through(&self, index: usize) -> u64 {
+        let added = |it: &Signer| Some(it.since.min(*self.memory.notes.added.get(&it.address)?));
+        self.signers.get(index).and_then(added).unwrap_or(0)
     }
 
     pub(super) fn lineage(&mut self, address: Address) -> &mut Lineage {
@@ -172,16 +184,24 @@ impl<R: Rows> Engine<R> {
         })
     }
 
+    /// A sweep from a signer's address to one that the wallet does not list, as far as it has read.
+    pub fn move_of(&self, signer: usize) -> Option<Move> {
+        let from = self.signers[signer].address;
+        let is_listed = |to| self.accounts.iter().any(|it| it.address == to && it.is_listed);
+        let to = *self.memory.lineages[&from].moved_to.keys().find(|to| !is_listed(**to))?;
+        Some(Move { from, to })
+    }
+
+    /// The same for any signer.
+    pub fn moved_away(&self) -> Option<Move> {
+        (0..self.signers.len()).find_map(|signer| self.move_of(signer))
+    }
+
     /// Whether ids may be paid from an account that this wallet does not read, or a command would
     /// wait in vain.
     pub(super) fn find_bar(&self) -> Option<Refusal> {
         let lineage = |account: &Account| &self.memory.lineages[&account.address];
-        let is_listed =
-            |to: &Address| self.accounts.iter().any(|it| it.address == *to && it.is_listed);
-        let moved = self.paying_accounts().iter().find_map(|account| {
-            let to = *lineage(account).moved_to.keys().find(|to| !is_listed(to))?;
-            Some(Refusal::Moved(Move { from: account.address, to }.into()))
-        });
+        let moved = self.moved_away().map(|it| Refusal::Moved(it.into()));
         let moved = moved.filter(|_| !mutant("wallet-pays-after-moving"));
         if self.role != Role::Command {
             return moved;

@@ -96,6 +96,11 @@ impl<R: Rows> Engine<R> {
         self.accounts.iter().map(|account| account.feed.through).min().unwrap_or(0)
     }
 
+    /// The same for one signer's present address.
+    pub fn read_through_of(&self, signer: usize) -> u64 {
+        self.accounts[signer].feed.through
+    }
+
     /// Ended ids from `first` on, as far as no other can still come before them.
     pub fn list(
         &self,
@@ -299,7 +304,8 @@ impl<R: Rows> Engine<R> {
             // It has missed what became of its own entries.
             return self.start_again();
         }
-        let is_unknown = last > self.bookmark(address).known_through;
+        let had_key = last > self.keyless_through(index);
+        let is_unknown = had_key && last > self.bookmark(address).known_through;
         let is_latecomer = self.memory.notes.latecomers.contains_key(&address);
         if is_unknown && is_latecomer {
             // Or a stranger could halt a wallet whose callers have never needed `created_at`.
@@ -315,7 +321,7 @@ impl<R: Rows> Engine<R> {
         self.memory.notes.skimmed.remove(&address);
         self.recall_before(index, first, until_ms);
         self.tally(index).restart(Some(first.to_string()));
-        self.tally(index).skipped_until_ms = Some(until_ms).filter(|_| !is_latecomer);
+        self.tally(index).skipped_until_ms = Some(until_ms).filter(|_| had_key && !is_latecomer);
         self.bookmark(address).cursor = Some(first.to_string());
         // What is gone may have repaid them.
         self.lineage(address).lenders.clear();

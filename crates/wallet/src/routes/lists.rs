@@ -80,7 +80,12 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     }
     let first = query.from.map_or(Ok(Place::FIRST), |it| cursors::read_ended(&it, head))?;
     let is_read = read_feeds(&service).await?;
-    let found = service.inspect(move |wallet| wallet.list(first, limit)).await?;
+    let (found, moved) =
+        service.inspect(move |it| (it.list(first, limit), it.moved_away())).await?;
+    // Its cursor would pass the ids that end at the new address.
+    if let Some(moved) = moved {
+        return Err(explain_refusal("", &Refusal::Moved(moved.into())).into());
+    }
     let found = found.map_err(unreadable)?;
     let next = found.last().map_or(first, |(last, ..)| last.next());
     let payments: Vec<_> =
