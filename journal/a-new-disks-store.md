@@ -6,8 +6,8 @@
 
 **Cause.** A folder with no marker adopted any store. The check compared the two paths as they were written.
 
-**Fix.** A folder that starts empty keeps that time in its marker's name. It adopts a store that has any object of this member's, or an empty one if the head's
-first snapshot is later than the folder. Otherwise the operator makes the marker. "It has a hole" was rejected as the test: a young head is replayed from round 1 with none.
+**Fix.** A folder that starts empty says so in its marker's name. It adopts a store that has any object of this member's, or an empty one if it is
+[as old as the head](unset-clock-adopts-a-bare-mount.md). Otherwise the operator makes the marker. "It has a hole" was rejected as the test: a young head is replayed from round 1 with none.
 The check follows links and `..` in both paths, also where they do not exist yet.
 
 **Cost.** A group's new node with an empty store of its own needs the marker too.

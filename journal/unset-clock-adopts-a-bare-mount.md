@@ -1,11 +1,20 @@
-# An unset clock makes a rebuilt member adopt a bare mount point
+# An unset clock made a rebuilt member adopt a bare mount point
 
-**Found by** a model tester, reading the code, and then shown on real processes. **It is open.**
+**Found by** a model tester, reading the code, and then shown on real processes.
 
 **How it showed.** A member was first started on an empty disk with its clock a day behind, while its store was not mounted. History then went to the bare mount point, with no trouble in the status.
 
-**Cause.** "This folder is as old as the head" compares the head's first stamp with the clock at that first start.
+**Cause.** "This folder is as old as the head" compared the head's first stamp with the clock at that first start.
 
-**Fix.** None was tried. It should ask whether this node ran round 1 itself, which the log does not yet say.
+**Fix.** No clock is asked. A new folder is as old as the head if its log gets the word that the member's key has signed nothing above snapshot 0,
+and has no later certificate at that point. A folder that the operator has given a marker now also stops being new: it used to take any other store that was not empty.
 
-**Test.** `a_new_disk_whose_first_start_had_an_unset_clock_adopts_no_bare_mount_point`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Round 1 was logged before any certificate above 0 | A group's new node gets the rounds first, so it would pass. |
+| The ledger's height at the first start | A URL that lags is as wrong as a clock. |
+
+**Cost.** A group's node that is away until snapshot 1, and has a store of its own, needs the marker.
+
+**Test.** `a_new_disk_that_gets_all_of_the_head_from_a_peer_adopts_only_a_marked_store`. It replaces one that edited the time in the marker's name, which has none now.
+The fault itself was run under `libfaketime`, before and after.

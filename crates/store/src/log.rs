@@ -11,7 +11,7 @@ use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
 use crate::skipped::Carried;
 use crate::spans::Opening;
-use crate::{Database, DiskFile, Record, Skipped, Summary, misuse, rest};
+use crate::{Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -121,6 +121,12 @@ impl Log {
         self.facts.apply(record);
         if let Record::Settled(last) = record {
             let _ = self.db.shared.last.set(last.clone());
+        }
+        if *record == Record::Vouched(Vouched::Through(0))
+            && self.facts.best.as_ref().is_none_or(|best| best.number() == 0)
+        {
+            // If this fails, the status asks the operator for the marker.
+            let _ = self.db.mark_as_first();
         }
         if let Record::Skipped { transfers, .. } = record {
             self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;

@@ -288,31 +288,34 @@ async fn a_new_key_is_taken_at_a_hangup_and_objects_are_deleted_one_by_one() {
     pair.trade_until(|_| !has_first()).await;
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: it takes the bare mount point for its store")]
-    async fn a_new_disk_whose_first_start_had_an_unset_clock_adopts_no_bare_mount_point() {
-        let mut pair = Pair::start(store_in).await;
-        pair.trade_until(|pair| !pair.left().is_empty()).await;
-        let (node, data) = (pair.net.member(member(0)), pair.net.data_folder(member(0)));
-        node.kill();
-        let _mount = unmount(&pair.net);
-        fs::remove_dir_all(&data).unwrap();
-        node.start().unwrap();
-        pair.wait_for_trouble("not the store").await;
-        node.kill();
-        // What that first start would have left with its clock at 1970.
-        let files = files_in(&data.join("history"), "");
-        let marker = files.iter().find(|it| name(it).contains("-new-at-")).unwrap();
-        fs::rename(marker, marker.with_file_name("store-0000000000000001-new-at-1")).unwrap();
-        node.start().unwrap();
+/// No clock has a say: this disk gets round 1 only after its certificate, whenever it was started.
+#[tokio::test]
+async fn a_new_disk_that_gets_all_of_the_head_from_a_peer_adopts_only_a_marked_store() {
+    let mut pair = Pair::start(store_in).await;
+    let (data, stored) = (pair.net.data_folder(member(0)), stored_folder(&pair.net));
+    pair.until(|| stored.exists()).await;
+    pair.net.member(member(0)).kill();
+    drop(unmount(&pair.net));
+    fs::remove_dir_all(&data).unwrap();
+    for _ in 0..2 {
+        pair.restart();
         pair.net.wait_until_all_saving().await.unwrap();
+        pair.assert_remembers(0).await;
         pair.trade(300).await;
-        let is_adopted =
-            || async { stored_folder(&pair.net).exists().then_some(()).context("not yet") };
-        let adoption = wait_for(None, is_adopted).await;
-        assert!(adoption.is_err(), "known issue: it takes the bare mount point for its store");
+        pair.wait_for_trouble("not the store").await;
+        assert_eq!((pair.left(), stored.exists()), (vec![], false));
     }
+
+    let files = files_in(&data.join("history"), "");
+    let marker = files.iter().map(|it| name(it)).find(|it| it.starts_with("store-")).unwrap();
+    fs::create_dir_all(&stored).and_then(|()| fs::write(stored.join(marker), "")).unwrap();
+    pair.restart();
+    pair.trade_until(|pair| !pair.left().is_empty()).await;
+
+    // It now relies on that store, so another that merely is not empty will not do.
+    pair.net.member(member(0)).kill();
+    fs::remove_dir_all(&stored).and_then(|()| fs::create_dir(&stored)).unwrap();
+    fs::write(stored.join("manifest.json"), "").unwrap();
+    pair.restart();
+    pair.wait_for_trouble("not the store").await;
 }

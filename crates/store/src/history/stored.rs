@@ -11,7 +11,10 @@ use crate::Database;
 
 /// An empty file of such a name, here and in the store, says that the two belong together.
 const MARKER_PREFIX: &str = "store-";
-const NEW_AT: &str = "-new-at-";
+/// Ends the marker of a folder that started empty, until it has met a store.
+const NEW: &str = "-new";
+/// Takes that one's place if the head had yet to begin.
+const FIRST: &str = "-first";
 
 /// An empty file says that the store lost the part of that name.
 pub const LOST_SUFFIX: &str = ".lost";
@@ -31,28 +34,45 @@ impl Database {
         format!("{MARKER_PREFIX}{:016x}", self.history().disk.secret())
     }
 
-    /// Call it at a start. A folder that is still empty may stand in for a lost disk, so its marker
-    /// keeps the time, until it has met a store.
-    pub fn mark_if_new(&self, now_ms: u64) -> io::Result<()> {
+    /// Call it at a start. A folder that is still empty may stand in for a lost disk.
+    pub fn mark_if_new(&self) -> io::Result<()> {
         if self.rounds() != (1..1) || self.certified().is_some() || self.store_marker().is_some() {
             return Ok(());
         }
-        self.set_store_marker(&format!("{}{NEW_AT}{now_ms}", self.draw_store_marker()))
+        self.set_store_marker(&format!("{}{NEW}", self.draw_store_marker()))
     }
 
-    /// When this folder was empty, unless it has adopted a store since.
-    pub fn new_at_ms(&self) -> Option<u64> {
-        self.store_marker()?.split_once(NEW_AT)?.1.parse().ok()
+    /// The head has no snapshot yet, so no earlier disk can have stored a part.
+    pub(crate) fn mark_as_first(&self) -> io::Result<()> {
+        self.change_store_marker(|old| Some(format!("{}{FIRST}", old?.strip_suffix(NEW)?)))
+    }
+
+    /// Whether this folder started empty and has met no store, while an earlier one may have.
+    pub fn may_replace_a_disk(&self) -> bool {
+        self.store_marker().is_some_and(|it| it.ends_with(NEW))
+    }
+
+    /// Whether this folder is as old as the head, and has met no store.
+    pub fn awaits_first_store(&self) -> bool {
+        self.store_marker().is_some_and(|it| it.ends_with(FIRST))
     }
 
     pub fn set_store_marker(&self, name: &str) -> io::Result<()> {
+        self.change_store_marker(|_| Some(name.into()))
+    }
+
+    fn change_store_marker(
+        &self,
+        change: impl FnOnce(Option<&str>) -> Option<String>,
+    ) -> io::Result<()> {
         let history = self.history();
         let mut marker = history.store_marker.lock();
+        let Some(name) = change(marker.as_deref()) else { return Ok(()) };
         match &*marker {
-            Some(old) => history.disk.rename(old, name)?,
-            None => _ = history.disk.create(name)?,
+            Some(old) => history.disk.rename(old, &name)?,
+            None => _ = history.disk.create(&name)?,
         }
-        *marker = Some(name.into());
+        *marker = Some(name);
         history.disk.sync_directory()
     }
 

@@ -34,7 +34,7 @@ pub struct Findings {
 impl Offsite {
     pub(super) async fn keep_auditing(&self) {
         self.repeat("keeping history", async || {
-            if self.db.new_at_ms().is_some() && self.db.certified().is_none_or(|it| it == 0) {
+            if self.db.may_replace_a_disk() && self.db.certified().is_none_or(|it| it == 0) {
                 // Nothing tells yet whether the head is new, or this disk.
                 return self.bucket.has_marker("store").await.map(|_| false);
             }

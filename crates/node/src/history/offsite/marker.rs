@@ -18,13 +18,20 @@ impl Offsite {
 
     pub(super) async fn require_own_store(&self) -> Result<()> {
         let _alone = self.marking.lock().await;
+        // In this order, as the log may change the marker meanwhile.
+        let (is_new, is_first) = (self.db.may_replace_a_disk(), self.db.awaits_first_store());
         let known = self.db.store_marker();
-        if let Some(name) = &known
-            && self.bucket.has_marker(name).await?
-        {
+        let is_marked = match &known {
+            Some(name) => self.bucket.has_marker(name).await?,
+            None => false,
+        };
+        if is_marked && !is_new && !is_first {
             return Ok(());
         }
-        let may_adopt = self.may_adopt(known.is_some()).await?;
+        let may_adopt = match is_new {
+            true => is_marked || self.bucket.has_any_object().await?,
+            false => is_first || self.may_adopt(known.is_some()).await?,
+        };
         // A new name, so that the store that is given up no longer passes.
         let name = known.clone().filter(|_| !may_adopt);
         let name = name.unwrap_or_else(|| self.db.draw_store_marker());
@@ -46,12 +53,6 @@ impl Offsite {
 
     /// Whether a store with no marker shows that it is this member's, or is the first that it meets.
     async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
-        if let Some(new_at_ms) = self.db.new_at_ms() {
-            // Had the head begun before this folder, an earlier disk would have used the store.
-            let first = self.on_disk(|db| Ok(db.saved_header(1).ok())).await?;
-            return Ok(first.is_some_and(|first| first.time_ms >= new_at_ms)
-                || self.bucket.has_any_object().await?);
-        }
         let stored = self.db.stored_parts().into_iter();
         let gone: Vec<_> = stored.filter(|(_, has_left)| *has_left).collect();
         // Some stores make the bucket at the first write, and cannot list it before.

@@ -16,7 +16,6 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::sleep;
 
 use super::{BETWEEN_SCRUBS, Bucket, LOOK_AROUND, report};
-use crate::clock;
 
 const BLOCKING_THREADS: usize = 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -47,7 +46,7 @@ pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io:
         .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
     // A disk that refuses this makes no part either.
-    let _ = db.mark_if_new(clock::now().wall_ms);
+    let _ = db.mark_if_new();
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
     let offsite = Offsite { db: db.clone(), bucket, manifest, marking, findings };
     let notify = wanted.clone();
