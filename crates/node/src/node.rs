@@ -23,7 +23,7 @@ use tracing::info;
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
-use crate::history::{Bucket, use_bucket};
+use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
@@ -107,6 +107,7 @@ async fn start(
         early_guard::start(&config.data, &manifest, &fuel_key, &ledger, kit_certificate.clone());
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
+    fill_from_aside(&stored.db, manifest.clone())?;
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);

@@ -4,9 +4,12 @@ use std::io;
 
 use crate::files::{SCRATCH, SegmentId, ignore_missing, write_in_steps};
 use crate::frame::Kind;
+use crate::spans::Span;
 use crate::{Database, Disk};
 
 const ASIDE_PREFIX: &str = "aside-";
+/// An empty file says with this name that a segment is set aside once the log has done with it.
+const KEEP_PREFIX: &str = "keep-";
 
 impl Database {
     /// The log then lacks that segment's rounds, as after damage.
@@ -17,6 +20,35 @@ impl Database {
         self.put_aside(&id.log_name())?;
         self.forget_through(id, self.span(id).map_or(number, |span| span.rounds.end - 1));
         Ok(())
+    }
+
+    /// For a round that does not replay. The log may go on needing its segment for a while.
+    pub fn keep_round(&self, number: u64) {
+        let id = self.catalog().logged.span_of(Kind::Round, number).map(|span| span.id);
+        id.into_iter().for_each(|id| self.keep_segment(id));
+    }
+
+    /// Call it before these spans leave the log. They may have the only copy of a round below `end`.
+    pub(crate) fn keep_uncopied(&self, spans: &[Span], end: u64) {
+        let rounds = |span: &Span| span.rounds.start..span.rounds.end.min(end);
+        let uncopied = spans.iter().filter(|span| !self.has_copied(&rounds(span)));
+        uncopied.for_each(|span| self.keep_segment(span.id));
+    }
+
+    fn keep_segment(&self, id: SegmentId) {
+        if self.catalog().stock.kept.insert(id) {
+            // If this fails, it is kept at least in this run.
+            let disk = &self.shared.disk;
+            let _ = disk.create(&keep_name(id)).and_then(|_| disk.sync_directory());
+        }
+    }
+
+    /// For a kept segment that the log has done with.
+    pub(crate) fn set_segment_aside(&self, id: SegmentId) -> io::Result<()> {
+        let (disk, name) = (&*self.shared.disk, id.log_name());
+        set_first_aside(disk, &name)?;
+        ignore_missing(disk.remove(&name))?;
+        ignore_missing(disk.remove(&keep_name(id)))
     }
 
     pub(crate) fn put_aside(&self, name: &str) -> io::Result<()> {
@@ -30,12 +62,27 @@ impl Database {
 pub fn replace_segment(disk: &dyn Disk, id: SegmentId, readable: &[u8]) -> io::Result<()> {
     let name = id.log_name();
     write_in_steps(&*disk.create(SCRATCH)?, 0, readable)?;
-    // The first that was set aside is the whole one.
-    if !disk.list()?.contains(&format!("{ASIDE_PREFIX}{name}")) {
-        ignore_missing(disk.rename(&name, &format!("{ASIDE_PREFIX}{name}")))?;
-        disk.sync_directory()?;
-    }
+    set_first_aside(disk, &name)?;
     disk.rename(SCRATCH, &name)
+}
+
+/// The first of a name that was set aside is the whole one, so a later one stays where it is.
+pub fn set_first_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let aside = format!("{ASIDE_PREFIX}{name}");
+    if disk.list()?.contains(&aside) {
+        return Ok(());
+    }
+    ignore_missing(disk.rename(name, &aside))?;
+    disk.sync_directory()
+}
+
+fn keep_name(id: SegmentId) -> String {
+    format!("{KEEP_PREFIX}{}", id.log_name())
+}
+
+/// The segments that are yet to be set aside.
+pub fn kept(names: &[String]) -> impl Iterator<Item = SegmentId> {
+    names.iter().filter_map(|name| SegmentId::from_log_name(name.strip_prefix(KEEP_PREFIX)?))
 }
 
 /// The segments that were set aside, newest first, each with its file's name.

@@ -211,6 +211,24 @@ impl Database {
         Ok(CheckpointRef { number, digest })
     }
 
+    /// Takes back those that were made partial for read errors that have passed.
+    pub(crate) fn complete_sound_checkpoints(&self, names: &[String]) {
+        let complete = |number| {
+            let file = self.shared.disk.open(&file_name(PARTIAL, number))?;
+            let Pieces { hashes, offsets } = Complete::read(&*file, number)?.pieces.clone();
+            let pieces = || hashes.iter().zip(&offsets).map(|(it, at)| read_piece(&*file, *at, it));
+            pieces().try_for_each(|piece| piece.map(drop))?;
+            self.begin_checkpoint(number, &[])?;
+            pieces().try_for_each(|piece| self.put_pieces(number, &[piece?]))?;
+            self.finish_checkpoint(number)
+        };
+        for number in numbers(PARTIAL, names) {
+            if self.shared.checkpoints.get(number).is_none() && complete(number).is_err() {
+                self.shared.checkpoints.partial.lock().remove(&number);
+            }
+        }
+    }
+
     /// The hashes of a complete checkpoint's pieces.
     pub fn checkpoint_index(&self, number: u64) -> io::Result<Option<Vec<Hash>>> {
         Ok(self.shared.checkpoints.get(number).map(|complete| complete.pieces.hashes.clone()))

@@ -104,6 +104,8 @@ impl Log {
             // This may be the last copy of the rounds that it drops.
             self.flush()?;
             self.db.flush_history()?;
+            let spans = self.db.catalog().logged.spans.clone();
+            self.db.keep_uncopied(&spans, self.db.rounds_to_copy().end);
         }
         let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
         let stays = |writer: &Writer| {

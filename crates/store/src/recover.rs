@@ -10,7 +10,7 @@ use crate::files::{self, FORMAT_VERSION, SegmentId};
 use crate::frame::{Frame, Kind, Scan};
 use crate::history::History;
 use crate::skipped::Carried;
-use crate::spans::{Opening, Spans};
+use crate::spans::{Opening, Span, Spans};
 use crate::upkeep::Stock;
 use crate::{Database, Disk, Log, Record, StoreConfig, Summary, aside, is_damage, rest, unsure};
 
@@ -39,7 +39,7 @@ pub fn open(
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
     let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
-    let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, .. } = recovery;
+    let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, dropped, .. } = recovery;
     let unsure_through = unsure::recall(&*disk, &names, &logged, has_cut_tail);
     if version.is_none() && !written.is_empty() {
         repairs.push("the identity file was missing or damaged, and is written anew".into());
@@ -53,14 +53,19 @@ pub fn open(
     .and_then(|()| {
         unreadable.iter().try_for_each(|(id, read)| aside::replace_segment(&*disk, *id, read))
     })
+    .and_then(|()| recovery.lost_carried.map_or(Ok(()), |id| Carried::set_aside(&*disk, id)))
     .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
     .and_then(|()| disk.sync_directory())
     .err();
     repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
 
-    let stock = Stock::new(&ids, written);
+    let stock = Stock::new(&ids, written, aside::kept(&names).collect());
     let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
     db.catalog().unsure_through = unsure_through;
+    db.keep_uncopied(&dropped, u64::MAX);
+    if failure.is_none() {
+        db.complete_sound_checkpoints(&names);
+    }
     let log = Log::new(db.clone(), head, facts.clone(), carried, failure);
     Ok((log, db, Summary { repairs, is_damaged, ..facts }))
 }
@@ -88,8 +93,11 @@ fn segment_ids(names: &[String]) -> Vec<SegmentId> {
 struct Recovery {
     facts: Summary,
     carried: Option<Carried>,
+    lost_carried: Option<SegmentId>,
     /// Stretches of the log with no round missing, oldest first.
     runs: Vec<Spans>,
+    /// Those that damage has cut off from the log.
+    dropped: Vec<Span>,
     /// The next frame follows the last run directly.
     in_run: bool,
     is_damaged: bool,
@@ -156,7 +164,7 @@ impl Recovery {
                     Err(error) if is_lost(&error) => {
                         self.repairs
                             .push(format!("the skipped transfers of {id} are lost: {error}"));
-                        self.is_damaged = true;
+                        (self.is_damaged, self.lost_carried) = (true, carried);
                     }
                     read => self.carried = read?,
                 }
@@ -250,6 +258,7 @@ impl Recovery {
     fn skip_missing_files(&mut self, ids: &[SegmentId]) {
         let Some(run) = self.runs.first_mut() else { return };
         let last = run.spans.iter().rposition(|span| ids.binary_search(&span.id).is_err());
+        self.dropped.extend_from_slice(&run.spans[..last.unwrap_or(0)]);
         run.drop_spans(last.map_or(0, |last| last + 1));
     }
 
@@ -264,6 +273,7 @@ impl Recovery {
         for run in self.runs.iter().filter(|run| **run != chosen && !run.rounds.is_empty()) {
             let (first, last) = (run.rounds.start, run.rounds.end - 1);
             self.repairs.push(format!("dropped rounds {first} to {last}, cut off by damage"));
+            self.dropped.extend_from_slice(&run.spans);
         }
         chosen
     }

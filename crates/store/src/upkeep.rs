@@ -34,6 +34,8 @@ pub(crate) struct Stock {
     used: BTreeSet<SegmentId>,
     /// The sticky facts would be rebuilt from these, so they stay.
     pinned: Vec<SegmentId>,
+    /// Never reused or cut, but set aside.
+    pub kept: BTreeSet<SegmentId>,
     /// The one that the log has taken last, in this run.
     active: Option<SegmentId>,
     spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
@@ -60,10 +62,11 @@ struct Unfinished {
 
 impl Stock {
     /// `pinned` is newest first.
-    pub fn new(ids: &[SegmentId], pinned: Vec<SegmentId>) -> Self {
+    pub fn new(ids: &[SegmentId], pinned: Vec<SegmentId>, kept: BTreeSet<SegmentId>) -> Self {
         Self {
             used: ids.iter().copied().collect(),
             pinned,
+            kept,
             active: None,
             spare: None,
             unfinished: None,
@@ -136,13 +139,14 @@ impl Catalog {
         self.free_segments().pop().inspect(|id| _ = self.stock.used.remove(id))
     }
 
-    /// Segments that nothing refers to.
     fn free_segments(&self) -> Vec<SegmentId> {
+        let unkept = self.stock.used.difference(&self.stock.kept);
+        unkept.copied().filter(|id| !self.refers_to(*id)).collect()
+    }
+
+    fn refers_to(&self, id: SegmentId) -> bool {
         let spans = &self.logged.spans;
-        let is_free = |id: &SegmentId| {
-            !self.stock.is_pinned(*id) && spans.binary_search_by_key(id, |span| span.id).is_err()
-        };
-        self.stock.used.iter().copied().filter(is_free).collect()
+        self.stock.is_pinned(id) || spans.binary_search_by_key(&id, |span| span.id).is_ok()
     }
 }
 
@@ -170,6 +174,7 @@ impl Database {
             self.prune_checkpoints(checkpoint),
             self.remove_unused(),
             self.index_segments(),
+            self.set_kept_aside(),
         ];
         steps.into_iter().collect::<io::Result<()>>()?;
         self.prune(checkpoint);
@@ -305,10 +310,13 @@ impl Database {
         // The way back if the certified checkpoint rots. Skipped transfers are found that long, too.
         let older = self.checkpoints().into_iter().map(|older| older.number);
         let fallback = older.filter(|number| *number < checkpoint).max().unwrap_or(0);
-        let first = self.rounds().start;
+        let logged = self.catalog().logged.clone();
+        let first = logged.rounds.start;
+        // Damage has cut off the rounds below that.
+        self.keep_uncopied(&logged.spans, first);
         let covered_end = self.history_covers_until(first);
         let mut catalog = self.catalog();
-        if catalog.logged.rounds.start < first {
+        if catalog.logged.rounds.start != first {
             return;
         }
         // A burst takes the room of that way back, and does not come on top of it.
@@ -356,7 +364,8 @@ impl Database {
             }
         }
         for reader in readers {
-            if !self.catalog().stock.is_pinned(reader.span.id) && reader.segment.is_untrimmed() {
+            let stays = |stock: &Stock, id| stock.is_pinned(id) || stock.kept.contains(&id);
+            if !stays(&self.catalog().stock, reader.span.id) && reader.segment.is_untrimmed() {
                 files::ignore_missing(self.trim(&reader.span))?;
             }
         }
@@ -369,6 +378,17 @@ impl Database {
         let (file, end) = (disk.open(&name)?, span.bytes.end.into());
         let is_worth_it = file.size()? > 2 * end && !disk.is_linked(&name)?;
         if is_worth_it { files::shrink_in_steps(&*file, end) } else { Ok(()) }
+    }
+
+    fn set_kept_aside(&self) -> io::Result<()> {
+        let kept = self.catalog().stock.kept.clone();
+        for id in kept.into_iter().filter(|id| !self.catalog().refers_to(*id)) {
+            self.set_segment_aside(id)?;
+            let stock = &mut self.catalog().stock;
+            stock.used.remove(&id);
+            stock.kept.remove(&id);
+        }
+        Ok(())
     }
 
     fn remove_unused(&self) -> io::Result<()> {

@@ -173,6 +173,8 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         if is_barred {
             // A disk that takes no write is left as it is.
             let _ = db.set_round_aside(next);
+        } else {
+            db.keep_round(next);
         }
         // A log with a hole could not be replayed at the next start either, so all that follows
         // the checkpoint is fetched again.

@@ -6,8 +6,9 @@ mod offsite;
 
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fmt, io, mem::take};
+use std::{fmt, io, mem::take, sync::Arc};
 
+use headwater_format::Manifest;
 use headwater_store::{Backlog, Database};
 use tracing::{info, warn};
 
@@ -25,6 +26,7 @@ const LOOK_AROUND: Duration = Duration::from_secs(1);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
 /// With the head's clock far behind this machine's, every part looks overdue.
 const BETWEEN_ENDS: Duration = Duration::from_secs(3600);
+const LONGEST_ASIDE_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Returns the thread to unpark when the log has grown.
 pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread> {
@@ -55,6 +57,21 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
         db.tidy_history()
     })?;
     repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
+}
+
+/// Looks in the files that the log has set aside for as long as history has a hole, ever more seldom.
+pub(crate) fn fill_from_aside(db: &Database, manifest: Arc<Manifest>) -> io::Result<()> {
+    let (mut next_try, mut pause) = (Instant::now(), LOOK_AROUND);
+    let step = move |db: &Database| {
+        if db.newest_hole().is_none() {
+            (next_try, pause) = (Instant::now(), LOOK_AROUND);
+        } else if next_try <= Instant::now() {
+            (next_try, pause) = (Instant::now() + pause, LONGEST_ASIDE_PAUSE.min(2 * pause));
+            db.fill_from_aside(&manifest)?;
+        }
+        Ok(Backlog::None)
+    };
+    repeat(db, "aside", TIDY_PAUSE, step).map(drop)
 }
 
 fn repeat(

@@ -3,6 +3,7 @@
 //! It has a folder of its own, and is made from the log's certified rounds. Every file in it is
 //! written once, under a draft's name, and its final name says what it holds.
 
+mod aside;
 mod block;
 mod check;
 mod ending;

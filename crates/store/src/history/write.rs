@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::block::Packer;
-use super::holdings::with;
+use super::holdings::{covers, with};
 use super::index::Recent;
 use super::kept::{KeptRound, KeptTransfer};
 use super::keys::post;
@@ -93,8 +93,13 @@ impl Database {
         done_until.min(end_in(&indexed))
     }
 
+    /// Whether parts have all of these rounds that have not expired.
+    pub(crate) fn has_copied(&self, rounds: &Range<u64>) -> bool {
+        rounds.is_empty() || covers(&self.history().holdings.lock().done(), rounds)
+    }
+
     /// The certified ones, but for those that a settlement has left out.
-    pub(super) fn rounds_to_copy(&self) -> Range<u64> {
+    pub(crate) fn rounds_to_copy(&self) -> Range<u64> {
         let (Range { start, end }, last) = (self.certified_rounds(), self.saved());
         start..if last.settled { end.min(last.saved + 1).max(start) } else { end }
     }

@@ -9,7 +9,7 @@ use headwater_format::{decode, encode};
 use super::Skipped;
 use crate::files::{SegmentId, write_in_steps};
 use crate::frame::checksum;
-use crate::{Disk, damaged};
+use crate::{Disk, aside, damaged};
 
 const PREFIX: &str = "carried-";
 
@@ -33,6 +33,11 @@ impl Carried {
             .filter(|(check, body)| u64::from_le_bytes(**check) == checksum(id.tag, 0, body));
         let transfers = whole.and_then(|(_, body)| decode(body).ok());
         Ok(Self { id, transfers: transfers.ok_or_else(|| damaged("it fails its checksum"))? })
+    }
+
+    /// For one that cannot be read, as the next to be written would remove it.
+    pub fn set_aside(disk: &dyn Disk, id: SegmentId) -> io::Result<()> {
+        aside::set_first_aside(disk, &name_of(id))
     }
 
     /// Durable on return. Of the other files, only the one that the log names now stays.

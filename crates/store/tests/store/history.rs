@@ -27,7 +27,7 @@ impl Past {
         past
     }
 
-    fn with_pauses(mut head: Head, rounds: u64, pause: impl Fn(&Head)) -> Self {
+    pub fn with_pauses(mut head: Head, rounds: u64, pause: impl Fn(&Head)) -> Self {
         let (mut coin, mut left, mut paid) =
             (head.deposit(vec![alices(10_000)])[0], 10_000, vec![]);
         for round in 0..rounds {

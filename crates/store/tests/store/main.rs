@@ -17,3 +17,4 @@ mod other_files;
 mod payments;
 mod recycling;
 mod stored_format;
+mod unreadable;

@@ -1,0 +1,135 @@
+//! What cannot be read for a time is never destroyed, and is used again once it can.
+
+use headwater_format::encode;
+use headwater_store::{Disk, FakeDisk, Record, StoreConfig};
+
+use crate::checkpoints::write_checkpoint;
+use crate::head::Head;
+use crate::history::Past;
+use crate::model::*;
+
+fn segments(disk: &FakeDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
+}
+
+fn contents(disk: &FakeDisk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap();
+    file.read_vec(0, file.size().unwrap() as usize).unwrap()
+}
+
+/// The file that has a transfer of that round, and where.
+fn place_of(disk: &FakeDisk, round: u64) -> Option<(String, u64)> {
+    let bytes = encode(&transfer(3 * round));
+    disk.list().unwrap().into_iter().filter(|name| name.contains("log-")).find_map(|name| {
+        let offset = contents(disk, &name).windows(bytes.len()).position(|at| at == bytes)?;
+        Some((name, offset as u64))
+    })
+}
+
+/// History has none of its rounds yet.
+fn logged(config: StoreConfig) -> FakeDisk {
+    let disk = FakeDisk::new(1);
+    let (mut log, ..) = open_fake(&disk, config);
+    (1..=14).for_each(|number| log.append(&certified_round(number)).unwrap());
+    disk.crash();
+    disk
+}
+
+/// Long enough to reuse every segment that is free.
+fn go_on(disk: &FakeDisk) {
+    for _ in 0..3 {
+        disk.crash();
+        let (mut log, db, _) = open_fake(disk, UNPRUNED);
+        for _ in 0..20 {
+            log.append(&certified_round(db.rounds().end.max(1))).unwrap();
+            db.upkeep(0).unwrap();
+        }
+    }
+}
+
+#[test]
+fn rounds_that_a_read_error_cuts_from_the_log_are_not_overwritten() {
+    for rebases in [false, true] {
+        let disk = logged(UNPRUNED);
+        disk.fail_to_read(Some(&place_of(&disk, 7).unwrap().0));
+        let (mut log, db, _) = open_fake(&disk, UNPRUNED);
+        assert!(db.round(7).is_err() && db.rounds().start > 7);
+        match rebases {
+            true => log.append(&[Record::Rebase(100)]).unwrap(),
+            false => log.append(&[Record::Closing]).unwrap(),
+        }
+        go_on(&disk);
+        disk.fail_to_read(None);
+        assert_eq!((1..=7).find(|round| place_of(&disk, *round).is_none()), None);
+    }
+}
+
+#[test]
+fn sound_rounds_that_a_start_drops_are_not_overwritten() {
+    let disk = logged(UNPRUNED);
+    disk.remove(&place_of(&disk, 7).unwrap().0).and_then(|()| disk.sync_directory()).unwrap();
+    go_on(&disk);
+    assert!(place_of(&disk, 1).unwrap().0.starts_with("aside-"));
+
+    let disk = logged(StoreConfig::default());
+    let (name, offset) = place_of(&disk, 2).unwrap();
+    disk.rot_at(&name, offset);
+    open_fake(&disk, UNPRUNED).0.append(&[Record::Rebase(100)]).unwrap();
+    go_on(&disk);
+    assert!(place_of(&disk, 14).is_some());
+}
+
+#[test]
+fn nothing_is_set_aside_that_history_has() {
+    let disk = logged(UNPRUNED);
+    open_fake(&disk, UNPRUNED).1.flush_history().unwrap();
+    disk.fail_to_read(Some(&place_of(&disk, 7).unwrap().0));
+    let (mut log, db, _) = open_fake(&disk, UNPRUNED);
+    assert!(db.round(7).is_err());
+    log.append(&[Record::Rebase(100)]).unwrap();
+    go_on(&disk);
+    assert!(!disk.list().unwrap().iter().any(|name| name.contains("-log-")));
+}
+
+#[test]
+fn a_checkpoint_that_could_not_be_read_is_complete_again_at_the_next_start() {
+    for fails_at_start in [false, true] {
+        let disk = logged(UNPRUNED);
+        let (_, db, _) = open_fake(&disk, UNPRUNED);
+        write_checkpoint(&db, 5).unwrap();
+        let (written, piece) = (db.checkpoints(), db.piece(5, 0).unwrap());
+        disk.fail_to_read(Some("checkpoint-000000000005"));
+        assert!(fails_at_start || db.piece(5, 0).is_err());
+        assert_eq!(open_fake(&disk, UNPRUNED).1.checkpoints(), []);
+        disk.fail_to_read(None);
+        let (_, db, _) = open_fake(&disk, UNPRUNED);
+        assert_eq!((db.checkpoints(), db.piece(5, 0).unwrap()), (written, piece));
+    }
+}
+
+#[test]
+fn history_gets_those_rounds_once_they_can_be_read_again() {
+    let mut past = Past::with_pauses(Head::busy(), 60, |_| {});
+    past.head.disk.fail_to_read(Some(&segments(&past.head.disk)[4]));
+    for _ in 0..3 {
+        past.head.restart();
+        past.head.save(&[]);
+        past.head.keep_up();
+        past.head.db.fill_from_aside(&MANIFEST).unwrap();
+        assert!(past.head.db.newest_hole().is_some());
+    }
+    past.head.disk.fail_to_read(None);
+    past.head.db.fill_from_aside(&MANIFEST).unwrap();
+    assert_eq!(past.head.db.holes(), []);
+    past.assert_whole(&past.head.db);
+}
+
+#[test]
+fn the_segment_of_a_round_that_does_not_replay_is_kept() {
+    let disk = logged(UNPRUNED);
+    let (mut log, db, _) = open_fake(&disk, UNPRUNED);
+    db.keep_round(7);
+    log.append(&[Record::Rebase(100)]).unwrap();
+    go_on(&disk);
+    assert!(place_of(&disk, 7).unwrap().0.starts_with("aside-"));
+}
