@@ -7,14 +7,18 @@
 | Fault | Outcome |
 |---|---|
 | Version 1 clocks behind, so that time stood still | Fixed. Equal times over 20 blocks or more are doubtful, up to the next time. The test is `a_version_1_time_that_stood_still_makes_no_period_miss_a_snapshot`, in `crates/reconcile`. |
-| A head's first stamp is wrong | Open. Behind by a day, it leaves the same headers as a sound head whose ledger paused for a day, and two statements must join across such a pause. `known_issues::a_first_stamp_that_is_behind_is_doubted` shows it. |
-| Version 1 clocks that stay wrong for longer than they are wrong by | Open. The stamps then rise at the ledger's pace, and only the stretch at one end shows anything. |
+| Version 1 clocks that stay wrong for longer than they are wrong by | Fixed. The stamps between rise at the ledger's pace, but one end is a standstill that no stall explains, and the other a leap. Probes at 1, 2, 4 and more snapshots each way find both. The test is `version_1_clocks_that_stay_wrong_are_doubted`. |
+| Clocks that are behind from the head's start | Fixed for a leap of over 30 days that is also longer than the head's age, as unset clocks give. The test is `a_first_stamp_that_is_behind_is_doubted`. |
 
-The ledger's height is the only second clock, and its blocks have no time. A fix needs that, or a header that has it.
+No rule can get the smaller errors right. Take head A, whose clocks are a day behind for its first snapshot, and head B, which began a day earlier with sound clocks
+and whose ledger then paused for a day. Their headers are the same, as blocks have no time. A's statement for the second day must have snapshot 1, and B's must not.
+We chose B below 30 days: a development ledger that is stopped for a weekend is far more common. `known_issues::a_first_stamp_that_is_a_day_behind_is_doubted` shows A.
 
 ## Version 1 history from one peer
 
 No fix exists. A version 1 header signs the transfers' ids and the members' totals, and an id covers neither witnesses nor the addresses that paid. Two records that
 differ only in which of one owner's accounts paid match the same signatures. Running all transfers again from snapshot 1 tells them apart, as `archive verify` does, but
 filling in goes from the newest round down, and the older ones may be gone. Refusing what only one peer has would lose all version 1 history in a head of two.
+A second model checked this argument. The older rounds would be enough where they are at hand, since an input's id names the output that made it. But the one peer
+that has the round may be the one source of those too, and can say that it lacks them. So a replay would stop only a peer that lies and then hands over the proof.
 `sync::filling::tests::known_issues` in `crates/head` shows it.

@@ -3,14 +3,12 @@
 //! A statement is one unbroken run of snapshots. It takes in every snapshot that is stamped within
 //! the period, and every one with a doubtful stamp that may truly lie within it.
 
+mod heights;
+
 use std::ops::{Range, RangeInclusive};
 
 use anyhow::Result;
-use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Header, TIME_SLACK_MS};
-
-/// Below this many blocks, a gap in time is too short to hold against the main ledger's pace.
-const TELLING_BLOCKS: f64 = 20.0;
 
 /// What a header says about when it was made.
 #[derive(Clone, Copy)]
@@ -40,19 +38,6 @@ impl Stamp {
     pub fn present(time_ms: u64, height: u64) -> Self {
         Self { time_ms, height, sorted_from: 0, may_fall: true }
     }
-
-    fn blocks_to(self, later: Self) -> f64 {
-        later.height.saturating_sub(self.height) as f64
-    }
-
-    fn ms_to(self, later: Self) -> f64 {
-        later.time_ms.abs_diff(self.time_ms) as f64
-    }
-
-    /// By how many blocks time has outrun the main ledger up to `later`.
-    fn lead_to(self, later: Self, blocks_per_ms: f64) -> f64 {
-        self.ms_to(later) * blocks_per_ms - self.blocks_to(later)
-    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -71,6 +56,8 @@ pub struct Timeline<F> {
     future_ms: u64,
     /// None for an archive.
     pub present: Option<Stamp>,
+    /// What the main ledger takes for a block now. None for an archive.
+    pub block_ms: Option<u64>,
 }
 
 /// Snapshots with doubtful stamps, and the times between which they would truly lie.
@@ -88,7 +75,7 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             snapshots.end = start;
         }
         runs.reverse();
-        Ok(Self { stamp, runs, future_ms: now_ms + TIME_SLACK_MS, present: None })
+        Ok(Self { stamp, runs, future_ms: now_ms + TIME_SLACK_MS, present: None, block_ms: None })
     }
 
     /// Whether a snapshot shows that the head has got past this time.
@@ -115,6 +102,9 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             for next in [start, end] {
                 doubts.extend(self.standstill_before(run, next).await?);
             }
+            doubts.extend(self.behind_from_the_start(run, start).await?);
+            doubts.extend(self.long_behind(run, start, period_ms.start).await?);
+            doubts.extend(self.long_ahead(run, end, period_ms.end).await?);
             place = if end > run.start { end } else { place };
         }
         doubts.retain(|Doubt { times_ms, .. }| {
@@ -151,82 +141,6 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         let start = self.first_at(run, over_ms).await?;
         let since_ms = if start > run.start { self.time_ms(start - 1).await? } else { 0 };
         Ok(Doubt { snapshots: start..run.end, times_ms: since_ms..=over_ms })
-    }
-
-    /// A version 1 time stands still while the clocks are behind it, and the main ledger does not.
-    async fn standstill_before(&self, run: &Range<u64>, next: u64) -> Result<Option<Doubt>> {
-        if next <= run.start {
-            return Ok(None);
-        }
-        let last = (self.stamp)(next - 1).await?;
-        if last.may_fall {
-            return Ok(None);
-        }
-        let first = self.first_at(run, last.time_ms).await?;
-        let until_ms = if next < run.end { self.time_ms(next).await? } else { u64::MAX };
-        let doubt = Doubt { snapshots: first + 1..next, times_ms: last.time_ms..=until_ms };
-        Ok(((self.stamp)(first).await?.blocks_to(last) >= TELLING_BLOCKS).then_some(doubt))
-    }
-
-    /// A time that ran ahead looks sound once that date has come, unless it fell before. But the main
-    /// ledger did not leap with it. `next` is the run's first snapshot from `end_ms` on.
-    async fn leap_past(&self, run: &Range<u64>, next: u64, end_ms: u64) -> Result<Option<Doubt>> {
-        // A leap back up from clocks that were behind is no error, and those are in doubt already.
-        let peak_ms =
-            if self.runs.first() == Some(run) { 0 } else { self.time_ms(run.start - 1).await? };
-        let run = &(self.first_at(run, peak_ms).await?..run.end);
-        if next <= run.start || next == run.end {
-            return Ok(None);
-        }
-        let (first, last) = ((self.stamp)(run.start).await?, (self.stamp)(run.end - 1).await?);
-        let blocks_per_ms = first.blocks_to(last) / first.ms_to(last);
-        let after = (self.stamp)(next).await?;
-        // The leap may be some snapshots back, so it looks twice as far each time.
-        let earlier = (0..u64::BITS).map_while(|power| next.checked_sub(1 << power));
-        for number in earlier.take_while(|number| run.contains(number)) {
-            let before = (self.stamp)(number).await?;
-            let expected = |until_ms: u64| until_ms.abs_diff(before.time_ms) as f64 * blocks_per_ms;
-            if expected(after.time_ms) >= TELLING_BLOCKS.max(2.0 * before.blocks_to(after))
-                && (!after.may_fall || self.is_false_leap(run, number, next).await?)
-            {
-                let is_later = |it: Stamp| before.blocks_to(it) > expected(end_ms) + TELLING_BLOCKS;
-                let snapshots = number + 1..self.first(&(next..run.end), is_later).await?;
-                return Ok(Some(Doubt { snapshots, times_ms: before.time_ms..=end_ms }));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Sound clocks also outrun the height: after a stall, and over a pause of the ledger. A false
-    /// time that never fell was put right in an idle stretch, where the height then made up for it.
-    async fn is_false_leap(&self, run: &Range<u64>, from: u64, to: u64) -> Result<bool> {
-        let (first, last) = ((self.stamp)(run.start).await?, (self.stamp)(run.end - 1).await?);
-        let (before, after) = ((self.stamp)(from).await?, (self.stamp)(to).await?);
-        let blocks_per_ms = (first.blocks_to(last) / first.ms_to(last)).max(
-            (first.blocks_to(before) + after.blocks_to(last))
-                / (first.ms_to(before) + after.ms_to(last)),
-        );
-        let lead = before.lead_to(after, blocks_per_ms);
-        let makes_up = |from: Stamp, to: Stamp| from.lead_to(to, blocks_per_ms) <= -lead / 2.0;
-
-        // Rounds that waited in a stall have the time of its start, and the height of its end.
-        let mut later = before;
-        for number in (from.saturating_sub(MAX_OPEN_ROUNDS).max(run.start)..from).rev() {
-            let earlier = (self.stamp)(number).await?;
-            if makes_up(earlier, later) {
-                return Ok(false);
-            }
-            later = earlier;
-        }
-        let numbers = (0..u64::BITS).map_while(|power| to.checked_add(1 << power));
-        for number in numbers.take_while(|number| run.contains(number)) {
-            if makes_up(after, (self.stamp)(number).await?) {
-                return Ok(true);
-            }
-        }
-        let mut ends =
-            [last].into_iter().chain(self.present.filter(|it| it.time_ms >= last.time_ms));
-        Ok(ends.any(|end| makes_up(after, end)))
     }
 
     async fn time_ms(&self, number: u64) -> Result<u64> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{
-    Condition, ErrorCode, HeadMark, MAX_LIMIT, PaymentsQuery, SnapshotsQuery,
+    Condition, ErrorCode, HeadMark, LedgerStatus, MAX_LIMIT, PaymentsQuery, SnapshotsQuery,
 };
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Header, Manifest};
@@ -60,11 +60,11 @@ impl Source {
         Ok(if first <= 1 { 0..=last } else { first..=last })
     }
 
-    /// The main ledger's, if the source knows what it is now.
-    pub(crate) async fn final_height(&self) -> Result<Option<u64>> {
+    /// If the source knows how the main ledger stands now.
+    pub(crate) async fn ledger(&self) -> Result<Option<LedgerStatus>> {
         let Self::Member(client) = self else { return Ok(None) };
         let ledger = client.status().await?.member.ledger;
-        Ok(ledger.filter(|it| !it.is_lost).map(|it| it.final_height))
+        Ok(ledger.filter(|it| !it.is_lost))
     }
 
     /// Checked, and so is its backing, which header 0 does not need.

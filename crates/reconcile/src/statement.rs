@@ -277,7 +277,10 @@ async fn locate(
 
     let mut timeline = timeline(source, manifest, kept.clone()).await?;
     let now_ms = ceiling_ms(Timestamp::now());
-    timeline.present = source.final_height().await?.map(|height| Stamp::present(now_ms, height));
+    if let Some(ledger) = source.ledger().await? {
+        timeline.present = Some(Stamp::present(now_ms, ledger.final_height));
+        timeline.block_ms = Some(ledger.block_ms);
+    }
     // An idle head makes no snapshot that would show it.
     let latest_ms = ceiling_ms(latest);
     let is_over = latest_ms <= whole_until_ms || timeline.has_passed(latest_ms).await?;

@@ -50,10 +50,8 @@ async fn no_clock_error_makes_a_period_miss_a_snapshot() {
         .flat_map(|wrong| [YEAR, 6, -6, -YEAR].map(|error| (wrong.clone(), error)))
         .flat_map(|(wrong, error)| [1, 13, 99].map(|v2_from| (wrong.clone(), error, v2_from)))
     {
-        // Nothing shows that a head's very first stamp was off, or that version 1 stood still.
-        if (error < 0 && (wrong.start == 1 || wrong.start < v2_from))
-            || (wrong.start, error) == (1, 6)
-        {
+        // A pause of the ledger, or a stall, leaves the same headers as a first stamp a little off.
+        if (wrong.start, error.abs()) == (1, 6) {
             continue;
         }
         let stamps = stamps(20, wrong.clone(), error, v2_from);
@@ -147,21 +145,68 @@ async fn assert_none_is_missed(stamps: &[Stamp], why: &str) {
     }
 }
 
+#[tokio::test]
+async fn periods_join_across_any_two_faults_that_leave_the_clocks_right() {
+    let faults: [&[(u64, u64)]; 9] = [
+        &[(10, 1)],
+        &[(40, 1)],
+        &[(0, 9), (0, 0), (10, 1)],
+        &[(0, 9), (3, 0), (3, 0), (4, 1)],
+        &[(30, 39), (20, 11)],
+        // The members are cut off from a ledger that goes on.
+        &[(3, 0), (3, 0), (3, 0), (1, 10)],
+        &[(10, 1), (1, 10)],
+        // An idle time, also with blocks a little quicker than usual.
+        &[(200, 200)],
+        &[(200, 210)],
+    ];
+    for (first, second) in faults.iter().flat_map(|first| faults.map(|second| (first, second))) {
+        for (between, after) in [(1, 0), (3, 1), (2, 8), (8, 70)] {
+            let plain = |count| vec![(1, 1); count];
+            let steps = [&plain(4), *first, &plain(between), second, &plain(after)].concat();
+            for cut in 2..steps.iter().map(|(time, _)| time).sum() {
+                let [before, after] = both_sides(&steps, cut).await;
+                assert_eq!(before.snapshots.end, after.snapshots.start, "{steps:?} at {cut}");
+                assert_eq!((before.doubtful, after.doubtful), (None, None));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn clocks_that_were_put_right_since_the_last_snapshot_are_named() {
+    let stamps = stamps(12, 10..13, 6, 1);
+    let ms = |hour| (START + hour) * HOUR_MS;
+    let stamp = async |number: u64| Ok(stamps[number as usize]);
+    let mut timeline = Timeline::new(1..13, ms(20), stamp).await.unwrap();
+    timeline.present = Some(Stamp::present(ms(20), 20 * BLOCKS_PER_HOUR));
+    assert_eq!(timeline.cover(0..ms(13)).await.unwrap().doubtful, Some(10..=12));
+}
+
+#[tokio::test]
+async fn a_first_stamp_that_is_behind_is_doubted() {
+    for (wrong, v2_from) in [(1..2, 1), (1..6, 1), (1..6, 99)] {
+        assert_none_is_missed(&stamps(20, wrong, -YEAR, v2_from), "it is missed").await;
+    }
+}
+
+#[tokio::test]
+async fn version_1_clocks_that_stay_wrong_are_doubted() {
+    for (wrong, error) in [(4..16, -2), (4..16, 2), (6..14, -3), (6..14, 3)] {
+        let stamps = stamps(20, wrong, error, 99);
+        assert_none_is_missed(&stamps, &format!("off by {error}")).await;
+        assert_eq!(cover(&stamps, 19..20).await, Cover { snapshots: 19..20, doubtful: None });
+    }
+}
+
 mod known_issues {
     use super::*;
 
     /// A pause of the main ledger after the first snapshot leaves the very same headers.
     #[tokio::test]
-    #[should_panic(expected = "known issue: a first stamp that is behind")]
-    async fn a_first_stamp_that_is_behind_is_doubted() {
-        let stamps = stamps(20, 1..2, -YEAR, 1);
-        assert_none_is_missed(&stamps, "known issue: a first stamp that is behind").await;
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: version 1 clocks that stay wrong")]
-    async fn version_1_clocks_that_stay_wrong_are_doubted() {
-        let stamps = stamps(20, 4..16, -2, 99);
-        assert_none_is_missed(&stamps, "known issue: version 1 clocks that stay wrong").await;
+    #[should_panic(expected = "known issue: an error that looks like a pause")]
+    async fn a_first_stamp_that_is_a_day_behind_is_doubted() {
+        let stamps = stamps(20, 1..2, -24, 1);
+        assert_none_is_missed(&stamps, "known issue: an error that looks like a pause").await;
     }
 }
