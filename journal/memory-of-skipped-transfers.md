@@ -1,15 +1,21 @@
-# Memory grows with skipped transfers (open)
+# Memory grew with skipped transfers
 
 **Found by** a model, reading the code, and then measured on a real node.
 
-**How it shows.** A node keeps the id of every transfer that it answered `pending` and a round then skipped. A node that starts
-on files with 1 million such ids has 52 MiB more memory of its own, and with 10 million 390 MiB more. The files, at about 250 bytes a
-transfer, are never deleted. A transfer gets there only if it is taken in a stall and then fails, as a chain does whose first link loses to a rival.
+**How it showed.** A node kept the id of every transfer that it answered `pending` and a round then skipped. One that started
+on files with 1 million such ids had 52 MiB more memory of its own, and with 10 million 390 MiB more.
 
-**Cause.** `skipped/filed.rs` maps each id to its file, so that a look-up by id alone reads one file or none.
+**Cause.** `skipped/filed.rs` mapped each id to its file in memory, so that a look-up by id alone read one file or none.
 
-**Options, none built.** Indexing only the newest files makes each look-up of an unknown id read all the older lists, 8 bytes an id, which any reader could
-repeat. Deleting old files turns final verdicts back into `unknown`. A filter for each file is smaller, but still grows.
-The fix is a merged index on disk, as history has.
+**Fix.** That map is on the disk, in sorted runs like those of history's index. Upkeep indexes new files, and merges runs of like size. A file that no run covers,
+as after an upgrade or damage, is searched by its own list. Memory has only the ids of the four newest files, which is all that the log's thread asks about.
 
-**Test.** `memory_does_not_grow_with_the_skipped_transfers_in_files`, which is expected to fail.
+| Option | Verdict |
+|---|---|
+| Index only the newest files | Each look-up of an unknown id reads all the older lists, which any reader could repeat. |
+| Delete old files | Final verdicts turn back into `unknown`. |
+| A filter for each file | Smaller, but it still grows. |
+
+**Cost.** Once a node has such files, a look-up by id reads a page or two of each run. The files, at about 250 bytes a transfer, are still never deleted.
+
+**Test.** `memory_does_not_grow_with_the_skipped_transfers_in_files`.

@@ -130,8 +130,10 @@ impl Log {
             // If this fails, the status asks the operator for the marker.
             let _ = self.db.mark_as_first();
         }
-        if let Record::Skipped { transfers, .. } = record {
-            self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?;
+        if let Record::Skipped { transfers, .. } = record
+            && self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?
+        {
+            self.db.ask_for_upkeep();
         }
         match kind {
             Kind::Round | Kind::Rewind => self.next_round = number + 1,

@@ -5,6 +5,7 @@
 
 mod carried;
 mod filed;
+mod index;
 
 use std::collections::VecDeque;
 use std::{io, sync::Arc};
@@ -73,7 +74,10 @@ impl Database {
 
     /// Keeps those that no file has yet.
     pub fn file_skipped(&self, transfers: &[SkippedTransfer]) -> io::Result<()> {
-        self.shared.skipped.file(transfers.iter(), &Skipped::default())
+        if self.shared.skipped.copy(transfers)? {
+            self.ask_for_upkeep();
+        }
+        Ok(())
     }
 }
 

@@ -175,6 +175,7 @@ impl Database {
             self.remove_unused(),
             self.index_segments(),
             self.set_kept_aside(),
+            self.index_skipped(),
         ];
         steps.into_iter().collect::<io::Result<()>>()?;
         self.prune(checkpoint);
@@ -378,6 +379,13 @@ impl Database {
         let (file, end) = (disk.open(&name)?, span.bytes.end.into());
         let is_worth_it = file.size()? > 2 * end && !disk.is_linked(&name)?;
         if is_worth_it { files::shrink_in_steps(&*file, end) } else { Ok(()) }
+    }
+
+    fn index_skipped(&self) -> io::Result<()> {
+        if self.shared.skipped.tidy()? {
+            self.ask_for_upkeep();
+        }
+        Ok(())
     }
 
     fn set_kept_aside(&self) -> io::Result<()> {

@@ -37,10 +37,11 @@ pub(crate) use block::{Outline, Place};
 pub use check::{FalseRound, check_rounds};
 pub use fill::Filled;
 pub(crate) use holdings::with;
-pub(crate) use keys::Key;
+pub(crate) use keys::{Key, Posting};
 pub use offer::Offer;
 pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
+pub(crate) use run::{Run, RunWriter, run_id};
 pub use share::Share;
 pub use write::{MOST_UNCERTIFIED, Thinning};
 

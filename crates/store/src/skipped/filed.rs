@@ -3,12 +3,14 @@
 //! A file has a list of each id's first bytes, then a checksum, and then the transfers. Damage only
 //! turns a verdict into `unknown`.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashSet, VecDeque};
 use std::{io, sync::Arc};
 
 use headwater_format::{TransferId, decode, encode};
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
+use super::index::Index;
 use super::{Skipped, SkippedTransfer};
 use crate::frame::checksum;
 use crate::{Disk, DiskFile, is_damage};
@@ -16,20 +18,20 @@ use crate::{Disk, DiskFile, is_damage};
 const FOLDER: &str = "skipped";
 const DRAFT: &str = "draft";
 const COUNT_BYTES: usize = 4;
+/// All that the log still carries and has filed is in the last two that it wrote.
+const FILES_IN_MEMORY: usize = 4;
+/// Indexed in one step.
+const STEP_FILES: usize = 64;
 
-type ShortId = [u8; 8];
+pub type ShortId = [u8; 8];
 
 pub struct Filed {
     disk: Arc<dyn Disk>,
-    index: Mutex<Index>,
-    /// The log's thread writes files, and so does a job that copies them from a mate.
-    writing: Mutex<()>,
-}
-
-#[derive(Default)]
-struct Index {
-    file_of: HashMap<ShortId, u32>,
-    files: BTreeSet<u32>,
+    files: Mutex<RangeSet<u64>>,
+    index: Index,
+    /// The ids of the newest files. Held while one is written: by the log's thread, or by a job that
+    /// copies them from a mate.
+    newest: Mutex<VecDeque<HashSet<ShortId>>>,
 }
 
 fn short(id: &TransferId) -> ShortId {
@@ -38,35 +40,48 @@ fn short(id: &TransferId) -> ShortId {
 
 impl Filed {
     pub fn open(data: &dyn Disk) -> io::Result<Self> {
-        let (disk, mut index) = (data.folder(FOLDER), Index::default());
-        for number in disk.list()?.iter().filter_map(|name| name.parse::<u32>().ok()) {
-            let ids = disk.open(&name_of(number)).and_then(|file| read_ids(&*file));
-            index.add(number, if_sound(ids)?.unwrap_or_default());
+        let disk = data.folder(FOLDER);
+        let names = disk.list()?;
+        let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok()).map(u64::from);
+        let files = Mutex::new(numbers.clone().map(|number| number..number + 1).collect());
+        let index = Index::open(disk.clone(), &names)?;
+        let filed = Self { disk, files, index, newest: Mutex::default() };
+        for number in numbers.rev().take(FILES_IN_MEMORY) {
+            filed.newest.lock().push_front(filed.ids_in(number)?.into_iter().flatten().collect());
         }
-        Ok(Self { disk, index: Mutex::new(index), writing: Mutex::new(()) })
+        Ok(filed)
     }
 
     /// Call it before the log goes from carrying `old` to carrying `new`, by a record with `added`.
-    pub fn keep(&self, old: &Skipped, added: &Skipped, new: &Skipped) -> io::Result<()> {
+    /// Like the next two, it returns whether it wrote a file.
+    pub fn keep(&self, old: &Skipped, added: &Skipped, new: &Skipped) -> io::Result<bool> {
         self.file(old.0.iter().chain(&*added.0), new)
     }
 
-    /// Writes all that are in no file, unless the log has `carried` each of those along.
-    pub(super) fn file<'a>(
+    /// Writes those that are in no file.
+    pub(super) fn copy(&self, transfers: &[SkippedTransfer]) -> io::Result<bool> {
+        let ids: Vec<_> = transfers.iter().map(|it| short(&it.id)).collect();
+        let places = transfers.iter().zip(self.files_with(&ids)?);
+        let unfiled = places.filter_map(|(it, files)| files.is_empty().then_some(it));
+        self.file(unfiled, &Skipped::default())
+    }
+
+    /// Writes all that the newest files lack, unless the log has `carried` each of those along.
+    fn file<'a>(
         &self,
         transfers: impl Iterator<Item = &'a SkippedTransfer>,
         carried: &Skipped,
-    ) -> io::Result<()> {
-        let _alone = self.writing.lock();
+    ) -> io::Result<bool> {
+        let mut newest = self.newest.lock();
         let carried: HashSet<_> = carried.0.iter().map(|it| it.id).collect();
-        let index = self.index.lock();
-        let is_unfiled = |it: &&SkippedTransfer| !index.file_of.contains_key(&short(&it.id));
-        let unfiled: Vec<_> = transfers.filter(is_unfiled).collect();
-        let number = index.files.last().map_or(0, |last| last.saturating_add(1));
-        drop(index);
+        let is_filed = |it: &SkippedTransfer| newest.iter().any(|ids| ids.contains(&short(&it.id)));
+        let unfiled: Vec<_> = transfers.filter(|it| !is_filed(it)).collect();
         if unfiled.iter().all(|it| carried.contains(&it.id)) {
-            return Ok(());
+            return Ok(false);
         }
+        // The index may outlive the newest file.
+        let ends = [self.files.lock().last().cloned(), self.index.files().last().cloned()];
+        let number = ends.into_iter().flatten().map(|it| it.end).max().unwrap_or(0);
         let (ids, body): (Vec<_>, _) =
             (unfiled.iter().map(|it| short(&it.id)).collect(), encode(&unfiled));
         let file = self.disk.create(DRAFT)?;
@@ -74,24 +89,70 @@ impl Filed {
         file.sync()?;
         self.disk.rename(DRAFT, &name_of(number))?;
         self.disk.sync_directory()?;
-        self.index.lock().add(number, ids);
-        Ok(())
+        self.files.lock().insert(number..number + 1);
+        newest.push_back(ids.into_iter().collect());
+        if newest.len() > FILES_IN_MEMORY {
+            newest.pop_front();
+        }
+        Ok(true)
+    }
+
+    /// One step of the work on the index. One caller at a time. False if there was none to do.
+    pub fn tidy(&self) -> io::Result<bool> {
+        let unindexed = self.files_outside(&self.index.files()).into_iter();
+        // One that cannot be read stays outside, as it may be readable later.
+        let lists =
+            unindexed.filter_map(|it| Some(self.ids_in(it).transpose()?.map(|ids| (it, ids))));
+        let lists = lists.take(STEP_FILES).collect::<io::Result<Vec<_>>>()?;
+        if !lists.is_empty() {
+            self.index.add(&lists)?;
+        }
+        Ok(self.index.merge()? || !lists.is_empty())
     }
 
     pub fn get(&self, id: &TransferId) -> io::Result<Option<SkippedTransfer>> {
-        let Some(number) = self.index.lock().file_of.get(&short(id)).copied() else {
-            return Ok(None);
-        };
-        Ok(self.read(number)?.into_iter().rfind(|it| it.id == *id))
+        let mut files = self.files_with(&[short(id)])?.concat();
+        files.sort_unstable();
+        for number in files.into_iter().rev() {
+            if let Some(found) = self.read(number)?.into_iter().rfind(|it| it.id == *id) {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
+    /// For each id, the files that may have it.
+    fn files_with(&self, ids: &[ShortId]) -> io::Result<Vec<Vec<u64>>> {
+        let (mut found, indexed) = self.index.find(ids)?;
+        // Or a file that was lost could not be copied again.
+        let all = self.files.lock().clone();
+        found.iter_mut().for_each(|files| files.retain(|number| all.contains(number)));
+        for number in self.files_outside(&indexed) {
+            let listed: HashSet<_> = self.ids_in(number)?.into_iter().flatten().collect();
+            let here = ids.iter().zip(&mut found).filter(|(id, _)| listed.contains(*id));
+            here.for_each(|(_, files)| files.push(number));
+        }
+        Ok(found)
+    }
+
+    fn files_outside(&self, indexed: &RangeSet<u64>) -> Vec<u64> {
+        self.files.lock().iter().flat_map(|files| indexed.gaps(files)).flatten().collect()
     }
 
     pub(super) fn file_from(&self, from: u32) -> io::Result<Option<(u32, Vec<SkippedTransfer>)>> {
-        let number = self.index.lock().files.range(from..).next().copied();
-        number.map(|number| Ok((number, self.read(number)?))).transpose()
+        let later = u64::from(from)..u32::MAX.into();
+        let first =
+            self.files.lock().overlapping(&later).next().map(|it| it.start.max(later.start));
+        first.map(|number| Ok((number as u32, self.read(number)?))).transpose()
+    }
+
+    /// None if it is damaged.
+    fn ids_in(&self, number: u64) -> io::Result<Option<Vec<ShortId>>> {
+        if_sound(self.disk.open(&name_of(number)).and_then(|file| read_ids(&*file)))
     }
 
     /// Nothing, if it is damaged.
-    fn read(&self, number: u32) -> io::Result<Vec<SkippedTransfer>> {
+    fn read(&self, number: u64) -> io::Result<Vec<SkippedTransfer>> {
         let file = self.disk.open(&name_of(number));
         let bytes = if_sound(file.and_then(|file| file.read_vec(0, file.size()? as usize)))?;
         let unpack = |bytes: Vec<u8>| {
@@ -102,14 +163,7 @@ impl Filed {
     }
 }
 
-impl Index {
-    fn add(&mut self, number: u32, ids: Vec<ShortId>) {
-        self.file_of.extend(ids.into_iter().map(|id| (id, number)));
-        self.files.insert(number);
-    }
-}
-
-fn name_of(number: u32) -> String {
+fn name_of(number: u64) -> String {
     format!("{number:010}")
 }
 
@@ -120,7 +174,7 @@ fn read_ids(file: &dyn DiskFile) -> io::Result<Vec<ShortId>> {
     Ok(file.read_vec(COUNT_BYTES as u64, bytes as usize)?.as_chunks().0.to_vec())
 }
 
-fn if_sound<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+pub fn if_sound<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     match read {
         Err(error) if is_damage(&error) => Ok(None),
         other => other.map(Some),
@@ -128,31 +182,83 @@ fn if_sound<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 #[cfg(test)]
-mod known_issues {
+mod tests {
+    use std::ops::Range;
+
     use headwater_format::{Invalid, hash_bytes};
 
     use super::*;
     use crate::FakeDisk;
 
+    const PER_FILE: u32 = 5_000;
+
+    fn skipped(number: u32) -> SkippedTransfer {
+        let id = TransferId(hash_bytes("test", &[&number.to_le_bytes()]).0);
+        SkippedTransfer { id, reason: Invalid::InputMissing, bytes: Vec::new() }
+    }
+
+    fn copy(filed: &Filed, files: Range<u32>) {
+        for file in files {
+            let all: Vec<_> = (file * PER_FILE..(file + 1) * PER_FILE).map(skipped).collect();
+            filed.copy(&all).unwrap();
+            while filed.tidy().unwrap() {}
+        }
+    }
+
+    fn assert_has(filed: &Filed, files: u32) {
+        for number in (0..files * PER_FILE).step_by(2_999) {
+            assert_eq!(filed.get(&skipped(number).id).unwrap(), Some(skipped(number)));
+        }
+        assert_eq!(filed.get(&skipped(files * PER_FILE).id).unwrap(), None);
+    }
+
+    fn names(disk: &FakeDisk, are_runs: bool) -> Vec<String> {
+        let all = disk.folder(FOLDER).list().unwrap().into_iter();
+        all.filter(|name| name.ends_with(".index") == are_runs).collect()
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: every skipped transfer stays in memory")]
     fn memory_does_not_grow_with_the_skipped_transfers_in_files() {
-        const PER_FILE: u32 = 5_000;
-        let filed = Filed::open(&FakeDisk::new(1)).unwrap();
-        let skipped = |number: u32| SkippedTransfer {
-            id: TransferId(hash_bytes("test", &[&number.to_le_bytes()]).0),
-            reason: Invalid::InputMissing,
-            bytes: Vec::new(),
-        };
-        let ids_in_memory_after = |files: std::ops::Range<u32>| {
-            for file in files {
-                let all: Vec<_> = (file * PER_FILE..(file + 1) * PER_FILE).map(skipped).collect();
-                filed.file(all.iter(), &Skipped::default()).unwrap();
-            }
-            filed.index.lock().file_of.len()
-        };
-        let (early, late) = (ids_in_memory_after(0..20), ids_in_memory_after(20..40));
-        assert_eq!(filed.get(&skipped(0).id).unwrap(), Some(skipped(0)));
-        assert!(late <= early, "known issue: every skipped transfer stays in memory");
+        let disk = FakeDisk::new(1);
+        let filed = Filed::open(&disk).unwrap();
+        let in_memory = |it: &Filed| it.newest.lock().iter().map(HashSet::len).sum::<usize>();
+        copy(&filed, 0..20);
+        let early = in_memory(&filed);
+        copy(&filed, 20..40);
+        for filed in [filed, Filed::open(&disk.copy()).unwrap()] {
+            assert_has(&filed, 40);
+            assert!(in_memory(&filed) <= early);
+            assert_eq!(filed.files_outside(&filed.index.files()), [0; 0]);
+        }
+        assert!(names(&disk, true).len() <= 6);
+    }
+
+    #[test]
+    fn an_index_that_is_lost_or_damaged_costs_no_verdict_and_is_made_again() {
+        let (disk, is_whole) =
+            (FakeDisk::new(1), |it: &Filed| it.index.files() == *it.files.lock());
+        copy(&Filed::open(&disk).unwrap(), 0..7);
+        let harms: [fn(&dyn Disk, &str); 3] = [
+            |folder, name| folder.remove(name).unwrap(),
+            |folder, name| folder.open(name).unwrap().resize(100).unwrap(),
+            |folder, name| folder.open(name).unwrap().write_at(0, &[1; 20_000]).unwrap(),
+        ];
+        for harm in harms {
+            names(&disk, true).iter().for_each(|name| harm(&*disk.folder(FOLDER), name));
+            let filed = Filed::open(&disk).unwrap();
+            assert_has(&filed, 7);
+            copy(&filed, 0..7);
+            assert!(is_whole(&filed) && names(&disk, false).len() == 7);
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_lost_is_copied_again() {
+        let disk = FakeDisk::new(1);
+        copy(&Filed::open(&disk).unwrap(), 0..7);
+        [0, 6].into_iter().for_each(|it| disk.folder(FOLDER).remove(&name_of(it)).unwrap());
+        let filed = Filed::open(&disk).unwrap();
+        copy(&filed, 0..7);
+        assert_has(&filed, 7);
     }
 }
