@@ -11,6 +11,8 @@ use super::part::{PartName, STORED_SUFFIX};
 use crate::{Database, is_damage};
 
 const DAY_MS: u64 = 24 * 3_600_000;
+/// So many may be on their way to an object store that keeps up.
+const LEAVING_PARTS: u64 = 4;
 
 impl Database {
     /// The first snapshot from which history is whole, or is still expected to become so.
@@ -108,7 +110,11 @@ impl Database {
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
         let mut troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
-        let part_share = if has_store && troubles.is_empty() { 0.0 } else { 1.0 };
+        // Parts pile up behind a store that is slow, just as behind one that fails.
+        let most_bytes =
+            self.room_for_parts() + LEAVING_PARTS * self.shared.config.largest_segment_bytes();
+        let keeps_up = troubles.is_empty() && history.holdings.lock().local().bytes() <= most_bytes;
+        let part_share = if has_store && keeps_up { 0.0 } else { 1.0 };
         troubles.extend(self.loss());
         let may_have_lost_records = self.may_have_lost_records();
 

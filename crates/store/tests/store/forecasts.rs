@@ -43,3 +43,15 @@ fn parts_that_are_only_in_a_store_are_a_trouble_if_none_is_set() {
     past.head.db.use_object_store(|| {});
     assert_eq!(troubles(), [""; 0]);
 }
+
+#[test]
+fn a_store_that_falls_behind_does_not_hide_a_filling_disk() {
+    let head = Past::new(Head::busy(), 600).head;
+    head.disk.set_capacity(Some(1 << 30));
+    let days = || head.db.history_status(head.state.header().time_ms).unwrap().days_until_full;
+    let with_no_store = days().unwrap();
+    head.db.use_object_store(|| {});
+    assert_eq!(days(), Some(with_no_store));
+    upload(&head.db);
+    assert!(days().unwrap() > 2.0 * with_no_store);
+}
