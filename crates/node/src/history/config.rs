@@ -1,11 +1,14 @@
 //! The `[history]` table.
 
 use std::path::{Component, Path, PathBuf};
+use std::{sync::mpsc, thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
 const MOST_LINKS: u32 = 8;
+/// A mount may hang, and the start, with its guard, must not wait for that.
+const LINKS_PATIENCE: Duration = Duration::from_secs(1);
 const DAY_MS: f64 = 24.0 * 3_600_000.0;
 
 #[derive(Debug, Clone, Default, Deserialize)]
@@ -50,8 +53,9 @@ impl HistoryConfig {
             self.folder.is_none() || self.s3.is_none(),
             "give only one of `history.folder` and `[history.s3]`"
         );
+        let read_link = |path: &Path| path.read_link().ok();
         ensure!(
-            self.folder.as_ref().is_none_or(|folder| !resolved(folder).starts_with(resolved(data))),
+            self.folder.as_ref().is_none_or(|folder| !is_inside(folder, data, read_link)),
             "`history.folder` must be outside `data`, or it is lost with it"
         );
         Ok(())
@@ -62,19 +66,42 @@ impl HistoryConfig {
     }
 }
 
-/// Where a path leads, also if its end does not exist yet.
-fn resolved(path: &Path) -> PathBuf {
-    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
-    follow(PathBuf::new(), &path, MOST_LINKS)
+type ReadLink = fn(&Path) -> Option<PathBuf>;
+
+/// By where the paths lead, or by their text if the file system does not say in time.
+fn is_inside(folder: &Path, data: &Path, read_link: ReadLink) -> bool {
+    let (folder, data) = (folder.to_owned(), data.to_owned());
+    let compare =
+        move |read_link| resolved(&folder, read_link).starts_with(resolved(&data, read_link));
+    let (by_text, (sender, by_links)) = (compare(|_| None), mpsc::channel());
+    let _ = thread::Builder::new().spawn(move || sender.send(compare(read_link)));
+    by_links.recv_timeout(LINKS_PATIENCE).unwrap_or(by_text)
 }
 
-fn follow(mut so_far: PathBuf, path: &Path, links_left: u32) -> PathBuf {
+/// Where a path leads, also if its end does not exist yet.
+fn resolved(path: &Path, read_link: ReadLink) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
+    follow(PathBuf::new(), &path, MOST_LINKS, read_link)
+}
+
+fn follow(mut so_far: PathBuf, path: &Path, links_left: u32, read_link: ReadLink) -> PathBuf {
     for step in path.components() {
-        match (step, so_far.join(step).read_link()) {
+        match (step, read_link(&so_far.join(step))) {
             (Component::ParentDir, _) => _ = so_far.pop(),
-            (_, Ok(target)) if links_left > 0 => so_far = follow(so_far, &target, links_left - 1),
+            (_, Some(target)) if links_left > 0 => {
+                so_far = follow(so_far, &target, links_left - 1, read_link)
+            }
             _ => so_far.push(step),
         }
     }
     so_far
+}
+
+#[test]
+fn a_mount_that_hangs_does_not_hold_up_the_check() {
+    let hang = |_: &Path| loop {
+        thread::park();
+    };
+    assert!(!is_inside(Path::new("/mnt/store"), Path::new("/data"), hang));
+    assert!(is_inside(Path::new("/mnt/../data/store"), Path::new("/data"), hang));
 }
