@@ -1,6 +1,8 @@
 //! History with a piece missing or damaged, and what is still served of it.
 
-use std::fs;
+use std::{fs, sync::Arc};
+
+use headwater_store::{PartName, ReadOnlyDisk};
 
 use super::*;
 
@@ -29,6 +31,83 @@ async fn a_new_disk_serves_the_stored_parts_below_a_gap_and_archives_those_above
     net.wait_until_all_saving().await.unwrap();
     let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
     assert_eq!(run(&net.folder(member(0)), &format!("archive save books {node}"))["first"], first);
+}
+
+/// The store has only what the node got there by itself. Where the peer's log no longer reaches back to
+/// that, the rounds between are destroyed, and the member must say so and serve all the others.
+#[tokio::test]
+async fn disks_that_are_lost_in_the_midst_of_trading_cost_only_the_rounds_that_nobody_has() {
+    for is_store_behind in [false, true] {
+        let mut pair = Pair::start(store_in).await;
+        pair.trade_until(|pair| pair.left().len() >= 2).await;
+        let (left, stored) = (pair.left(), stored_folder(&pair.net));
+        pair.store_all_that_the_logs_lack().await;
+        let early = files_in(&stored, ".part");
+        pair.trade(if is_store_behind { 1200 } else { 300 }).await;
+        for (name, is_cut) in [(&left[0], true), (&left[1], false)] {
+            pair.net.members().for_each(|(_, process)| process.kill());
+            let late = files_in(&stored, ".part").into_iter().filter(|it| !early.contains(it));
+            late.filter(|_| is_store_behind).for_each(|path| fs::remove_file(path).unwrap());
+            let whole_from = pair.whole_from();
+            assert!(whole_from > 1 || !is_store_behind);
+
+            let (object, bytes) = (stored.join(name), fs::read(stored.join(name)).unwrap());
+            match is_cut {
+                true => fs::write(&object, &bytes[..bytes.len() / 2]).unwrap(),
+                false => fs::remove_file(&object).unwrap(),
+            }
+            pair.lose_all_but_the_store();
+            pair.wait_for_trouble("it lacks snapshots").await;
+            fs::write(object, bytes).unwrap();
+            pair.net.wait_for_status(member(0), |it| it.history_from == whole_from).await;
+            if whole_from == 1 {
+                pair.assert_remembers(0).await;
+                wait_for_history(&pair.net, 0, |history| history.troubles.is_empty()).await;
+            } else {
+                pair.assert_has_receipt().await;
+                pair.until(|| pair.has_file_of(name)).await;
+                pair.wait_for_trouble(&format!("to {} are lost", whole_from - 1)).await;
+            }
+        }
+    }
+}
+
+impl Pair {
+    /// The snapshot from which the store and the stopped peer's log have every round between them.
+    fn whole_from(&self) -> u64 {
+        let disk = Arc::new(ReadOnlyDisk::new(&self.net.data_folder(member(1))));
+        let head = self.net.plan().manifests[0].head_id();
+        let mut first =
+            headwater_store::open(disk, head, Default::default()).unwrap().1.rounds().start;
+        let stored = files_in(&stored_folder(&self.net), ".part");
+        let stored: Vec<_> =
+            stored.iter().map(|it| PartName::parse(name(it)).unwrap().rounds()).collect();
+        while let Some(rounds) = stored.iter().find(|rounds| rounds.contains(&(first - 1))) {
+            first = rounds.start;
+        }
+        first
+    }
+
+    /// Whether member 0 has a part that starts where that one does.
+    fn has_file_of(&self, part: &str) -> bool {
+        let start = part.split_inclusive('-').next().unwrap();
+        let history = self.net.data_folder(member(0)).join("history");
+        let all = [".part", ".stored"].map(|suffix| files_in(&history, suffix)).concat();
+        all.iter().any(|path| name(path).starts_with(start))
+    }
+
+    async fn assert_has_receipt(&self) {
+        let (net, (transfer, snapshot)) = (&self.net, &self.first);
+        let client = net.client(member(0)).unwrap();
+        let is_served = || async {
+            let answer = client.lookup(transfer.id()).await?;
+            assert!(!matches!(answer, Answer::Rejected(_)), "{answer:?}");
+            ensure!(answer == Answer::Saved { snapshot: *snapshot }, "{answer:?}");
+            Ok(client.receipt(transfer.id()).await?)
+        };
+        let receipt = wait_for(Some(net.member(member(0))), is_served).await.unwrap();
+        assert_eq!(receipt.verify(&net.plan().manifests[0], None), Ok(*snapshot));
+    }
 }
 
 #[tokio::test]

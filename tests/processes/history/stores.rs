@@ -163,21 +163,25 @@ async fn a_new_disk_finds_a_store_that_is_mounted_late() {
 #[tokio::test]
 async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
     let table = |folder: &Path, machine| {
-        let store = folder.parent().unwrap().join("store");
+        let store = folder.with_file_name("store");
         fs::create_dir_all(&store).unwrap();
-        let limit = if machine == 2 { "keep_days = 1e-8" } else { "" };
-        format!("[history]\nfolder = {store:?}\n{limit}")
+        match machine {
+            2 => format!("[history]\nfolder = {store:?}\nkeep_days = 1e-8"),
+            _ => format!("[history]\nfolder = {:?}", folder.with_file_name("late")),
+        }
     };
     let mut pair = Pair::start_in(Spec { groups: [member(0)].into(), ..spec(2) }, table).await;
-    pair.trade_until(|pair| pair.left().len() >= 4).await;
-    let head = pair.net.plan().manifests[0].head_id();
-    let store = pair.net.folder(member(0)).with_file_name("store").join(head.to_string());
-    // It stores no part that a mate has stored first, so it is given one to delete.
+    let (at, head) = (pair.net.folder(member(0)), pair.net.plan().manifests[0].head_id());
+    let store = at.with_file_name("store").join(head.to_string());
     let (shared, own) = (store.join("member-0"), store.join("member-0-c"));
-    let first = files_in(&shared, ".part").into_iter().find(|path| starts_at_1(path)).unwrap();
-    fs::create_dir_all(&own).unwrap();
-    fs::copy(&first, own.join(name(&first))).unwrap();
-    pair.until(|| !files_in(&own, ".part").iter().any(|path| starts_at_1(path))).await;
+    let has_first = || files_in(&own, ".part").iter().any(|path| starts_at_1(path));
+    // It stores no part that a mate has stored first, so its mates get the store only after that.
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.until(has_first).await;
+    std::os::unix::fs::symlink("store", at.with_file_name("late")).unwrap();
+    pair.until(|| pair.has_first(0, ".stored")).await;
+    pair.trade_until(|pair| pair.left().len() >= 4).await;
+    pair.until(|| !has_first()).await;
     assert!(pair.left().iter().all(|name| shared.join(name).exists()));
 }
 
