@@ -91,7 +91,10 @@ impl From<Settings> for ConfigChange {
 pub fn run(mut args: Args, out: Output) -> anyhow::Result<()> {
     match args.control.take() {
         Some(control) => super::block_on(control.run(out)),
-        None => super::block_on(serve(server_options(args)?, out)),
+        None => {
+            headwater_http::listen_for_hangups()?;
+            super::block_on(serve(server_options(args)?, out))
+        }
     }
 }
 

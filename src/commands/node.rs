@@ -26,6 +26,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         out.result(&json!({ "head": head, "member": member, "warnings": warnings }), text);
         return Ok(());
     }
+    headwater_http::listen_for_hangups()?;
     out.start_logging();
     headwater_node::run(&args.config, super::stop_signal)
 }

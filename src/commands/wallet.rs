@@ -35,6 +35,9 @@ enum Action {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    if matches!(args.action, Action::Serve { check: false }) {
+        headwater_http::listen_for_hangups()?;
+    }
     let setup = Setup::load(&args.config)?;
     let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));

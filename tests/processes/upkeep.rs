@@ -192,3 +192,26 @@ async fn systemd_hears_whether_a_reload_worked() {
     let url = net.plan().member(member(0)).api_url();
     Client::new(&url, token.secret(), None).unwrap().manifest().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_hangup_ends_no_service_that_is_still_reading_its_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let (pipe, log) = (folder.path().join("pipe"), folder.path().join("log"));
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    for command in [
+        "node PIPE",
+        "wallet serve --config PIPE",
+        "watch --manifest PIPE --fuel-key none --data none",
+        "ledger --genesis PIPE --data none",
+    ] {
+        let command = command.replace("PIPE", pipe.to_str().unwrap());
+        let process = background(&command.split(' ').collect::<Vec<_>>(), &log);
+        // This returns once the service has opened it too.
+        let writer = std::fs::File::options().write(true).open(&pipe).unwrap();
+        process.signal(Signal::HUP);
+        drop(writer);
+        let ended = async || process.exit_status().ok_or_else(|| anyhow::anyhow!("it runs"));
+        // It goes on to find the file empty.
+        assert_eq!(wait_for(None, ended).await.unwrap().code(), Some(1), "{command}");
+    }
+}

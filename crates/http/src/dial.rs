@@ -17,7 +17,7 @@ pub fn client_builder(url: &str, ca_file: Option<&Path>) -> anyhow::Result<Clien
     let builder = reqwest::Client::builder()
         .http1_only()
         .redirect(redirect::Policy::none())
-        .dns_resolver(crate::names::Resolver)
+        .dns_resolver(crate::AddressOrder::default())
         .connect_timeout(CONNECT_TIMEOUT)
         // Below the server's, so that no request races with its closing.
         .pool_idle_timeout(IDLE_TIMEOUT / 2);

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
@@ -83,21 +84,45 @@ impl Names {
     }
 }
 
-pub(crate) struct Resolver;
+/// Which of a name's addresses a client tries first. By itself it takes the first that accepts a
+/// connection, even if that one then hangs up every time. Clones share the order.
+#[derive(Debug, Clone, Default)]
+pub struct AddressOrder(Arc<AtomicUsize>);
 
-impl Resolve for Resolver {
+impl AddressOrder {
+    /// If `attempt` fails, later connections begin at the next address.
+    pub async fn try_first<T, E>(
+        &self,
+        attempt: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let first = self.0.load(Relaxed);
+        // Attempts that fail together pass over one address only.
+        attempt
+            .await
+            .inspect_err(|_| _ = self.0.compare_exchange(first, first + 1, Relaxed, Relaxed))
+    }
+
+    fn arrange(&self, mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        let first = self.0.load(Relaxed).checked_rem(found.len()).unwrap_or(0);
+        found.rotate_left(first);
+        found
+    }
+}
+
+impl Resolve for AddressOrder {
     fn resolve(&self, name: Name) -> Resolving {
+        let order = self.clone();
         Box::pin(async move {
             // The client puts the URL's port in.
             let found = look_up(&format!("{}:0", name.as_str())).await?;
-            Ok(Box::new(found.into_iter()) as Addrs)
+            Ok(Box::new(order.arrange(found).into_iter()) as Addrs)
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::atomic::Ordering::SeqCst;
 
     use futures_util::FutureExt;
 
@@ -123,6 +148,25 @@ mod tests {
         }
         assert_eq!(NAMES.look_up("ledger:1").await.unwrap(), [FOUND]);
         assert!(HANGING.load(SeqCst) <= 40);
+    }
+
+    #[tokio::test]
+    async fn an_address_that_hangs_up_hides_the_next_for_one_attempt_only() {
+        let good = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = good.local_addr().unwrap().port();
+        let bad = tokio::net::TcpListener::bind(("127.0.0.2", port)).await.unwrap();
+        let found = [&bad, &good].map(|it| it.local_addr().unwrap()).to_vec();
+        tokio::spawn(async move { while bad.accept().await.is_ok() {} });
+        tokio::spawn(axum::serve(good, axum::Router::new()).into_future());
+
+        let order = AddressOrder::default();
+        let attempt = async || {
+            let builder = reqwest::Client::builder().no_proxy();
+            let http = builder.resolve_to_addrs("ledger", &order.arrange(found.clone())).build();
+            order.try_first(http.unwrap().get(format!("http://ledger:{port}")).send()).await.is_ok()
+        };
+        assert_eq!(tokio::join!(attempt(), attempt()), (false, false));
+        assert_eq!([attempt().await, attempt().await], [true, true]);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a service owes whoever runs it: reloading at SIGHUP, and signs of life for systemd.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Mutex, PoisonError};
 
 use axum::Router;
@@ -9,7 +10,9 @@ use headwater_files::{Readers, replace};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use sd_notify::NotifyState;
+use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use tracing::{info, warn};
 
 /// Names a file that gets each reload's failures, one a line. `systemctl reload` waits for it.
@@ -18,22 +21,50 @@ const REPORT_VARIABLE: &str = "HEADWATER_RELOAD_REPORT";
 type Reload = Box<dyn Fn() -> anyhow::Result<()> + Send>;
 
 static RELOADS: Mutex<Vec<(&str, Reload)>> = Mutex::new(Vec::new());
+static HAS_HUNG_UP: AtomicBool = AtomicBool::new(false);
+/// A SIGHUP came before some reload was listed, whose files may have been read before it.
+static MISSED: Notify = Notify::const_new();
 
-/// Runs `reload` at each SIGHUP. It must change nothing if it fails.
+/// From here on a SIGHUP does not end the process. A service calls it before it reads any file.
+pub fn listen_for_hangups() -> std::io::Result<()> {
+    static IS_LISTENING: Mutex<bool> = Mutex::new(false);
+    let mut is_listening = IS_LISTENING.lock().unwrap_or_else(PoisonError::into_inner);
+    if *is_listening {
+        return Ok(());
+    }
+    let runtime = Builder::new_current_thread().enable_io().build()?;
+    let mut hangups = {
+        let _inside = runtime.enter();
+        signal(SignalKind::hangup())?
+    };
+    std::thread::Builder::new().name("reload".into()).spawn(move || {
+        loop {
+            runtime.block_on(async {
+                tokio::select! { _ = hangups.recv() => {}, () = MISSED.notified() => {} }
+            });
+            HAS_HUNG_UP.store(true, SeqCst);
+            reload_all();
+        }
+    })?;
+    *is_listening = true;
+    Ok(())
+}
+
+/// Runs `reload` at each SIGHUP, and soon if one has come already. It must change nothing if it fails.
 pub fn on_hangup(
     what: &'static str,
     reload: impl Fn() -> anyhow::Result<()> + Send + 'static,
 ) -> std::io::Result<()> {
-    let mut reloads = RELOADS.lock().unwrap_or_else(PoisonError::into_inner);
-    if reloads.is_empty() {
-        let mut hangups = signal(SignalKind::hangup())?;
-        tokio::spawn(async move {
-            while hangups.recv().await.is_some() {
-                let _ = tokio::task::spawn_blocking(reload_all).await;
-            }
-        });
+    listen_for_hangups()?;
+    let runtime = Handle::current();
+    let reload = move || {
+        let _inside = runtime.enter();
+        reload()
+    };
+    RELOADS.lock().unwrap_or_else(PoisonError::into_inner).push((what, Box::new(reload)));
+    if HAS_HUNG_UP.load(SeqCst) {
+        MISSED.notify_one();
     }
-    reloads.push((what, Box::new(reload)));
     Ok(())
 }
 

@@ -40,7 +40,6 @@ impl Service {
         let accounts: BTreeMap<_, _> = accounts.collect();
         let (reloaded, remotes) = watch::channel(setup.remotes);
         let (path, head) = (setup.path.clone(), setup.head);
-        // First, as a SIGHUP with no handler would end the process.
         on_hangup("members, partner and webhook", move || {
             let new = reloaded.borrow().read_again(&path, head)?;
             reloaded.send_replace(new);
