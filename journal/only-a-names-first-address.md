@@ -9,3 +9,7 @@
 **Fix.** It goes on to the next address until a handshake succeeds.
 
 **Test.** `an_address_that_hangs_up_does_not_hide_the_next`.
+
+A model developer found the same in the URLs of the ledger and of a watchtower, whose client also keeps to the first address that connects. A request that fails now moves later connections to the next address.
+Taking turns at each connection would make half of them fail where the first address is the good one. A command that makes a single request still fails, as with a URL that is down.
+**Test.** `an_address_that_hangs_up_hides_the_next_for_one_attempt_only`.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
@@ -27,8 +26,8 @@ use serde::de::DeserializeOwned;
 
 use crate::endpoints::{Call, Endpoints, Way};
 use crate::wire::{
-    BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_WAIT_MS, MineRequest, RollbackRequest,
-    TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
+    BlocksQuery, EntriesQuery, InfoQuery, MAX_BLOCKS_BYTES, MAX_ENTRIES, MAX_WAIT_MS, MineRequest,
+    RollbackRequest, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -86,7 +85,7 @@ impl LedgerClient {
     /// Waits even for slow URLs, so that no later answer is behind any. For a caller that is in no
     /// hurry, and would be misled for good.
     pub async fn hear_every_url(&self) {
-        self.endpoints.ask_each_for_its_stamp(SLOW_URL_PATIENCE).await;
+        self.endpoints.ask_each_for_its_tip(SLOW_URL_PATIENCE).await;
     }
 
     /// Reads the `ca_file`, or the system's authorities, for all later connections of every clone.
@@ -160,21 +159,12 @@ impl LedgerClient {
         query: &ViewQuery,
         wait_past: Option<BlockRef>,
     ) -> Answer<(HeadView, Option<u64>)> {
-        let asked = &ViewParameters { version: Some(VIEW_VERSION), nonce: Some(rand::random()) };
         let (wait_ms, timeout) = self.poll_times();
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
-        let body = &Bytes::from(encode(&ViewRequest { query, wait_past, wait_ms }));
+        let request = &ViewRequest { query, wait_past, wait_ms };
         let wait = Duration::from_millis(wait_past.map_or(0, |_| wait_ms));
-        let view = self.endpoints.any(wait, |call| async move {
-            let request = call.request(Method::POST, "view").query(asked).timeout(timeout);
-            let reply = call.send_unchecked(request.body(body.clone())).await?;
-            let mut rest = &reply[..];
-            let view = HeadView::deserialize(&mut rest).map_err(|error| call.garbled(error))?;
-            call.check(Stamp::of(&view))?;
-            // A ledger before 0.7.0 says no age. Its view will still do for a dispute.
-            let age = decode::<TipAge>(rest).ok().filter(|age| Some(age.nonce) == asked.nonce);
-            Ok((view, age.and_then(|age| age.ms)))
-        });
+        let view =
+            self.endpoints.any(wait, |call| async move { call.view(request, timeout).await });
         let (view, age_ms) = view.await?;
         self.block_ms.store(view.block_ms, Relaxed);
         Ok((view, age_ms))
@@ -282,7 +272,12 @@ impl LedgerClient {
     /// Some blocks from height `from` up, and none only past the tip. If the first one's parent is
     /// not the block that the caller had before it, the ledger has rolled back.
     pub async fn blocks(&self, from: u64) -> Answer<Vec<Block>> {
-        self.ask(Method::GET, "blocks", |it| it.query(&BlocksQuery { from })).await
+        let ask = |call| {
+            let call = Call::taking(call, MAX_BLOCKS_BYTES);
+            let request = call.request(Method::GET, "blocks").query(&BlocksQuery { from });
+            async move { parse(&call, &call.send(request.timeout(REPLY_TIMEOUT)).await?) }
+        };
+        self.endpoints.any(Duration::ZERO, ask).await
     }
 
     pub async fn supply(&self) -> Answer<Supply> {

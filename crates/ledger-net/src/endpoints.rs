@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use headwater_format::{LedgerId, Transfer};
-use headwater_http::client_builder;
+use headwater_format::{
+    HeadId, HeadView, LedgerId, PublicKey, Transfer, ViewQuery, decode, encode,
+};
 use headwater_http::failover::{Cause, Failover, REPLY_TIMEOUT};
+use headwater_http::{AddressOrder, ReadError, client_builder, read_reply};
 use headwater_lookout::Stamp;
 use parking_lot::{Mutex, RwLock};
 use reqwest::{Method, RequestBuilder};
@@ -17,12 +19,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::wire::ErrorBody;
+use crate::wire::{ErrorBody, MAX_REPLY_BYTES, TipAge, VIEW_VERSION, ViewParameters, ViewRequest};
 use crate::{LedgerError, ledger_thread};
 
 const MAX_ENDPOINTS: usize = 8;
-/// How long a first question waits for the other endpoints, once one has answered.
+/// How long a first question waits for the other endpoints, once one has shown a young tip.
 const SURVEY_GRACE: Duration = Duration::from_secs(3);
+const YOUNG_TIP_BLOCKS: u64 = 2;
 /// For a client that runs on, and does not follow every endpoint anyway.
 const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -52,14 +55,19 @@ pub(crate) enum Way {
 struct Endpoint {
     url: String,
     ca_file: Option<PathBuf>,
+    addresses: AddressOrder,
     /// One for each [`Way`].
     http: RwLock<[reqwest::Client; 3]>,
     /// A dispute for which no connection could be made.
     stranded: Mutex<Option<Arc<Transfer>>>,
 }
 
-fn http_clients(url: &str, ca_file: Option<&Path>) -> anyhow::Result<[reqwest::Client; 3]> {
-    let builder = || client_builder(url, ca_file);
+fn http_clients(
+    url: &str,
+    ca_file: Option<&Path>,
+    addresses: &AddressOrder,
+) -> anyhow::Result<[reqwest::Client; 3]> {
+    let builder = || client_builder(url, ca_file).map(|it| it.dns_resolver(addresses.clone()));
     Ok([builder()?.build()?, builder()?.build()?, builder()?.pool_max_idle_per_host(0).build()?])
 }
 
@@ -79,6 +87,7 @@ pub(crate) struct Call<'a> {
     place: usize,
     /// As of before the request, so that a slow reply is not taken for a lagging endpoint.
     least: Option<Stamp>,
+    most_bytes: usize,
 }
 
 impl Endpoints {
@@ -86,10 +95,12 @@ impl Endpoints {
         let urls: Vec<_> = urls.split(',').map(str::trim).collect();
         anyhow::ensure!(urls.len() <= MAX_ENDPOINTS, "give at most {MAX_ENDPOINTS} ledger URLs");
         let endpoint = |url: &str| {
+            let addresses = AddressOrder::default();
             Ok(Endpoint {
                 url: url.trim_end_matches('/').into(),
                 ca_file: ca_file.map(Path::to_owned),
-                http: http_clients(url, ca_file)?.into(),
+                http: http_clients(url, ca_file, &addresses)?.into(),
+                addresses,
                 stranded: Mutex::default(),
             })
         };
@@ -100,7 +111,8 @@ impl Endpoints {
 
     /// Changes nothing if it fails.
     pub fn read_authorities_again(&self) -> anyhow::Result<()> {
-        let built = self.all.iter().map(|it| http_clients(&it.url, it.ca_file.as_deref()));
+        let built =
+            self.all.iter().map(|it| http_clients(&it.url, it.ca_file.as_deref(), &it.addresses));
         for (http, endpoint) in built.collect::<Result<Vec<_>, _>>()?.into_iter().zip(&*self.all) {
             *endpoint.http.write() = http;
         }
@@ -143,17 +155,22 @@ impl Endpoints {
         if expected.begins_survey() {
             let all = self.by(Way::Fresh);
             ledger_thread().spawn(async move {
-                all.ask_each_for_its_stamp(SURVEY_GRACE).await;
+                all.ask_each_for_its_tip(SURVEY_GRACE).await;
                 expected.has_survey.send_replace(true);
             });
         }
         let _ = has_survey.wait_for(|has| *has).await;
     }
 
-    pub async fn ask_each_for_its_stamp(&self, grace: Duration) {
+    /// Returns once all have answered or failed, or `grace` after one has shown a young tip.
+    pub async fn ask_each_for_its_tip(&self, grace: Duration) {
         let ask = async |endpoint: Self| {
-            let call = endpoint.first();
-            call.send(call.request(Method::GET, "info").timeout(REPLY_TIMEOUT)).await.is_ok()
+            let (head, fuel) = (HeadId::default(), PublicKey([0; 32]));
+            let query = ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
+            let request = ViewRequest { query, wait_past: None, wait_ms: 0 };
+            endpoint.first().view(&request, REPLY_TIMEOUT).await.is_ok_and(|(view, age_ms)| {
+                age_ms.is_some_and(|ms| ms / YOUNG_TIP_BLOCKS < view.block_ms)
+            })
         };
         let mut answers: JoinSet<_> = self.each().map(ask).collect();
         while answers.join_next().await.is_some_and(|answer| !answer.unwrap_or(false)) {}
@@ -184,7 +201,7 @@ impl Endpoints {
     }
 
     fn call(&self, place: usize) -> Call<'_> {
-        Call { endpoints: self, place, least: self.least() }
+        Call { endpoints: self, place, least: self.least(), most_bytes: MAX_REPLY_BYTES }
     }
 }
 
@@ -208,6 +225,28 @@ impl<'a> Call<'a> {
         http.request(method, format!("{}/v1/{path}", self.url()))
     }
 
+    /// For a reply that may be longer than others.
+    pub fn taking(self, most_bytes: usize) -> Self {
+        Self { most_bytes, ..self }
+    }
+
+    /// With its tip's age in ms, if the endpoint has said that in answer to this very call.
+    pub async fn view(
+        &self,
+        request: &ViewRequest,
+        timeout: Duration,
+    ) -> Result<(HeadView, Option<u64>), LedgerError> {
+        let asked = ViewParameters { version: Some(VIEW_VERSION), nonce: Some(rand::random()) };
+        let request = self.request(Method::POST, "view").query(&asked).body(encode(request));
+        let reply = self.send_unchecked(request.timeout(timeout)).await?;
+        let mut rest = &reply[..];
+        let view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
+        self.check(Stamp::of(&view))?;
+        // A ledger before 0.7.0 says no age. Its view will still do for a dispute.
+        let age = decode::<TipAge>(rest).ok().filter(|age| Some(age.nonce) == asked.nonce);
+        Ok((view, age.and_then(|age| age.ms)))
+    }
+
     pub fn stranded(&self) -> &'a Mutex<Option<Arc<Transfer>>> {
         &self.endpoints.all[self.place].stranded
     }
@@ -223,13 +262,16 @@ impl<'a> Call<'a> {
         Ok(reply.slice_ref(rest))
     }
 
-    /// For replies that say themselves whose they are. The caller must [`Self::check`] that.
+    /// For replies that have no stamp.
     pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
-        let unreachable =
-            |error: reqwest::Error| self.unreachable(anyhow::Error::from(error).root_cause());
-        let response = request.send().await.map_err(unreachable)?;
+        let unreachable = |error: anyhow::Error| self.unreachable(error.root_cause());
+        let response = self.endpoints.all[self.place].addresses.try_first(request.send()).await;
+        let response = response.map_err(|error| unreachable(error.into()))?;
         let status = response.status();
-        let body = response.bytes().await.map_err(unreachable)?;
+        let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
+            ReadError::TooLong => self.garbled("its reply is too long"),
+            ReadError::Broken(error) => unreachable(error),
+        })?;
         if status.is_success() {
             return Ok(body);
         }
@@ -240,7 +282,7 @@ impl<'a> Call<'a> {
         Err(LedgerError::Failed { status: status.as_u16(), message })
     }
 
-    pub fn check(&self, stamp: Stamp) -> Result<(), LedgerError> {
+    fn check(&self, stamp: Stamp) -> Result<(), LedgerError> {
         let Some((least, expected)) = self.least.zip(self.endpoints.expected.as_ref()) else {
             return Ok(());
         };

@@ -10,6 +10,10 @@ use serde_with::{DisplayFromStr, serde_as};
 pub(crate) const MAX_WAIT_MS: u64 = 25_000;
 /// The most entries in one request or answer.
 pub(crate) const MAX_ENTRIES: usize = 10_000;
+/// Several times the longest view, or page of entries.
+pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
+/// A page ends with a whole block. That is over 10,000 of the largest transactions.
+pub(crate) const MAX_BLOCKS_BYTES: usize = 1 << 30;
 pub(crate) const VIEW_VERSION: u8 = 2;
 pub(crate) const MAX_MINED_BLOCKS: u64 = 10_000;
 

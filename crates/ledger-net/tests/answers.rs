@@ -85,23 +85,55 @@ async fn blocks_stay_readable_though_a_head_pays_a_key_that_anyone_could_sign_fo
     assert!(ledger.client.head(head.id).await.unwrap().is_some());
 }
 
-#[tokio::test]
-async fn a_caller_that_is_in_no_hurry_waits_for_a_slow_url() {
-    let (stuck, current) = (Running::new().await, Running::new().await);
-    current.admin.mine(50).await.unwrap();
-    let slow = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let urls = format!("{},http://{}", stuck.client.url(), slow.local_addr().unwrap());
-    let far = current.client.url().replace("http://", "");
+/// A URL that passes nothing on until it is opened.
+async fn behind_a_gate(ledger: &Running) -> (String, tokio::sync::watch::Sender<bool>) {
+    let gate = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", gate.local_addr().unwrap());
+    let far = ledger.client.url().replace("http://", "");
     let (open, is_open) = tokio::sync::watch::channel(false);
     tokio::spawn(async move {
-        while let Ok((mut near, _)) = slow.accept().await {
+        while let Ok((mut near, _)) = gate.accept().await {
             is_open.clone().wait_for(|is| *is).await.map(drop).unwrap();
             let mut far = tokio::net::TcpStream::connect(&far).await.unwrap();
             tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
         }
     });
+    (url, open)
+}
+
+#[tokio::test]
+async fn a_caller_that_is_in_no_hurry_waits_for_a_slow_url() {
+    let (stuck, current) = (Running::new().await, Running::new().await);
+    stuck.admin.mine(1).await.unwrap();
+    current.admin.mine(50).await.unwrap();
+    let (slow, open) = behind_a_gate(&current).await;
+    let urls = format!("{},{slow}", stuck.client.url());
     let client = LedgerClient::new(&urls, None).unwrap().as_found().await.unwrap();
-    assert_eq!(client.info().await.unwrap().height, 0);
+    assert_eq!(client.info().await.unwrap().height, 1);
     tokio::join!(client.hear_every_url(), async { open.send_replace(true) });
     assert_eq!(client.info().await.unwrap().height, 50);
+}
+
+#[tokio::test]
+async fn a_url_with_no_young_tip_cuts_no_wait_for_a_slow_one_short() {
+    let (stuck, current) = (Running::new().await, Running::new().await);
+    current.admin.mine(50).await.unwrap();
+    let (slow, open) = behind_a_gate(&current).await;
+    let urls = format!("{},{slow}", stuck.client.url());
+    let client = LedgerClient::new(&urls, None).unwrap().as_found().await.unwrap();
+    let (info, _) = tokio::join!(client.info(), async {
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        open.send_replace(true)
+    });
+    assert_eq!(info.unwrap().height, 50);
+}
+
+#[tokio::test]
+async fn a_reply_that_no_ledger_would_give_is_not_read_to_its_end() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let huge = axum::Router::new().fallback(async || vec![b' '; 64 << 20]);
+    tokio::spawn(axum::serve(listener, huge).into_future());
+    let error = LedgerClient::new(&url, None).unwrap().info().await.unwrap_err();
+    assert!(error.to_string().contains("reply is too long"), "{error}");
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::{SinkExt, StreamExt};
 use headwater_format::{Certificate, decode, encode};
 use headwater_http::websocket::{self, Message, Socket};
-use headwater_http::{ReadError, read_reply};
+use headwater_http::{AddressOrder, ReadError, read_reply};
 use headwater_marks::{Contact, Reply};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -19,6 +19,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct TowerClient {
     http: reqwest::Client,
+    addresses: AddressOrder,
     url: String,
     token: String,
 }
@@ -26,8 +27,24 @@ pub struct TowerClient {
 impl TowerClient {
     /// For an `https` URL, `ca_file` is trusted instead of the system's authorities.
     pub fn new(url: &str, token: &str, ca_file: Option<&Path>) -> Result<Self> {
-        let http = headwater_http::client_builder(url, ca_file)?.timeout(REPLY_TIMEOUT).build()?;
-        Ok(Self { http, url: url.trim_end_matches('/').into(), token: token.trim().into() })
+        Self::at(AddressOrder::default(), url, token, ca_file)
+    }
+
+    /// For a caller that makes a client for each attempt, and keeps `addresses` between them.
+    pub fn at(
+        addresses: AddressOrder,
+        url: &str,
+        token: &str,
+        ca_file: Option<&Path>,
+    ) -> Result<Self> {
+        let builder = headwater_http::client_builder(url, ca_file)?.dns_resolver(addresses.clone());
+        let http = builder.timeout(REPLY_TIMEOUT).build()?;
+        Ok(Self {
+            http,
+            addresses,
+            url: url.trim_end_matches('/').into(),
+            token: token.trim().into(),
+        })
     }
 
     /// The watchtower's highest certificate. The caller must verify it.
@@ -51,7 +68,8 @@ impl TowerClient {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| self.silent(error))?;
+        let response = self.addresses.try_first(request.send()).await;
+        let response = response.map_err(|error| self.silent(error))?;
         match (response.status(), &self.url) {
             (StatusCode::NOT_FOUND, url) => {
                 bail!("{url} is not a watchtower of this version: check the URL, or upgrade it")
