@@ -14,4 +14,8 @@ Fourteen blocks is the latest that outlasts any one rollback (`what_is_shown_wit
 Contesting whenever the payout would rise lets a liar drain the fuel by single units. Giving the extra turns only to a node that knows of its loss would miss one on an old backup.
 **Cost:** liars can make a member pay three fees of its reserve of twelve, where it was one. A contest in the last turn has little room for rollbacks.
 
+That left a certificate which came with 13 to 4 blocks left to the last turn, where a rollback of two blocks erased it. A model developer added one rule: in those blocks, one that gains the member more than the fee goes out at once.
+A liar then pays the member more than it burns. Fuel for the last turn, the `Settle` and pages is kept (`a_late_certificate_that_gains_more_than_its_fee_waits_for_no_turn`).
+No rule can outlast a rollback that is as deep as the blocks that were left, as its replacement ends the window. A watchtower does not know its member, and keeps the three turns.
+
 **Test.** `a_liars_certificate_does_not_use_up_the_turn_of_a_later_and_honest_one`. The test that allowed one contest now allows exactly these three.

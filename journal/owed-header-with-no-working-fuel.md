@@ -12,3 +12,4 @@
 
 **No fix exists** for a lone node with no watchtower that loses its disk while all its peers collude, or that starts on a backup which they keep it from noticing. All that is left of the lost
 snapshots is then in the liars' hands, and the node's view is the same as if those had never been saved.
+An object store or an archive may have a later certificate than the node's kit, which narrows the loss. It cannot end it, as no `saved` waits for either.

@@ -17,6 +17,10 @@ use crate::offering::{Job, Offering};
 const SHOWN_TURNS: usize = 3;
 /// The last turn leaves a block to spare.
 const LAST_TURN_BLOCKS: u64 = 3;
+/// The latest turn that outlasts any one rollback.
+const SAFE_TURN_BLOCKS: u64 = UNBROKEN_RUN_BLOCKS + 1;
+/// A contest between turns needs its own fee, the last turn's, and one for pages.
+const FEES_BETWEEN_TURNS: u64 = 3;
 
 /// The number of the first contest of some kind that this guard offered.
 #[derive(Default, Clone, Copy)]
@@ -74,21 +78,41 @@ impl Disputes {
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
             (&mut self.own, is_due)
         } else {
-            let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger))?;
             let terms = &context.manifest.terms;
             let is_time: [_; SHOWN_TURNS] = [
                 terms.is_second_half(blocks_left),
-                // The latest that outlasts any one rollback.
-                blocks_left <= UNBROKEN_RUN_BLOCKS + 1,
+                blocks_left <= SAFE_TURN_BLOCKS,
                 blocks_left <= LAST_TURN_BLOCKS,
             ];
-            (&mut self.shown[turn], can_spare && is_time[turn])
+            let turn = self.shown.iter().position(|it| !it.is_on_chain(on_ledger));
+            let Some(turn) = turn.filter(|&turn| is_time[turn]) else {
+                // From here on, each block of waiting lets a shallower rollback erase the contest.
+                let is_due = blocks_left < SAFE_TURN_BLOCKS
+                    && pays_for_itself(certificate, on_ledger, context, offering);
+                return is_due.then(|| Operation::Contest { certificate: certificate.clone() });
+            };
+            (&mut self.shown[turn], can_spare)
         };
         is_due.then(|| {
             first.0.get_or_insert(certificate.number());
             Operation::Contest { certificate: certificate.clone() }
         })
     }
+}
+
+/// Whether a contest would gain the member more than its fee, so that no liar can drain it that way.
+fn pays_for_itself(
+    certificate: &Certificate,
+    on_ledger: &HeadOnLedger,
+    context: &Context,
+    offering: &Offering,
+) -> bool {
+    let member = offering.closer().and_then(|key| context.manifest.member_closing_with(&key));
+    let total = |it: &Certificate| it.header.member_totals.get(member?).copied();
+    let totals = total(certificate).zip(total(&on_ledger.certificate));
+    let fee = context.fees.dispute_fee;
+    totals.is_some_and(|(new, old)| new.saturating_sub(old) > fee)
+        && offering.can_spare(Job::Dispute, &context.fuel, fee.saturating_mul(FEES_BETWEEN_TURNS))
 }
 
 /// If it is enough, each dispute that remains can be built: one may spend every entry of the view.

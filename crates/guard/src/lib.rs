@@ -37,8 +37,8 @@ pub struct Knowledge<'a> {
     /// The highest certificate on disk.
     pub best: Option<&'a Certificate>,
     /// The highest that the owner had before the close, or has from its own disk, group or
-    /// watchtower. It is contested with at once. A higher `best` gets three contests at most,
-    /// from mid-window on.
+    /// watchtower. It is contested with at once. A higher `best` gets three contests from
+    /// mid-window on, and more at the window's end if each gains the owner over a fee.
     pub own: Option<&'a Certificate>,
     /// Certificate 0, to open the head again if its opening is erased. While `best` is number 0,
     /// that will do.

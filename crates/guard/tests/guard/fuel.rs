@@ -262,6 +262,47 @@ fn what_is_shown_with_fourteen_blocks_left_outlasts_a_rollback_at_the_windows_en
     world.assert_all_paid_by_best();
 }
 
+/// Liars use up each turn as it comes. A certificate that is worth over a fee comes with `blocks_left`.
+fn show_a_gain_late(blocks_left: u64) -> World {
+    let mut world = alone_with(&only_the_reserve());
+    world.heads[0].members[1].own = Some(world.heads[0].best.clone());
+    close_on_best(&mut world);
+    for _ in 0..WINDOW - blocks_left {
+        world.heads[0].certify();
+        world.step();
+    }
+    world.heads[0].script.pay(0, 1, testkit::terms().dispute_fee + 1);
+    world.heads[0].certify();
+    world
+}
+
+#[test]
+fn a_late_certificate_that_gains_more_than_its_fee_waits_for_no_turn() {
+    for blocks_left in 4..=13 {
+        let mut world = show_a_gain_late(blocks_left);
+        world.run(blocks_left - 2);
+        // All but the block that could have had its contest.
+        let mut rollback = Rollback::new(blocks_left - 3, Erased::Drop);
+        rollback.fork.push(Vec::new());
+        world.ledger.roll_back(&rollback).unwrap();
+        world.ledger.mine();
+        world.run_until(WINDOW, World::are_all_settled);
+        world.assert_all_paid_by_best();
+    }
+}
+
+#[test]
+fn gains_that_are_shown_one_by_one_leave_fuel_for_the_last_turn_and_the_settle() {
+    let mut world = show_a_gain_late(13);
+    for _ in 0..10 {
+        world.step();
+        world.heads[0].script.pay(0, 1, testkit::terms().dispute_fee + 1);
+        world.heads[0].certify();
+    }
+    world.run_until(WINDOW, World::are_all_settled);
+    world.assert_all_paid_by_best();
+}
+
 #[test]
 fn small_entries_are_merged_for_a_contest_through_a_cheap_flood() {
     let mut world = alone_with(&[testkit::terms().dispute_fee / 100; 600]);
