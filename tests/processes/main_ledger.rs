@@ -141,3 +141,26 @@ async fn no_deposit_is_prepared_from_an_address_of_another_head() -> Result<()> 
     assert!(result_of(&net, prepare).await.unwrap_err().contains("--from"));
     Ok(())
 }
+
+#[tokio::test]
+async fn resuming_prepares_no_new_deposit() -> Result<()> {
+    let net = with_money().await?;
+    let (plan, from, folder) = (net.plan(), net.address(member(0)), net.folder(member(0)));
+    let (node, ledger) = (plan.member(member(0)).api_url(), plan.ledger_url());
+    let prepare = format!(
+        "deposit 5000 --from {from} --prepare deposit.json --url {node} --token-file token --ledger {ledger}"
+    );
+    crate::support::assert_fails(&folder, &format!("{prepare} --resume"), "nothing to resume");
+    assert!(!folder.join("deposit.json").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_frozen_ledger_is_held_to_a_deposits_timeout() -> Result<()> {
+    let net = with_money().await?;
+    net.ledger().context("it is local")?.pause();
+    let node = net.plan().member(member(0)).api_url();
+    let error = result_of(&net, deposit(&net, "5000 --timeout 1", &node)).await.unwrap_err();
+    assert!(error.contains("has not answered in time"), "{error}");
+    Ok(())
+}

@@ -53,7 +53,7 @@ pub struct PayerArgs {
     pub(super) id: Option<String>,
     /// Take up the like payment with no id that an earlier run left unfinished, however long ago.
     #[arg(long, conflicts_with = "id")]
-    resume: bool,
+    pub resume: bool,
     /// When a payment with an id was first tried. Needed only if members have dropped old history.
     #[arg(long, value_name = "TIME")]
     pub(super) created_at: Option<Time>,

@@ -2,7 +2,7 @@ mod purse;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
@@ -10,12 +10,14 @@ use headwater_format::{
 };
 use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views};
 use serde_json::json;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Duration, Instant, timeout_at};
 
 use super::client::{NodeArgs, PayerArgs, amount};
 use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{Own, Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
+
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
 ///
@@ -55,7 +57,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     super::block_on(async {
         match (args.recover, &args.prepare) {
             (Some(id), _) => recover(&args, id, out).await,
-            (None, Some(file)) => prepare(&args, file, out).await,
+            (None, Some(file)) => {
+                in_time(args.payer.ledger_deadline(), prepare(&args, file, out)).await
+            }
             (None, None) => deposit(&args, out).await,
         }
     })
@@ -96,8 +100,9 @@ impl Order {
     ) -> Result<Option<Transfer>> {
         let recalled = journal.recall()?.map(|signed| signed.transfer);
         let Some(id) = payer.id() else { return Ok(recalled) };
-        // Another journal may have made the deposit since this one's died.
+        // Another journal may have made the deposit, while this one's was unsent or dead.
         if let Some(recalled) = &recalled
+            && self.purse.is_made(recalled.id()).await?
             && !self.purse.is_dead(recalled, view).await?
         {
             return Ok(Some(recalled.clone()));
@@ -149,34 +154,47 @@ impl Order {
     }
 }
 
+/// Holds the calls before a deposit is followed to `--timeout`. With none to spare, they get a try.
+async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -> Result<T> {
+    let answer = timeout_at(deadline.max(Instant::now() + LEAST_PATIENCE), calls).await;
+    answer.ok().context(
+        "the main ledger has not answered in time; run the same command again, which cannot deposit twice",
+    )?
+}
+
 async fn deposit(args: &Args, out: Output) -> Result<()> {
     let (key, from) = args.payer.signer()?;
     let order = Order::new(args, Some(key), from).await?;
+    let (transfer, journal) =
+        in_time(args.payer.ledger_deadline(), begin(args, &order, out)).await?;
+    order.finish(&transfer, Some(journal), args.payer.ledger_deadline(), out).await
+}
+
+async fn begin(args: &Args, order: &Order, out: Output) -> Result<(Transfer, Journal)> {
     let (purse, view) = (&order.purse, order.purse.look().await?);
     let journal = order.journal(&args.payer)?;
-    let (transfer, journal) = match order.earlier(&args.payer, &journal, &view).await? {
-        Some(transfer) => {
-            out.progress("an earlier run signed this deposit: following that one");
-            // That run may have only prepared it.
-            (purse.signed(transfer), journal)
-        }
-        None => {
-            let tip = view.tip.height;
-            let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
-            let locking = async {
-                let draft = purse
-                    .draft(&order.manifest, order.entry, heights, args.payer.id(), &view)
-                    .await?;
-                purse.lock(purse.signed(draft), journal).await
-            };
-            locking.await.context("nothing was deposited")?
-        }
+    if let Some(transfer) = order.earlier(&args.payer, &journal, &view).await? {
+        out.progress("an earlier run signed this deposit: following that one");
+        // That run may have only prepared it.
+        return Ok((purse.signed(transfer), journal));
+    }
+    let tip = view.tip.height;
+    let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
+    let locking = async {
+        let draft =
+            purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await?;
+        purse.lock(purse.signed(draft), journal).await
     };
-    order.finish(&transfer, Some(journal), args.payer.ledger_deadline(), out).await
+    locking.await.context("nothing was deposited")
 }
 
 /// An id keeps its one transaction until that is proven dead, so any of its files may be sent.
 async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
+    ensure!(
+        !args.payer.resume,
+        "this run did nothing: with no id a prepared deposit is a new one, so there is nothing to \
+         resume. Send the earlier file again, or leave out --prepare to finish an earlier run"
+    );
     let from = args.payer.address()?;
     let order = Order::new(args, None, from).await?;
     let (purse, view) = (&order.purse, order.purse.look().await?);
@@ -211,19 +229,32 @@ pub async fn send(
     out: Output,
 ) -> Result<()> {
     let purse = Purse::new(Views::new(ledger, &manifest, from.owner), None, from, None);
-    if let Err(refusal @ LedgerError::Refused(_)) = purse.ledger().offer(transfer).await
-        && !purse.is_made(transfer.id()).await?
-    {
-        let last = transfer.body.valid_until.unwrap_or(u64::MAX);
-        bail!(
-            "{refusal}. Send it again if that can be mended, or else prepare it again once block \
-             {last}, its last, is final"
-        );
-    }
+    let offering = async {
+        purse.check_id_unused(transfer).await.context("nothing was deposited")?;
+        if let Err(refusal @ LedgerError::Refused(_)) = purse.ledger().offer(transfer).await
+            && !purse.is_made(transfer.id()).await?
+        {
+            let last = transfer.body.valid_until.unwrap_or(u64::MAX);
+            bail!(
+                "{refusal}. Send it again if that can be mended, or else prepare it again once block \
+                 {last}, its last, is final"
+            );
+        }
+        Ok(())
+    };
+    in_time(deadline, offering).await?;
     Order { client, manifest, purse, entry }.finish(transfer, None, deadline, out).await
 }
 
 async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
+    let mut purse = in_time(args.payer.ledger_deadline(), begin_recovery(args, id)).await?;
+    let stage = timeout_at(args.payer.ledger_deadline(), purse.follow(id, None, out)).await;
+    let stage = stage.ok().context("the refund is not final yet: run the same command again")?;
+    out.result(&json!({ "id": id, "stage": stage }), describe(stage));
+    Ok(())
+}
+
+async fn begin_recovery(args: &Args, id: DepositId) -> Result<Purse> {
     let ((key, address), ledger) = (args.payer.signer()?, args.payer.ledger.client()?);
     // With no manifest to name it, the ledger is the one that has the deposit.
     let info = ledger.info().await?;
@@ -231,7 +262,7 @@ async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
     let found = ledger.expecting(least).deposit(id).await?;
     let found = found.context("the main ledger has no such deposit: check the id")?;
     let views = Views::of_head(&ledger, least, found.deposit.head, key.public());
-    let mut purse = Purse::new(views, Some(key), address, args.fee);
+    let purse = Purse::new(views, Some(key), address, args.fee);
     match found.state {
         DepositState::Open => {
             _ = purse.offer_recovery(id, &found.deposit, args.fee, &purse.look().await?).await?
@@ -240,8 +271,5 @@ async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
         DepositState::Absorbed { .. } => bail!("the head has taken it: withdraw it, or exit"),
         DepositState::Dropped => bail!("a rollback erased that deposit: it locks nothing"),
     }
-    let stage = timeout_at(args.payer.ledger_deadline(), purse.follow(id, None, out)).await;
-    let stage = stage.ok().context("the refund is not final yet: run the same command again")?;
-    out.result(&json!({ "id": id, "stage": stage }), describe(stage));
-    Ok(())
+    Ok(purse)
 }

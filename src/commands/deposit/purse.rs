@@ -109,6 +109,23 @@ impl Purse {
         Ok(None)
     }
 
+    /// Fails if the ledger lacks this transfer, and has another that may be credited under its id.
+    pub async fn check_id_unused(&self, transfer: &Transfer) -> Result<()> {
+        let last = transfer.witnesses.last().map(|witness| witness.key);
+        let Some(tag) = last.filter(|key| !self.address.is_spendable_by(key)) else {
+            return Ok(());
+        };
+        let tagged = self.ledger().tagged_deposits(&self.address, tag).await;
+        let tagged = tagged.context("cannot check whether its id was used before")?;
+        if tagged.iter().all(|other| other.id() != transfer.id()) {
+            for other in tagged {
+                let is_dead = self.is_dead(&other, &self.look().await?).await?;
+                ensure!(is_dead, "its id has been used since, by the deposit {}", other.id());
+            }
+        }
+        Ok(())
+    }
+
     /// Unchanged if the key is offline.
     pub fn signed(&self, mut transfer: Transfer) -> Transfer {
         self.key.iter().for_each(|key| add_witness(&mut transfer, key));
@@ -259,7 +276,10 @@ impl Purse {
                 Some(own) if has_expired(own.transfer, view) => {
                     return Ok(Step::Ends(DepositStage::NotOnLedger));
                 }
-                Some(own) => _ = self.ledger().offer(own.transfer).await?,
+                Some(own) => {
+                    self.check_id_unused(own.transfer).await?;
+                    self.ledger().offer(own.transfer).await?;
+                }
                 None => {}
             }
             return Ok(Step::Waits(DepositStage::NotOnLedger));

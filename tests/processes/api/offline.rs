@@ -110,6 +110,31 @@ async fn a_sweep_is_signed_offline_and_outlasts_entries_that_are_spent_meanwhile
 }
 
 #[tokio::test]
+async fn a_prepared_deposit_adds_nothing_once_another_journal_has_used_its_id() {
+    let net = Net::funded(spec(2)).await;
+    let Shell { folder, node, ledger, payer } = Shell::at(&net, 0);
+    let (funds, desk) = (net.address(member(0)), account(&net, "desk"));
+    let deposit = format!("deposit 5000 --to {desk} --id a {ledger}");
+    let prepare =
+        |file| format!("{deposit} --journal books --from {funds} --prepare {file} {node}");
+    let grant = async |amount| {
+        let entry = headwater_format::Entry { amount, address: funds };
+        net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap()
+    };
+    grant(20_000).await;
+    run(&folder, &prepare("1.json"));
+    // The second spends another entry.
+    grant(6_000).await;
+    let made = run(&folder, &format!("{deposit} {payer}"));
+    sign(&folder, "1.json");
+    assert_fails(&folder, &format!("send 1.json {node} {ledger}"), "its id has been used");
+    run(&folder, &prepare("2.json"));
+    assert_eq!(run(&folder, &format!("send 2.json {node} {ledger}")), made);
+    assert_eq!(run(&folder, &format!("{deposit} --journal books {payer}")), made);
+    assert_eq!(balance(&net, desk).await, 5000);
+}
+
+#[tokio::test]
 async fn a_deposit_is_signed_offline_and_made_once_for_its_id() {
     let net = Net::funded(spec(2)).await;
     let Shell { folder, node, ledger, payer } = Shell::at(&net, 0);
