@@ -1,16 +1,19 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Result;
 use headwater_files::{Readers, read_key, read_manifest, write_new};
 use headwater_format::{HeadId, SecretKey, hash_of};
-use headwater_http::{TlsFiles, Token, on_hangup};
+use headwater_http::{TlsFiles, Token, listen_for_hangups, on_hangup};
 use headwater_tower::{Tower, TowerConfig};
 use serde_json::json;
 use tokio::sync::watch;
 
 use super::client::LedgerArgs;
 use crate::output::Output;
+
+const TOKEN_RETRY: Duration = Duration::from_secs(1);
 
 /// Run a watchtower: it keeps a member's newest certificate, and contests and settles alone.
 ///
@@ -44,13 +47,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    listen_for_hangups()?;
     out.start_logging();
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
     let is_default = args.token_file.is_none();
     let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
-    let (replace_token, token) = watch::channel(match is_default && !token_file.exists() {
-        true => make_token(&token_file, &fuel_key, manifest.head_id())?,
-        false => Token::read(&token_file)?,
+    let (current, token) = watch::channel(match is_default {
+        true => default_token(&token_file, &fuel_key, manifest.head_id()),
+        false => Some(Token::read(&token_file)?),
     });
     let tls = args
         .tls_certificate
@@ -69,12 +73,22 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
     super::block_on(async {
         let shutdown = super::stop_signal()?;
-        let file = token_file.clone();
-        on_hangup("the token", move || {
+        let (file, has_token) = (token_file.clone(), current.borrow().is_some());
+        let reload = move || {
             let new = Token::read(&file)?;
-            replace_token.send_if_modified(|old| std::mem::replace(old, new).id() != old.id());
+            let id = Some(new.id());
+            current.send_if_modified(|old| old.replace(new).map(|old| old.id()) != id);
             Ok(())
-        })?;
+        };
+        if !has_token {
+            let reload = reload.clone();
+            std::thread::Builder::new().spawn(move || {
+                while reload().is_err() {
+                    std::thread::sleep(TOKEN_RETRY);
+                }
+            })?;
+        }
+        on_hangup("the token", reload)?;
         on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
         let tower = Tower::bind(config).await?;
         let (url, token_file) = (tower.url(), token_file.display().to_string());
@@ -84,6 +98,19 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         );
         tower.run(shutdown).await
     })
+}
+
+/// A contest needs no token, so damage in the data folder must not end the process. The fuel key's
+/// token is no stand-in for one that cannot be read: it may have been revoked.
+fn default_token(path: &Path, fuel_key: &SecretKey, head: HeadId) -> Option<Token> {
+    let token = match path.try_exists() {
+        Ok(false) => make_token(path, fuel_key, head),
+        _ => Token::read(path),
+    };
+    let complain = |error: &anyhow::Error| {
+        tracing::error!("the watchtower guards, but lets nobody in until it has a token: {error:#}")
+    };
+    token.inspect_err(complain).ok()
 }
 
 /// The fuel key outlives the data folder. So a watchtower that returns on an empty disk has the

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, Transfer, ViewQuery};
+use headwater_format::{Answer, Certificate, Transfer, ViewQuery};
 use headwater_lookout::Sighting;
 use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
@@ -49,6 +49,8 @@ pub enum Event {
         records: u64,
     },
     LogFailed(String),
+    /// The best certificate in the data folder, which errors may have hidden at the start.
+    FoundOnDisk(Arc<Certificate>),
     Done(Done),
     Tower(Box<TowerReply>),
     /// The connection to the watchtower has failed. The shell keeps trying.

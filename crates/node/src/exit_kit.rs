@@ -1,10 +1,11 @@
 //! Keeps a recent exit kit in the data folder, for `headwater exit` and for backups.
 
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
@@ -12,11 +13,16 @@ use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
 use headwater_store::{ReadOnlyDisk, Summary, read_log_alone};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
+/// A kit that cannot be read may be better than the node's. It stays in place for this long, and is
+/// then set aside.
+const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
+pub const UNREAD_KIT_FILE: &str = "exit-kit.unread.json";
 
 /// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes
 /// no lock. A folder that is no node's has nothing.
@@ -28,15 +34,15 @@ pub struct KitFile {
     path: PathBuf,
     manifest: Arc<Manifest>,
     number: Option<u64>,
+    unread_since: Option<Instant>,
 }
 
 impl KitFile {
     /// Also returns the file's certificate, which outlives any damage to the log.
     pub fn open(data: &Path, manifest: Arc<Manifest>) -> Result<(Self, Option<Certificate>)> {
         let path = data.join(KIT_FILE);
-        let kit = path.exists().then(|| ExitKit::read(&path)).transpose();
-        let kit =
-            kit.inspect_err(|error| warn!(why = format!("{error:#}"), "replacing the exit kit"));
+        let kit = read_kit(&path);
+        let unread_since = kit.is_err().then(Instant::now);
         let kit = kit.unwrap_or_default();
         anyhow::ensure!(
             kit.as_ref().is_none_or(|kit| kit.manifest == *manifest),
@@ -45,7 +51,7 @@ impl KitFile {
         );
         let certificate = kit.map(|kit| kit.certificate);
         let number = certificate.as_ref().map(Certificate::number);
-        Ok((Self { path, manifest, number }, certificate))
+        Ok((Self { path, manifest, number, unread_since }, certificate))
     }
 
     /// Refreshes the file until `last` brings the certificate on which the node has stopped.
@@ -74,13 +80,39 @@ impl KitFile {
     }
 
     async fn write(&mut self, certificate: Certificate) -> Result<()> {
+        if let Some(since) = self.unread_since {
+            let path = self.path.clone();
+            let read = move || match read_kit(&path) {
+                Err(_) if since.elapsed() >= UNREAD_PATIENCE => {
+                    let aside = std::fs::rename(&path, path.with_file_name(UNREAD_KIT_FILE));
+                    aside.map(|()| None).context("cannot set it aside")
+                }
+                read => read,
+            };
+            self.number = spawn_blocking(read).await??.map(|kit| kit.certificate.number());
+            self.unread_since = None;
+        }
         let number = Some(certificate.number());
         if number > self.number {
             let kit = ExitKit { manifest: (*self.manifest).clone(), certificate };
             let path = self.path.clone();
-            tokio::task::spawn_blocking(move || kit.write(&path)).await??;
+            spawn_blocking(move || kit.write(&path)).await??;
             self.number = number;
         }
         Ok(())
     }
+}
+
+/// None if it is missing or damaged. An error says nothing of what it has.
+fn read_kit(path: &Path) -> Result<Option<ExitKit>> {
+    let error = match ExitKit::read(path) {
+        Ok(kit) => return Ok(Some(kit)),
+        Err(error) => error,
+    };
+    match error.downcast_ref::<io::Error>().map(io::Error::kind) {
+        Some(ErrorKind::NotFound) => {}
+        Some(_) => return Err(error),
+        None => warn!(why = format!("{error:#}"), "replacing the exit kit"),
+    }
+    Ok(None)
 }

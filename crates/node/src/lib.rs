@@ -14,6 +14,7 @@ mod link;
 mod node;
 mod origin;
 mod payout;
+mod second_look;
 mod storage;
 mod threads;
 mod tickets;

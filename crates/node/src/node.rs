@@ -25,6 +25,7 @@ use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
+use crate::second_look::Folder;
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
@@ -56,7 +57,7 @@ pub fn check(path: &Path) -> Result<Setup> {
 
 fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
     let ledger = LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref());
-    config.tower.as_ref().map(tower::client).transpose()?;
+    config.tower.as_ref().map(|it| tower::client(it, Default::default())).transpose()?;
     Ok((ledger.context("`ledger`")?, config.tower.clone()))
 }
 
@@ -103,8 +104,9 @@ async fn start(
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
+    let folder = Folder { data: config.data.clone(), manifest: manifest.clone() };
     let _early_guard =
-        early_guard::start(&config.data, &manifest, &fuel_key, &ledger, kit_certificate.clone());
+        early_guard::start(folder.clone(), &fuel_key, &ledger, kit_certificate.clone());
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
@@ -167,7 +169,8 @@ async fn start(
     let lease_file = LeaseFile::open(&config.data, least);
     let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
     let saves = links_in_group.is_some().then_some(saves);
-    let following = ledger_thread().spawn(ledger::follow(polls, lease_file, saves, inputs.clone()));
+    let following =
+        ledger_thread().spawn(ledger::follow(polls, lease_file, saves, folder, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }

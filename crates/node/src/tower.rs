@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use headwater_head::{Contact, Event};
-use headwater_http::Token;
 use headwater_http::retry::Retry;
+use headwater_http::{AddressOrder, Token};
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -21,9 +21,10 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The head is stalled until the watchtower is ready again.
 const UNREADY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub fn client(config: &TowerConfig) -> Result<TowerClient> {
+pub fn client(config: &TowerConfig, addresses: AddressOrder) -> Result<TowerClient> {
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
-    TowerClient::new(&config.url, token.secret(), config.ca_file.as_deref()).context("`tower`")
+    TowerClient::at(addresses, &config.url, token.secret(), config.ca_file.as_deref())
+        .context("`tower`")
 }
 
 /// Returns once the driver has stopped.
@@ -33,7 +34,8 @@ pub async fn keep_contact(
     inputs: Inputs,
 ) {
     let mut retry = Retry::new("the watchtower", LONGEST_RETRY);
-    while let Err(error) = converse(&config, &mut newest, &inputs, &mut retry).await {
+    let addresses = AddressOrder::default();
+    while let Err(error) = converse(&config, &addresses, &mut newest, &inputs, &mut retry).await {
         if inputs.send(Event::TowerLost.into()).await.is_err() {
             return;
         }
@@ -43,13 +45,14 @@ pub async fn keep_contact(
 
 async fn converse(
     config: &TowerConfig,
+    addresses: &AddressOrder,
     newest: &mut watch::Receiver<Arc<Contact>>,
     inputs: &Inputs,
     retry: &mut Retry,
 ) -> Result<()> {
     // Read for each connection, so that a new token or CA file needs no restart.
-    let config = config.clone();
-    let tower = tokio::task::spawn_blocking(move || client(&config)).await??;
+    let (config, addresses) = (config.clone(), addresses.clone());
+    let tower = tokio::task::spawn_blocking(move || client(&config, addresses)).await??;
     let (mut connection, mut obstacle) = (tower.connect().await?, None);
     loop {
         let contact = newest.borrow_and_update().clone();

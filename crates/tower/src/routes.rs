@@ -31,27 +31,32 @@ const MAX_CONTACTS: usize = 32;
 const IDLE_FRAMES_PER_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
 type Shared = State<Arc<Sentry>>;
+type CurrentToken = watch::Receiver<Option<Token>>;
 
-pub(crate) fn router(sentry: Arc<Sentry>, token: watch::Receiver<Token>) -> Router {
+pub(crate) fn router(sentry: Arc<Sentry>, token: CurrentToken) -> Router {
     Router::new()
         .route(CERTIFICATE_PATH, get(best).put(store))
         .route(CONTACT_PATH, get(contact).layer(Extension(Pool::new(MAX_CONTACTS))))
         .route("/v1/exit-kit", get(exit_kit))
         .route("/v1/status", get(status))
-        .route_layer(middleware::from_fn_with_state(token, authorize))
+        .route_layer(middleware::from_fn_with_state(token.clone(), authorize))
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics))
+        .layer(Extension(token))
         .layer(DefaultBodyLimit::max(MAX_MEMORY_BYTES))
         .with_state(sentry)
 }
 
 async fn authorize(
-    State(mut token): State<watch::Receiver<Token>>,
+    State(mut token): State<CurrentToken>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let current = token.borrow_and_update().clone();
+    let Some(current) = token.borrow_and_update().clone() else {
+        let why = "the watchtower cannot read its token file";
+        return (StatusCode::SERVICE_UNAVAILABLE, why).into_response();
+    };
     if bearer(request.headers()).is_some_and(|given| current.matches(given)) {
         let connection = Connection::of(request.extensions());
         connection.admit(current.id());
@@ -67,7 +72,7 @@ async fn contact(
     State(sentry): Shared,
     Extension(connection): Extension<Connection>,
     Extension(contacts): Extension<Pool>,
-    Extension(mut token): Extension<watch::Receiver<Token>>,
+    Extension(mut token): Extension<CurrentToken>,
     upgrade: Upgrade,
 ) -> Response {
     let Some(slot) = connection.take_slot(&contacts) else {
@@ -149,13 +154,16 @@ async fn health(State(sentry): Shared) -> StatusCode {
     StatusCode::OK
 }
 
-async fn readiness(State(sentry): Shared) -> StatusCode {
-    let is_ready = sentry.status().obstacle.is_none();
-    if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
+fn is_ready(sentry: &Sentry, token: &CurrentToken) -> bool {
+    sentry.status().obstacle.is_none() && token.borrow().is_some()
+}
+
+async fn readiness(State(sentry): Shared, Extension(token): Extension<CurrentToken>) -> StatusCode {
+    if is_ready(&sentry, &token) { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
 /// It says only what `/readyz` does, so that a scraper need not have the member's token.
-async fn metrics(State(sentry): Shared) -> String {
-    let is_ready = u8::from(sentry.status().obstacle.is_none());
+async fn metrics(State(sentry): Shared, Extension(token): Extension<CurrentToken>) -> String {
+    let is_ready = u8::from(is_ready(&sentry, &token));
     format!("# TYPE headwater_tower_ready gauge\nheadwater_tower_ready {is_ready}\n")
 }

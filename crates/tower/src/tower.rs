@@ -32,14 +32,14 @@ pub struct TowerConfig {
     pub data: PathBuf,
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
-    /// A change ends the connections that showed the old one.
-    pub token: watch::Receiver<Token>,
+    /// A change ends the connections that showed the old one. With none, nobody is let in.
+    pub token: watch::Receiver<Option<Token>>,
 }
 
 pub struct Tower {
     sentry: Arc<Sentry>,
     listener: Listener,
-    token: watch::Receiver<Token>,
+    token: watch::Receiver<Option<Token>>,
     views: Views,
     guard: Guard,
     kit_path: PathBuf,

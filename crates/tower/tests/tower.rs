@@ -96,7 +96,7 @@ impl Stage {
 
     async fn start_tower(&self, tls: Option<TlsFiles>) -> RunningTower {
         let tower = self.start_tower_with(self.fuel("tower").await, tls).await;
-        // Its lease needs a tip that moves.
+        // A new ledger does not know the age of its first block.
         until(async || tower.status().await.ledger_height.is_some()).await;
         self.admin.mine(1).await.unwrap();
         tower
@@ -110,7 +110,7 @@ impl Stage {
             data: self.folder.path().join("tower"),
             listen: ([127, 0, 0, 1], 0).into(),
             tls: tls.clone(),
-            token: tokio::sync::watch::channel(TOKEN.parse().unwrap()).1,
+            token: tokio::sync::watch::channel(Some(TOKEN.parse().unwrap())).1,
         };
         let tower = Tower::bind(config).await.unwrap();
         let (url, (stop, stopped)) = (tower.url(), oneshot::channel());

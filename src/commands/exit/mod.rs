@@ -1,3 +1,4 @@
+mod files;
 mod search;
 
 use std::cell::Cell;

@@ -1,22 +1,21 @@
-//! Finding the newest certificate: in kits, in the folders beside them, and at nodes and watchtowers.
+//! Finding the newest certificate: in files, and at nodes and watchtowers.
 
 use std::cell::{Cell, RefCell};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use headwater_client::Client;
-use headwater_files::{ExitKit, read_json};
 use headwater_format::{Certificate, Manifest};
 use headwater_guard::supersedes;
 use headwater_http::Token;
-use headwater_node::read_log;
-use headwater_tower::{Best, TowerClient, stored_certificate};
-use serde::Deserialize;
+use headwater_tower::{Best, TowerClient};
 use tokio::sync::watch;
+
+use super::files::Found;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -82,7 +81,7 @@ impl Source {
 pub struct Search {
     pub manifest: Manifest,
     sources: Vec<Source>,
-    best: watch::Sender<Best>,
+    found: Found,
 }
 
 impl Search {
@@ -95,84 +94,26 @@ impl Search {
         let sources = nodes.iter().map(|node| Source::new(node, false));
         let sources = sources.chain(towers.iter().map(|tower| Source::new(tower, true)));
         let sources = sources.collect::<Result<_>>()?;
-        let no_kit = "no usable exit kit (nodes and watchtowers keep one as exit-kit.json)";
-        let (mut kits, mut troubles) = (Vec::new(), Vec::new());
-        for path in paths {
-            match ExitKit::read(path) {
-                Ok(kit) => kits.push((kit, path)),
-                // A mistyped name is soon mended, and a close is for good.
-                Err(error) if !path.exists() => return Err(error.context(no_kit)),
-                Err(error) => {
-                    troubles.push(format!("a kit is damaged, and is left out: {error:#}"))
-                }
-            }
-        }
-        let manifest = kits.first().map(|(kit, _)| kit.manifest.clone());
-        let Some(manifest) = manifest.or_else(|| paths.iter().find_map(|it| manifest_of(it)))
-        else {
-            bail!("{no_kit}: {}", troubles.join("; "));
-        };
-        let search = Self { manifest, sources, best: watch::Sender::new(None) };
-        for (kit, path) in kits {
-            ensure!(kit.manifest == search.manifest, "{} is a kit of another head", path.display());
-            if let Err(error) = search.consider(kit.certificate) {
-                troubles.push(format!("{}: {error}", path.display()));
-            }
-        }
-        troubles.extend(paths.iter().filter_map(|kit| search.read_beside(kit)));
-        ensure!(search.best.borrow().is_some(), "{no_kit}: {}", troubles.join("; "));
-        Ok((search, troubles))
+        let (found, troubles) = Found::in_files(paths)?;
+        Ok((Self { manifest: found.manifest.clone(), sources, found }, troubles))
     }
 
     pub fn best(&self) -> Arc<Certificate> {
-        self.best.borrow().clone().expect("a search starts with one")
+        self.found.best.borrow().clone().expect("a search starts with one")
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Best> {
-        self.best.subscribe()
+        self.found.best.subscribe()
     }
 
     pub fn source_count(&self) -> usize {
         self.sources.len()
     }
 
-    /// Returns whether it is the new best.
-    fn consider(&self, certificate: Certificate) -> Result<bool> {
-        let is_higher = supersedes(&certificate, self.best.borrow().as_deref(), &self.manifest)?;
-        if is_higher {
-            self.best.send_replace(Some(Arc::new(certificate)));
-        }
-        Ok(is_higher)
-    }
-
-    /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
-    fn read_beside(&self, kit: &Path) -> Option<String> {
-        let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
-        let read = || -> Result<()> {
-            let kit = kit.canonicalize()?;
-            let folder = kit.parent().context("it is in no folder")?;
-            let of_tower = stored_certificate(folder, &self.manifest).and_then(consider);
-            let log = read_log(folder, &self.manifest)?;
-            consider(log.best.map(Arc::unwrap_or_clone))?;
-            ensure!(
-                !log.is_damaged && log.repairs.is_empty(),
-                "its log is damaged, or was cut short: {}",
-                log.repairs.join("; ")
-            );
-            of_tower.map(drop)
-        };
-        // A kit may come through a pipe.
-        let error = kit.is_file().then(read)?.err()?;
-        let kit = kit.display();
-        Some(format!(
-            "the folder of {kit} may have a newer certificate, but some of it cannot be used: {error:#}"
-        ))
-    }
-
     /// Asks every source at once, and returns what went wrong.
     pub async fn ask(&self) -> Vec<String> {
         let ask = async |source: &Source| {
-            let error = source.best().await.and_then(|best| self.consider(best)).err()?;
+            let error = source.best().await.and_then(|best| self.found.consider(best)).err()?;
             Some(format!("could not use {}: {error:#}", source.url))
         };
         join_all(self.sources.iter().map(ask)).await.into_iter().flatten().collect()
@@ -206,8 +147,8 @@ impl Search {
             let has_turn = source.raises.get() <= u8::from(is_second_half.get());
             let gain = payout(&shown).saturating_sub(payout(&self.best()));
             if gain > self.manifest.terms.dispute_fee {
-                let _ = self.consider(shown);
-            } else if has_turn && self.consider(shown).unwrap_or(false) {
+                let _ = self.found.consider(shown);
+            } else if has_turn && self.found.consider(shown).unwrap_or(false) {
                 source.raises.update(|raises| raises + 1);
             }
         };
@@ -216,14 +157,4 @@ impl Search {
             join_all(self.sources.iter().map(ask)).await;
         }
     }
-}
-
-/// Of a kit whose certificate is damaged. Its folder may well have a sound one.
-fn manifest_of(kit: &Path) -> Option<Manifest> {
-    #[derive(Deserialize)]
-    struct Part {
-        manifest: Manifest,
-    }
-    let Part { manifest } = kit.is_file().then(|| read_json(kit))?.ok()?;
-    manifest.check().is_ok().then_some(manifest)
 }

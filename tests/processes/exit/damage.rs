@@ -1,5 +1,6 @@
 //! Leaving, and guarding, with disks that fail and sources that lie.
 
+use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -70,6 +71,62 @@ async fn a_watchtower_with_a_damaged_vault_contests_with_its_kit() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_watchtower_with_a_damaged_token_contests_and_lets_nobody_in() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    tower.process.kill();
+    let (url, token) = stage.devnet.plan().member(HONEST).tower.as_ref().context("it has one")?;
+    let file = tower.folder.path().join("data/token");
+    std::fs::write(&file, [0; 65])?;
+    tower.process.start()?;
+    wait_for_log(&tower.process, "lets nobody in").await;
+    stage.see_the_tower_alone_win(stale, saved).await?;
+
+    let client = TowerClient::new(url, token, None)?;
+    assert!(client.best().await.is_err_and(|error| error.to_string().contains("503")));
+    std::fs::write(&file, token)?;
+    wait_for(Some(&tower.process), || client.best()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_it_can() -> Result<()>
+{
+    for readable_again in ["log-", "exit-kit.json"] {
+        let stage = Stage::start(Stage::plan()?).await?;
+        let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+        let (node, data) = (stage.devnet.member(HONEST), stage.devnet.data_folder(HONEST));
+        node.stop().await?;
+        stage.kill_nodes();
+        // Links that lead to themselves give errors, until their files are put there.
+        let (away, mut names) = (tempfile::tempdir()?, Vec::new());
+        for entry in std::fs::read_dir(&data)?.collect::<Result<Vec<_>, _>>()? {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with("log-") || name == "exit-kit.json" {
+                let link = away.path().join(&name);
+                std::fs::copy(entry.path(), link.with_added_extension("whole"))?;
+                std::fs::remove_file(entry.path())?;
+                symlink(&link, entry.path())?;
+                symlink(&link, &link)?;
+                names.push(name);
+            }
+        }
+        node.start()?;
+        stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+        stage.devnet.close_with(CHEAT, stale).await?;
+        wait_for_log(node, "the exit kit's file").await;
+
+        for name in names.iter().filter(|name| name.starts_with(readable_again)) {
+            let link = away.path().join(name);
+            std::fs::rename(link.with_added_extension("whole"), link)?;
+        }
+        stage.see_dispute_through(saved).await?;
+        assert_eq!(stage.payouts(stage.devnet.address(HONEST)).await?, [PAYMENT]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_watchtower_on_an_empty_disk_has_its_token_again() -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
     tower.process.kill();
@@ -112,6 +169,28 @@ async fn an_exit_uses_all_that_is_sound_and_names_what_is_damaged() -> Result<()
     let (_, warnings) = dry_run("data/exit-kit.json old.json").await?;
     assert!(warnings.contains("its log is damaged"), "{warnings}");
     Ok(())
+}
+
+#[tokio::test]
+async fn an_exit_goes_on_without_files_whose_reads_hang() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.save_kit("new.json").await?;
+    stage.kill_nodes();
+    // Nobody writes to these pipes. One is a kit, and one lies beside a sound kit.
+    let folder = stage.devnet.folder(HONEST);
+    std::fs::create_dir(folder.join("tower"))?;
+    std::fs::copy(folder.join("new.json"), folder.join("tower/exit-kit.json"))?;
+    let mut pipes = std::process::Command::new("mkfifo");
+    ensure!(pipes.args(["hung.json", "tower/vault"]).current_dir(&folder).status()?.success());
+    stage.devnet.close_with(CHEAT, stale).await?;
+    let (at, ledger) = (folder.display(), stage.devnet.plan().ledger_url());
+    let exit = format!(
+        "exit {at}/hung.json {at}/tower/exit-kit.json --key {at}/funds.key --fuel-key {at}/fuel.key --ledger {ledger}"
+    );
+    let exit = background(&exit.split(' ').collect::<Vec<_>>(), &folder.join("exit.log"));
+    wait_for_log(&exit, "hung.json is slow to read").await;
+    stage.see_dispute_through(saved).await
 }
 
 #[tokio::test]

@@ -1,0 +1,182 @@
+//! The newest certificate in kits, and in the folders beside them.
+//!
+//! Any read may hang, so each has a thread of its own. What it finds late still counts.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_files::{ExitKit, read_json};
+use headwater_format::{Certificate, Manifest};
+use headwater_guard::supersedes;
+use headwater_node::read_log;
+use headwater_tower::{Best, stored_certificate};
+use serde::Deserialize;
+use tokio::sync::watch;
+
+/// For the other files, once there is a certificate to go on with.
+const PATIENCE: Duration = Duration::from_secs(3);
+const NO_KIT: &str = "no usable exit kit (nodes and watchtowers keep one as exit-kit.json)";
+
+enum Kit {
+    Sound(Box<ExitKit>),
+    Missing(anyhow::Error),
+    Damaged(anyhow::Error, Option<Manifest>),
+}
+
+/// Clones share the certificate.
+#[derive(Clone)]
+pub struct Found {
+    pub manifest: Manifest,
+    pub best: watch::Sender<Best>,
+}
+
+impl Found {
+    /// Reads all that can be read, and also returns what went wrong.
+    pub fn in_files(paths: &[PathBuf]) -> Result<(Self, Vec<String>)> {
+        let mut reads = Reads::start(paths, read_kit);
+        let mut kits = reads.wait(|kit| matches!(kit, Some(Kit::Sound(_))));
+        kits.sort_by_key(|(path, _)| paths.iter().position(|given| given == path));
+        let answered: Vec<_> = kits.iter().map(|(path, _)| path.clone()).collect();
+        let (mut sound, mut fallback, mut troubles) = (Vec::new(), None, reads.complaints(""));
+        for (path, kit) in kits {
+            match kit {
+                Kit::Sound(kit) => sound.push((kit, path)),
+                // A mistyped name is soon mended, and a close is for good.
+                Kit::Missing(error) => return Err(error.context(NO_KIT)),
+                Kit::Damaged(error, manifest) => {
+                    troubles.push(format!("a kit is damaged, and is left out: {error:#}"));
+                    fallback = fallback.or(manifest);
+                }
+            }
+        }
+        let Some(manifest) = sound.first().map(|(kit, _)| kit.manifest.clone()).or(fallback) else {
+            bail!("{NO_KIT}: {}", troubles.join("; "));
+        };
+        let found = Self { manifest, best: watch::Sender::new(None) };
+        for (kit, path) in sound {
+            ensure!(kit.manifest == found.manifest, "{} is a kit of another head", path.display());
+            if let Err(error) = found.consider(kit.certificate) {
+                troubles.push(format!("{}: {error}", path.display()));
+            }
+        }
+        let (of_kits, of_folders) = (found.clone(), found.clone());
+        std::thread::spawn(move || of_kits.take_late(reads.results));
+
+        let mut reads = Reads::start(&answered, move |kit| of_folders.read_beside(kit));
+        let read = reads.wait(|_| found.best.borrow().is_some());
+        troubles.extend(read.into_iter().filter_map(|(_, trouble)| trouble));
+        troubles.extend(reads.complaints("the folder of "));
+        ensure!(found.best.borrow().is_some(), "{NO_KIT}: {}", troubles.join("; "));
+        Ok((found, troubles))
+    }
+
+    /// Returns whether it is the new best.
+    pub fn consider(&self, certificate: Certificate) -> Result<bool> {
+        let mut is_higher = Ok(false);
+        self.best.send_if_modified(|best| {
+            is_higher = supersedes(&certificate, best.as_deref(), &self.manifest);
+            if is_higher == Ok(true) {
+                *best = Some(Arc::new(certificate));
+            }
+            is_higher == Ok(true)
+        });
+        Ok(is_higher?)
+    }
+
+    fn take_late(&self, kits: Receiver<(PathBuf, Kit)>) {
+        for (path, kit) in kits {
+            if let Kit::Sound(kit) = kit {
+                let _ = self.consider(kit.certificate);
+            }
+            self.read_beside(&path);
+        }
+    }
+
+    /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
+    fn read_beside(&self, kit: &Path) -> Option<String> {
+        let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
+        let read = || -> Result<()> {
+            let kit = kit.canonicalize()?;
+            let folder = kit.parent().context("it is in no folder")?;
+            let of_tower = stored_certificate(folder, &self.manifest).and_then(consider);
+            let log = read_log(folder, &self.manifest)?;
+            consider(log.best.map(Arc::unwrap_or_clone))?;
+            ensure!(
+                !log.is_damaged && log.repairs.is_empty(),
+                "its log is damaged, or was cut short: {}",
+                log.repairs.join("; ")
+            );
+            of_tower.map(drop)
+        };
+        // A kit may come through a pipe.
+        let error = kit.is_file().then(read)?.err()?;
+        let kit = kit.display();
+        Some(format!(
+            "the folder of {kit} may have a newer certificate, but some of it cannot be used: {error:#}"
+        ))
+    }
+}
+
+struct Reads<T> {
+    results: Receiver<(PathBuf, T)>,
+    unanswered: BTreeSet<PathBuf>,
+}
+
+impl<T: Send + 'static> Reads<T> {
+    fn start(paths: &[PathBuf], read: impl Fn(&Path) -> T + Clone + Send + 'static) -> Self {
+        let ((sender, results), unanswered) =
+            (mpsc::channel(), BTreeSet::from_iter(paths.to_vec()));
+        for path in &unanswered {
+            let (path, sender, read) = (path.clone(), sender.clone(), read.clone());
+            std::thread::spawn(move || _ = sender.send((path.clone(), read(&path))));
+        }
+        Self { results, unanswered }
+    }
+
+    /// Waits for all, or for [`PATIENCE`] once `will_do` holds: of the last result, or at the start.
+    fn wait(&mut self, will_do: impl Fn(Option<&T>) -> bool) -> Vec<(PathBuf, T)> {
+        let (mut read, mut deadline) = (Vec::<(PathBuf, T)>::new(), None);
+        loop {
+            if will_do(read.last().map(|(_, result)| result)) {
+                deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
+            }
+            let next = match deadline {
+                Some(at) => self.results.recv_timeout(at.duration_since(Instant::now())).ok(),
+                None => self.results.recv().ok(),
+            };
+            let Some(next) = next else { return read };
+            self.unanswered.remove(&next.0);
+            read.push(next);
+        }
+    }
+
+    fn complaints(&self, of: &str) -> Vec<String> {
+        let complain = |path: &PathBuf| {
+            let path = path.display();
+            format!("{of}{path} is slow to read: a newer certificate there counts once it is read")
+        };
+        self.unanswered.iter().map(complain).collect()
+    }
+}
+
+fn read_kit(path: &Path) -> Kit {
+    match ExitKit::read(path) {
+        Ok(kit) => Kit::Sound(kit.into()),
+        Err(error) if path.try_exists().is_ok_and(|is_there| !is_there) => Kit::Missing(error),
+        Err(error) => Kit::Damaged(error, manifest_of(path)),
+    }
+}
+
+/// Of a kit whose certificate is damaged. Its folder may well have a sound one.
+fn manifest_of(kit: &Path) -> Option<Manifest> {
+    #[derive(Deserialize)]
+    struct Part {
+        manifest: Manifest,
+    }
+    let Part { manifest } = kit.is_file().then(|| read_json(kit))?.ok()?;
+    manifest.check().is_ok().then_some(manifest)
+}
