@@ -6,6 +6,7 @@ from headwater import (
     Address,
     Body,
     Certificate,
+    Header,
     Invalid,
     Manifest,
     Output,
@@ -174,7 +175,7 @@ def test_receipt(case):
 
     def verify():
         settled = case["settled"]
-        settled = parse(header.Header, settled) if isinstance(settled, dict) else settled
+        settled = parse(Header, settled) if isinstance(settled, dict) else settled
         assert receipt.verify(manifest, receipt.id, settled) == case["snapshot"]
 
     assert broken_rule(verify) == expected_rule(case)

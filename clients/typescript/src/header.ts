@@ -3,7 +3,7 @@
 import * as P from "micro-packed";
 import { z } from "zod";
 
-import { Amount, Hex32, Total, U32, U64 } from "./json.js";
+import { Amount, fromJson, Hex32, Total, U32, U64 } from "./json.js";
 import { rootOfLeaves } from "./merkle.js";
 import { HASH, hashOf, list, option } from "./wire.js";
 
@@ -34,6 +34,8 @@ export const Header = z.discriminatedUnion("version", [
   }),
 ]);
 export type Header = z.output<typeof Header>;
+
+export const parseHeader = (json: string): Header => fromJson(Header, json);
 
 /** A version 2 header with no amounts in it. */
 const PublicHeader = z.object({

@@ -3,6 +3,7 @@
 export { addressIn, addressOf, parseAddress, type AddressKeys } from "./address.js";
 export { Client, type ClientOptions, type Delivery } from "./client.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
+export { parseHeader, type Header } from "./header.js";
 export { keep } from "./kept.js";
 export { SecretKey } from "./keys.js";
 export {

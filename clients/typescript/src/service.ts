@@ -71,7 +71,10 @@ export type Incoming = z.output<typeof Incoming>;
 
 const Page = z.object({ next: z.string(), caught_up: z.boolean() });
 const Reports = Page.extend({ payments: z.array(Report) });
-const IncomingPage = Page.extend({ payments: z.array(Incoming) });
+const IncomingPage = Page.extend({
+  payments: z.array(Incoming),
+  left_out: z.array(z.string()).default([]),
+});
 export type IncomingPage = z.output<typeof IncomingPage>;
 const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
 

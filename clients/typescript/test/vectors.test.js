@@ -129,7 +129,7 @@ each("receipts", [...receipts.receipts, ...receiptsV1.receipts], (one) => {
   const [receipt, manifest] = [hw.parseReceipt(JSON.stringify(one.receipt)), manifestOf(receipts)];
   delete one.receipt.certificate.unpaid;
   assert.deepEqual(JSON.parse(hw.receiptToJson(receipt)), one.receipt);
-  const settled = one.settled?.version ? parse(format.Header, one.settled) : one.settled;
+  const settled = one.settled?.version ? hw.parseHeader(JSON.stringify(one.settled)) : one.settled;
   const verify = (id) => hw.verifyReceipt(receipt, manifest, id, settled ?? undefined);
   const broken = brokenRule(() => assert.equal(verify(receipt.id), one.snapshot));
   assert.equal(broken, expectedRule(one));

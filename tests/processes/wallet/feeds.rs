@@ -105,6 +105,35 @@ async fn a_former_address_is_in_the_feed_up_to_its_first_sweep_whatever_the_jour
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_is_sent_back_for_a_former_address_that_was_swept_late() {
+    let (firm, [old, new]) = firm_with_keys().await;
+    pay_in(&firm, old, "before").await;
+    pay_in(&firm, new, "new").await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    let wallet = firm.serve("early", &config, init).await;
+    let mut cursor = "0".to_owned();
+    let items = listed(&wallet, &mut cursor).await;
+    assert_eq!(names(&items), ["new"]);
+
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    desk.run(&format!("sweep --from {old} --to {new} --to-used --key old.key")).unwrap();
+    for cursor in [&cursor, text(&items[0]["cursor"])] {
+        let path = format!("/v1/incoming?from={cursor}");
+        let refusal = loop {
+            let page = wallet.call(Method::GET, &path, &Value::Null).await;
+            if page["left_out"].is_null() {
+                break page;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        };
+        assert_eq!(refusal["error"]["code"], "conflict", "{refusal}");
+        assert!(text(&refusal["error"]["message"]).contains("from=0"));
+    }
+    assert!(names(&listed(&wallet, &mut "0".into()).await).contains(&"before"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_member_can_hide_repeat_or_hold_back_an_incoming_payment() {
     let (mut firm, liar) = firm_with_liar().await;
     let shop = Shop::of(&mut firm).await;

@@ -3,6 +3,7 @@
 from .address import Address
 from .client import Client, Rejected, Saved, Undecided
 from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
+from .header import Header
 from .kept import keep
 from .keys import SecretKey
 from .proofs import Certificate, Manifest
@@ -20,6 +21,7 @@ __all__ = [
     "Body",
     "Certificate",
     "Client",
+    "Header",
     "HeadwaterError",
     "Incoming",
     "Invalid",

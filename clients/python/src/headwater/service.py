@@ -88,6 +88,7 @@ class IncomingPage(Model):
     payments: tuple[Incoming, ...]
     next: str
     caught_up: bool
+    left_out: tuple[AddressField, ...] = ()
 
 
 class _Reports(Model):

@@ -35,7 +35,7 @@ pub struct Incoming {
     transfer: TransferId,
     snapshot: u64,
     time: Time,
-    cursor: String,
+    pub cursor: String,
     #[serde(skip)]
     pub at: Cursor,
     #[serde(skip)]

@@ -14,6 +14,7 @@ use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, unreadable};
+use crate::cursors::Lack;
 use crate::incoming::{Feed, Incoming};
 use crate::questions::api_error;
 use crate::report::{LONG_READ, PaymentJson};
@@ -116,7 +117,8 @@ async fn list_incoming(
     let (name, _) = service.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
-    let from = match query.from.as_deref() {
+    let (from, lack) = query.from.as_deref().map(Lack::take_off).transpose()?.unzip();
+    let from = match from {
         None => Default::default(),
         Some(FROM_NOW) => {
             let latest = |it: Node| async move { members.verifier.latest_header(&it.client).await };
@@ -125,11 +127,14 @@ async fn list_incoming(
         Some(cursor) => cursors::read_incoming(cursor, members.head)?,
     };
     let feed = Feed::of(&service, name).await.map_err(no_feed)?;
-    let page = feed.read(from, limit, wait).await.map_err(no_feed)?;
+    let ending = Lack::carry_on(lack.flatten(), from, &feed.left_out)?;
+    let mut page = feed.read(from, limit, wait).await.map_err(no_feed)?;
     if page.is_far_behind && page.payments.is_empty() {
         return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
     }
-    let (next, caught_up) = (cursors::write_incoming(page.next, members.head), page.caught_up);
+    page.payments.iter_mut().for_each(|item| item.cursor += &ending);
+    let next = cursors::write_incoming(page.next, members.head) + &ending;
+    let caught_up = page.caught_up;
     Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out: feed.left_out }))
 }
 
