@@ -15,3 +15,6 @@ Only a higher certificate counts, as the log also has those that liars show one 
 **Cost.** A scan of the newest segment about once a block, during a close only. Until a close or a restart, the node goes without what the error hid.
 
 **Test.** `a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_it_can`.
+
+A model developer found a watchtower's version by reading the code. It read its vault again, but took the certificate only once it could also write. It now takes it first
+(`a_watchtower_that_cannot_write_contests_with_a_vault_that_it_reads_late`).

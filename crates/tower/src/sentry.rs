@@ -86,6 +86,8 @@ impl Sentry {
         if let Some(vault) = self.vault.get() {
             return Ok(vault);
         }
+        // An error may have hidden it at the start, and a contest must not wait for the write.
+        self.raise(folder.best(&self.manifest).unwrap_or_default().as_ref());
         let opened = Vault::open(&folder, &self.manifest);
         self.note_write(opened.as_ref().err().map(|why| format!("its disk fails: {why:#}")));
         let vault = opened?;

@@ -27,6 +27,41 @@ async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
     wait_for(None, has_it).await
 }
 
+/// As on a full disk. Also returns what it says at its start.
+async fn start_with_no_room(
+    stage: &Stage,
+    tower: &Watchtower,
+) -> Result<(tokio::process::Child, Value)> {
+    let limit = format!(
+        "ulimit -f 0; trap '' XFSZ; exec {BINARY} watch --json --manifest manifest.json --fuel-key fuel.key --data data --listen 127.0.0.1:0 --ledger {}",
+        stage.devnet.plan().ledger_url()
+    );
+    let mut command = tokio::process::Command::new("sh");
+    command.args(["-c", &limit]).current_dir(tower.folder.path()).kill_on_drop(true);
+    let mut limited = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    let mut lines = BufReader::new(limited.stdout.take().context("it is piped")?).lines();
+    let started: Value = serde_json::from_str(&lines.next_line().await?.context("it ended")?)?;
+    Ok((limited, started))
+}
+
+#[tokio::test]
+async fn a_watchtower_that_cannot_write_contests_with_a_vault_that_it_reads_late() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (data, link) = (tower.folder.path().join("data"), tower.folder.path().join("link"));
+    let old_kit = wait_for_kit(&data, 0).await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    tower.process.kill();
+    old_kit.write(&data.join("exit-kit.json"))?;
+    // A link that leads to itself gives errors, until the file is put there.
+    std::fs::rename(data.join("vault"), link.with_extension("whole"))?;
+    symlink(&link, data.join("vault"))?;
+    symlink(&link, &link)?;
+    let _limited = start_with_no_room(&stage, &tower).await?;
+    std::fs::rename(link.with_extension("whole"), link)?;
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
 #[tokio::test]
 async fn a_watchtower_that_cannot_write_still_contests_and_is_not_ready() -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
@@ -39,15 +74,7 @@ async fn a_watchtower_that_cannot_write_still_contests_and_is_not_ready() -> Res
     // It is behind, as a group's can be, and has no room for any file, as on a full disk.
     std::fs::write(data.join("vault"), vault)?;
     std::fs::remove_file(data.join("exit-kit.json"))?;
-    let limit = format!(
-        "ulimit -f 0; trap '' XFSZ; exec {BINARY} watch --json --manifest manifest.json --fuel-key fuel.key --data data --listen 127.0.0.1:0 --ledger {}",
-        stage.devnet.plan().ledger_url()
-    );
-    let mut command = tokio::process::Command::new("sh");
-    command.args(["-c", &limit]).current_dir(tower.folder.path()).kill_on_drop(true);
-    let mut limited = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
-    let mut lines = BufReader::new(limited.stdout.take().context("it is piped")?).lines();
-    let started: Value = serde_json::from_str(&lines.next_line().await?.context("it ended")?)?;
+    let (_limited, started) = start_with_no_room(&stage, &tower).await?;
 
     let client = TowerClient::new(text(&started["url"]), &read_secret(&data.join("token"))?, None)?;
     assert!(client.best().await?.is_some_and(|best| best.number() < saved));
