@@ -104,6 +104,11 @@ pub(crate) struct Spend<'a> {
 }
 
 impl Spend<'_> {
+    /// That of its last output.
+    pub fn memo(&self) -> Option<Memo> {
+        Memo::on(self.outputs.last()?, self.from)
+    }
+
     /// The payee, if this has one output, with that memo.
     pub fn sends(&self, memo: Memo) -> Option<Address> {
         let [only] = self.outputs else { return None };

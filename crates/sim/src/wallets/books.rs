@@ -146,6 +146,8 @@ impl Books {
                     Memo::Sweep { is_service: true, .. } | Memo::Repaid => is_command,
                     _ => false,
                 });
+                // A verdict whose sweep is gone passes for a service's. No real command writes one.
+                let is_due = is_due || (is_command && head.shows_a_verdict_first(**address));
                 require!(W3, is_due, "{id} is refused for an address that has not ended it");
                 paths.reach("wallet: an id is refused for an unlisted address");
                 return Ok(());

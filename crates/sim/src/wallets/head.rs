@@ -142,12 +142,25 @@ impl Head {
 
     /// The memos in all that the address has spent.
     pub fn memos(&self, address: Address) -> impl Iterator<Item = Memo> {
+        self.memos_after(address, 0)
+    }
+
+    fn memos_after(&self, address: Address, snapshot: u64) -> impl Iterator<Item = Memo> {
+        let items = self.feeds.get(&address).into_iter().flatten();
         let outputs =
-            self.feeds.get(&address).into_iter().flatten().flat_map(|item| match &item.kind {
+            items.filter(move |it| it.snapshot > snapshot).flat_map(|item| match &item.kind {
                 ItemKind::Spent { outputs, .. } => &outputs[..],
                 _ => &[],
             });
         outputs.filter_map(|output| Memo::in_reference(&output.reference))
+    }
+
+    /// Whether what is left of the address's history has an unpaid ending before any sweep.
+    pub fn shows_a_verdict_first(&self, address: Address) -> bool {
+        let kept = self.memos_after(address, self.gone_through);
+        let mut early = kept.take_while(|it| !matches!(it, Memo::Sweep { .. }));
+        self.gone_through > 0
+            && early.any(|it| matches!(it, Memo::Cancelled(_) | Memo::TooLittle(_)))
     }
 
     /// How many entries have come with the memo of a change of key.

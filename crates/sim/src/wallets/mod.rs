@@ -301,12 +301,6 @@ impl World {
     fn find_unended(&mut self) -> Verdict<Option<String>> {
         let standing = |wallet: &world::Wallet| wallet.engine.as_ref().map(|it| it.standing());
         let standings: Vec<_> = self.wallets.iter().map(standing).collect();
-        let is_standing_by =
-            |it: &Option<Standing>| matches!(it, Some(Standing::StandingBy { .. }));
-        if standings.iter().all(is_standing_by) {
-            self.paths.reach("wallet: all gave way to each other");
-            self.tell(0, Event::TakeOver);
-        }
         let Some(payer) = standings.iter().position(|it| *it == Some(Standing::Current)) else {
             return Ok(Some(format!("no wallet pays: {standings:?}")));
         };

@@ -53,7 +53,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Whether nothing can have been left out of its tally.
-    fn has_read_whole(&self, index: usize) -> bool {
+    pub(super) fn has_read_whole(&self, index: usize) -> bool {
         self.memory.lineages[&self.accounts[index].address].tally.is_whole
             || self.skimmed(index).through == 0
     }

@@ -63,6 +63,8 @@ impl<R: Rows> Engine<R> {
         let formers = formers.as_deref().unwrap_or_default();
         let is_audited =
             self.attempts.has_caught_up || matches!(self.phase, Phase::StandingBy { .. });
+        let arrival = |it: &Address| self.memory.lineages.get(it)?.moved_to.get(present).copied();
+        let arrival = formers.iter().filter_map(arrival).min();
         let end = |former: &Address| {
             // One that follows history that is gone may not be the first, unless its target was new.
             let is_first = |to| {
@@ -73,6 +75,10 @@ impl<R: Rows> Engine<R> {
             let own =
                 sweeps.filter(|(to, _)| *to != former && (*to == present || formers.contains(to)));
             let end = own.min_by_key(|it| it.1).filter(|it| is_first(it.0)).map(|it| *it.1);
+            // Never past the move to the present address, as a thief may have two former keys.
+            let reused =
+                arrival.and_then(|it| Some(self.last_reuse(*former, it)?.unwrap_or(it).min(it)));
+            let end = end.map(|end| end.max(reused.unwrap_or(0)));
             (end.is_some() || (is_audited && self.has_read_all(1))).then_some((*former, end))
         };
         formers.iter().map(end).collect()
@@ -125,10 +131,14 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn note_lineage(&mut self, index: usize, spend: Spend) {
         let may_be_a_thief = self.is_former(index) && self.is_replaced(index, spend.snapshot);
-        let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
+        let memo = spend.memo();
         let moved_to = spend.sends(Memo::Moved);
         let is_to_own = moved_to.is_some_and(|to| self.heir_of(to).is_some());
         let has_gap = self.memory.gone_until_ms.is_some();
+        let reuses = self.memory.notes.reuses.get_mut(&spend.from).filter(|_| is_to_own);
+        if let Some((_, end)) = reuses.and_then(|it| it.range_mut(..=spend.snapshot).next_back()) {
+            end.get_or_insert(spend.snapshot);
+        }
         let lineage = self.lineage(spend.from);
         let spent: u128 = spend.outputs.iter().map(|it| u128::from(it.amount)).sum();
         // An address that has only passed loans on is still new.
@@ -160,13 +170,31 @@ impl<R: Rows> Engine<R> {
     /// Whether another of the wallet's addresses replaces this one, as of `snapshot`.
     fn is_replaced(&self, index: usize, snapshot: u64) -> bool {
         let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
+        let reuse = self.last_reuse(self.accounts[index].address, snapshot);
         moved_to.iter().any(|(to, since)| *since <= snapshot && self.heir_of(*to).is_some())
+            && reuse.is_none_or(|end| end.is_some_and(|end| end <= snapshot))
     }
 
-    /// Not where they will not be believed, if there is any other place.
+    /// The end, if it has one yet, of the address's last reuse that began by `snapshot`.
+    fn last_reuse(&self, address: Address, snapshot: u64) -> Option<Option<u64>> {
+        Some(*self.memory.notes.reuses.get(&address)?.range(..=snapshot).next_back()?.1)
+    }
+
+    /// Only a listed address can put a replaced one back into use, or its thief could.
+    pub(super) fn note_reuse(&mut self, index: usize, from: Address, snapshot: u64) {
+        let address = self.accounts[index].address;
+        let is_listed = self.accounts.iter().any(|it| it.address == from && it.is_listed);
+        if is_listed && from != address && self.is_replaced(index, snapshot) {
+            let reuses = self.memory.notes.reuses.entry(address).or_default();
+            if reuses.len() < MAX_FORMERS {
+                reuses.entry(snapshot).or_default();
+            }
+        }
+    }
+
+    /// Not where they will not be believed.
     pub(super) fn takes_verdicts(&self, index: usize) -> bool {
-        let is_replaced = |index| self.is_replaced(index, u64::MAX);
-        !is_replaced(index) || (0..self.signers.len()).all(is_replaced)
+        !self.is_replaced(index, u64::MAX)
     }
 
     /// A former key may be a thief's. Once it is replaced only its payments count. None counts against

@@ -2,6 +2,7 @@
 
 mod audit;
 mod gap;
+mod held;
 mod lineage;
 mod presence;
 mod reading;
@@ -120,6 +121,7 @@ pub struct Engine<R> {
     early: BTreeSet<(u64, u64, IdHash)>,
     clock: signing::HeadClock,
     payouts: Recurring,
+    held_check: Recurring,
     flights: Flights,
     counts: Counts,
     effects: Effects,
@@ -159,6 +161,7 @@ impl<R: Rows> Engine<R> {
             early: BTreeSet::new(),
             clock: Default::default(),
             payouts: Recurring::default(),
+            held_check: Recurring::default(),
             flights: Flights::default(),
             counts: Counts::default(),
             effects: Effects::default(),

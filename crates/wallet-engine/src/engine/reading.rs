@@ -172,6 +172,11 @@ impl<R: Rows> Engine<R> {
         if self.lacks_own_transfer(index, page.through) && self.on_shortfall(index) {
             return Ok(());
         }
+        // None is missing. A split that only its payment's answer showed has that one's snapshot, and
+        // its own may be gone.
+        if self.has_read_whole(index) {
+            self.accounts[index].feed.unread.retain(|_, snapshot| *snapshot > page.through);
+        }
         if page.is_far_behind && !self.is_far_behind() {
             self.effects.notices.push(Notice::LongRead(self.accounts[index].address));
         }
@@ -203,6 +208,7 @@ impl<R: Rows> Engine<R> {
                 self.on_spend(index, Spend { from, transfer, snapshot, inputs, outputs })?;
             }
             ItemKind::MovedIn(coin, from) => {
+                self.note_reuse(index, from, snapshot);
                 self.on_moved_in(index, from, snapshot);
                 self.on_item(index, Item { snapshot, transfer, kind: ItemKind::Entry(coin) })?;
             }
@@ -266,6 +272,11 @@ impl<R: Rows> Engine<R> {
             }
         }
         self.note_lineage(index, spend);
+        if let Some(Memo::Sweep { wallet, is_service: true }) = spend.memo()
+            && !self.is_former(index)
+        {
+            self.note_service_sweep(spend.snapshot, wallet);
+        }
         if !is_own && !self.is_former(index) {
             self.on_other_spend(index, spend);
         }
@@ -283,8 +294,7 @@ impl<R: Rows> Engine<R> {
         {
             self.on_conflict(index);
         }
-        let memo = spend.outputs.last().and_then(|output| Memo::on(output, spend.from));
-        if let Some(Memo::Sweep { wallet, is_service }) = memo.filter(|_| is_later) {
+        if let Some(Memo::Sweep { wallet, is_service }) = spend.memo().filter(|_| is_later) {
             self.on_later_sweep(wallet, is_service);
         }
     }
@@ -313,6 +323,7 @@ impl<R: Rows> Engine<R> {
         } else if is_unknown {
             if self.has_held_entries() && !matches!(self.phase, Phase::Ended) {
                 // The next listing may show that nothing was paid in that time.
+                self.ask_for_held_entries();
                 return self.rest(index, read);
             }
             self.note_gap(until_ms);

@@ -1,6 +1,5 @@
 //! How a wallet becomes the only one that can pay, and what ends that.
 
-use std::collections::HashSet;
 use std::io;
 use std::time::Duration;
 
@@ -8,8 +7,9 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_mutants::mutant;
 
+use super::Engine;
 use super::audit::Listed;
-use super::{Account, Engine};
+use super::held::NO_SWEEP;
 use crate::*;
 
 const LONGEST_PAUSE_MS: u64 = 1000;
@@ -55,6 +55,8 @@ pub struct Attempts {
     swept_ms: u64,
     /// The last snapshot with a transfer of the wallet's.
     pub newest_saved: u64,
+    /// The snapshot and the wallet of the last sweep by a service, in any account.
+    newest_sweep: Option<(u64, [u8; 8])>,
     /// Since it last took over.
     pub has_caught_up: bool,
 }
@@ -147,6 +149,21 @@ impl<R: Rows> Engine<R> {
         self.start_again();
     }
 
+    pub(super) fn note_service_sweep(&mut self, snapshot: u64, wallet: [u8; 8]) {
+        self.attempts.newest_sweep = self.attempts.newest_sweep.max(Some((snapshot, wallet)));
+    }
+
+    /// Two that sweep at once can each see the other's sweep, and give way. The last to sweep then
+    /// goes on. One with a partner asks that.
+    fn has_given_way_in_vain(&self) -> bool {
+        let is_own = |(snapshot, wallet)| wallet == self.name() && snapshot <= self.read_through();
+        matches!(self.phase, Phase::StandingBy { was_replaced: true })
+            && self.role == Role::Service
+            && self.bar.is_none()
+            && self.attempts.newest_sweep.is_some_and(is_own)
+            && !mutant("wallet-stays-replaced")
+    }
+
     /// History shows a sweep that is later than this wallet's last.
     pub(super) fn on_later_sweep(&mut self, wallet: [u8; 8], is_service: bool) {
         if wallet == self.name() || !self.attempts.has_caught_up || self.role == Role::Command {
@@ -172,7 +189,9 @@ impl<R: Rows> Engine<R> {
         snapshot: u64,
         coins: Vec<Coin>,
     ) {
-        if let Phase::Listing(listings) = &mut self.phase
+        if sweep == NO_SWEEP {
+            self.on_held_entries(account, &coins);
+        } else if let Phase::Listing(listings) = &mut self.phase
             && sweep == self.attempts.sweeps
         {
             listings[account] = Some((snapshot, coins));
@@ -181,6 +200,11 @@ impl<R: Rows> Engine<R> {
 
     /// Moves on to the next phase, if this one is done.
     pub(super) fn advance(&mut self) -> io::Result<()> {
+        if self.has_given_way_in_vain() {
+            self.take_over();
+            // So it still gives way to one that sweeps again.
+            self.attempts.has_caught_up = true;
+        }
         if matches!(self.phase, Phase::Paying) && self.has_stranded_money() {
             self.start_again();
         }
@@ -282,45 +306,6 @@ impl<R: Rows> Engine<R> {
                 self.accounts[index].purse.exchange(&[], &[], &coins);
             } else if !self.is_settled() {
                 coins.chunks(MAX_INPUTS).for_each(|coins| self.merge(index, coins, Some(memo)));
-            }
-        }
-    }
-
-    /// See [`Bookmark::held`].
-    pub(super) fn note_held_entries(&mut self) {
-        if matches!(self.phase, Phase::Paying) && self.flights.is_empty() {
-            for (address, bookmark) in &mut self.memory.bookmarks {
-                // A command could pay from an empty account, and spend none of these entries.
-                let shows_use = |(index, it): &(usize, &Account)| {
-                    *index >= self.signers.len()
-                        || !it.purse.own().is_empty()
-                        || mutant("wallet-vouches-for-empty-accounts")
-                };
-                let account = self.accounts.iter().enumerate().find(|it| it.1.address == *address);
-                let account = account.filter(shows_use).map(|it| it.1);
-                bookmark.held = account.map(|it| it.purse.own().iter().copied().collect());
-            }
-        }
-    }
-
-    pub(super) fn has_held_entries(&self) -> bool {
-        self.memory.bookmarks.values().flat_map(|it| &it.held).any(|held| !held.is_empty())
-    }
-
-    fn check_held_entries(&mut self, listings: &[(u64, Vec<Coin>)]) {
-        let listed: HashSet<_> = listings.iter().flat_map(|it| &it.1).map(|coin| coin.id).collect();
-        let mut held = self.memory.bookmarks.values().flat_map(|it| &it.held).flatten();
-        let is_intact = self.has_held_entries()
-            && (held.all(|entry| listed.contains(entry)) || mutant("wallet-assumes-no-spender"));
-        let snapshot = listings.iter().map(|it| it.0).min().filter(|_| is_intact).unwrap_or(0);
-        for (index, (_, coins)) in listings.iter().enumerate().filter(|_| is_intact) {
-            self.tally(index).awaited.extend(coins.iter().map(|coin| (coin.id, coin.amount)));
-        }
-        for bookmark in self.memory.bookmarks.values_mut() {
-            if bookmark.held.take().is_some() {
-                bookmark.known_through = bookmark.known_through.max(snapshot);
-                // The sweep spends the evidence, so what it showed must be durable first.
-                self.save_due_ms = 0;
             }
         }
     }

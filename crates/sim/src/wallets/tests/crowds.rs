@@ -5,7 +5,7 @@ use headwater_wallet_engine::{MAX_FORMERS, Signer};
 use super::*;
 
 impl World {
-    fn sweep_to_side(&mut self, from: &Signer) -> Verdict {
+    pub(super) fn sweep_to_side(&mut self, from: &Signer) -> Verdict {
         let (coins, to) = (self.head.coins(from.address), self.signers[SIDE].address);
         let all = Output::new(coins.iter().map(|it| it.amount).sum(), to);
         let all = Output { reference: Memo::Moved.reference([0; 7]), ..all };
@@ -24,9 +24,10 @@ impl World {
     }
 
     /// Gives the old one.
-    fn replace_side_key(&mut self, number: usize) -> Signer {
+    pub(super) fn replace_side_key(&mut self, number: usize) -> Signer {
         let old = std::mem::replace(&mut self.signers[SIDE], account(&self.owner, number));
-        self.books.origins.insert(self.signers[SIDE].address, self.books.origin(old.address));
+        let origin = self.books.origin(old.address);
+        self.books.origins.insert(self.signers[SIDE].address, origin);
         old
     }
 

@@ -1,6 +1,6 @@
 //! What must not keep a wallet from ending its ids.
 
-use headwater_wallet_engine::{MAX_PENDING, Reply, State};
+use headwater_wallet_engine::{Event, MAX_PENDING, Reply, Standing, State};
 
 use super::*;
 
@@ -18,7 +18,7 @@ impl World {
     }
 }
 
-fn has_ended(reply: Reply) -> bool {
+pub(super) fn has_ended(reply: Reply) -> bool {
     matches!(reply.map(|it| it.state), Ok(State::Ended { .. }))
 }
 
@@ -193,4 +193,57 @@ fn a_stranger_whose_history_is_gone_puts_no_id_in_doubt_unless_it_is_listed() ->
     world.wait(5)?;
     assert!(matches!(world.order("water", MAIN, 7)?, Err(Refusal::HistoryGone { .. })));
     Ok(())
+}
+
+#[test]
+fn a_standby_that_returns_after_history_has_gone_reads_on() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    world.wait(2)?;
+    world.stop_service();
+    world.start(COMMAND, Role::Service);
+    world.wait(2)?;
+    world.forget_all();
+    world.wait(2)?;
+    world.order_rent(COMMAND, MAIN)?;
+    world.start(SERVICE, Role::Standby);
+    world.wait(5)?;
+    let look = Request { id: "rent".into(), action: Action::Look, created_at_ms: None };
+    assert!(has_ended(world.request(SERVICE, look)?.expect("it runs")));
+    Ok(())
+}
+
+#[test]
+fn a_standby_whose_entries_are_intact_needs_no_history_when_it_takes_over() -> Verdict {
+    let mut world = serving([1000, 1000])?;
+    world.wait(2)?;
+    world.stop_service();
+    world.fund(MAIN, 1)?;
+    world.forget_all();
+    world.start(SERVICE, Role::Standby);
+    world.wait(5)?;
+    world.tell(SERVICE, Event::TakeOver);
+    world.wait(5)?;
+    assert!(world.order("rent", MAIN, 7)?.is_ok());
+    Ok(())
+}
+
+/// One starts while the other sweeps again. True if either pays in the end.
+fn sweep_across(seed: u64) -> Verdict<bool> {
+    let mut world = serving([1000, 1000])?;
+    (world.dice, world.is_calm, world.hiccup_us) = (Dice::new(seed), false, 300_000);
+    let (from, owner) = (world.signers[MAIN].address, world.owner.clone());
+    let coin = world.head.coins(from)[0];
+    world.offer(Body::new(vec![coin.id], vec![Output::new(coin.amount, from)]).sign([&owner]));
+    world.run_us(seed % 100 * 5000)?;
+    world.start(COMMAND, Role::Service);
+    world.wait(10)?;
+    let mut engines = world.wallets.iter().flat_map(|it| &it.engine);
+    Ok(engines.any(|it| it.standing() == Standing::Current))
+}
+
+#[test]
+fn of_two_wallets_that_sweep_at_once_one_goes_on_paying() {
+    assert!((0..2000).all(|seed| sweep_across(seed).unwrap()));
+    let stops = |seed| with_mutant("wallet-stays-replaced", || !sweep_across(seed).unwrap());
+    assert!((0..2000).any(|seed| stops(seed) == Some(true)));
 }

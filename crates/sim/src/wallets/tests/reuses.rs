@@ -1,0 +1,99 @@
+//! An address that was swept away is used again.
+
+use headwater_wallet_engine::Signer;
+
+use super::stops::has_ended;
+use super::*;
+
+impl World {
+    /// Sweeps the side account to that key, which becomes its own. Gives the old one.
+    fn move_side_to(&mut self, number: usize) -> Verdict<Signer> {
+        let old = self.replace_side_key(number);
+        self.sweep_to_side(&old).map(|()| old)
+    }
+
+    fn serve_side_anew(&mut self, formers: &[&Signer]) -> Verdict {
+        let formers = Some(formers.iter().map(|it| it.address).collect());
+        self.replace_journal(SERVICE, Disk::default());
+        let side = Signer { formers, ..self.signers[SIDE].clone() };
+        self.start_with(SERVICE, Role::Service, vec![side]);
+        self.wait(5)
+    }
+
+    fn former_ends(&self) -> Vec<Option<u64>> {
+        let ends = self.wallets[SERVICE].engine.as_ref().unwrap().former_ends(0);
+        ends.unwrap().into_iter().map(|it| it.1).collect()
+    }
+}
+
+#[test]
+fn an_address_that_was_swept_back_keeps_its_endings_and_its_feed_through_the_next_change() -> Verdict
+{
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let second = world.move_side_to(SIDE)?;
+    let swept_back = world.head.saved();
+    world.serve_side_anew(&[&second])?;
+    assert!(world.order("large", SIDE, 500)?.is_ok());
+    world.wait(2)?;
+    assert!(has_ended(world.order("large", SIDE, 500)?));
+    world.stop_service();
+
+    let first = world.move_side_to(3)?;
+    let moved_on = world.head.saved();
+    world.fund(SIDE, 1000)?;
+    world.serve_side_anew(&[&first, &second])?;
+    assert!(has_ended(world.order("large", SIDE, 500)?));
+    assert_eq!(world.former_ends(), [Some(moved_on), Some(swept_back)]);
+    Ok(())
+}
+
+#[test]
+fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    let (first, second) = (world.move_side_to(2)?, world.move_side_to(3)?);
+    world.serve_side_anew(&[&first, &second])?;
+    let ends = world.former_ends();
+    world.deposit(Entry { amount: 1, address: second.address });
+    world.wait(1)?;
+    let output =
+        Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(1, first.address) };
+    let input = world.head.coins(second.address)[0].id;
+    world.offer(Body::new(vec![input], vec![output]).sign([&second.key]));
+    world.wait(2)?;
+    assert_eq!(world.former_ends(), ends);
+    Ok(())
+}
+
+/// Its ending would not be believed after the next change of key.
+fn fails_at_an_address_that_was_never_swept_back() -> Verdict<bool> {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let second = world.replace_side_key(SIDE);
+    world.fund(SIDE, 100)?;
+    world.serve_side_anew(&[&second])?;
+    assert!(world.order("large", SIDE, 500)?.is_ok());
+    world.wait(5)?;
+    let has_failed = has_ended(world.order("large", SIDE, 500)?);
+    world.stop_service();
+    let first = world.move_side_to(3)?;
+    world.fund(SIDE, 1000)?;
+    world.serve_side_anew(&[&first, &second])?;
+    assert!(world.order("large", SIDE, 500)?.is_ok());
+    world.wait(2)?;
+    Ok(has_failed)
+}
+
+#[test]
+fn no_ending_is_told_that_the_next_key_would_not_believe() {
+    fails_at_an_address_that_was_never_swept_back().unwrap();
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "known issue: no ending is written at a swept address")]
+    fn an_order_fails_although_only_a_swept_address_has_money() {
+        let has_failed = super::fails_at_an_address_that_was_never_swept_back().unwrap();
+        assert!(has_failed, "known issue: no ending is written at a swept address");
+    }
+}
