@@ -247,6 +247,18 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
     });
 }
 
+/// As when a lone member has yet to be restarted as the third node.
+#[test]
+fn a_watchtower_does_not_vouch_for_two_new_nodes() {
+    assert_script_catches("let-a-groups-tower-vouch", || {
+        let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
+        world.crash(old, false);
+        new.into_iter().try_for_each(|node| world.wipe(node))?;
+        world.pay(new[0], 1)?;
+        stays_open(&mut world)
+    });
+}
+
 #[test]
 fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() {
     assert_script_catches("let-one-node-vouch", || {
