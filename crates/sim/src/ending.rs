@@ -5,7 +5,7 @@ use std::mem::take;
 
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Answer, Entry, Phase};
-use headwater_head::{Condition, Request};
+use headwater_head::{Condition, Request, Status};
 use headwater_ledger::Flood;
 
 use crate::node::Node;
@@ -195,12 +195,15 @@ impl World {
     fn refuel(&mut self, head: usize) -> Verdict<bool> {
         let mut has_paid = false;
         for node in self.heads[head].seats.clone() {
-            let Some(status) = self.status(node)? else { continue };
             let has_owed = self.heads[head].owed_a_header.contains(&self.nodes[node].member);
-            let asks = status.ledger.is_some_and(|it| it.needs_fuel)
-                && status.obstacle.is_some_and(|why| {
-                    why.contains("to publish a header") || (has_owed && why.contains("reserve"))
-                });
+            let asks = |status: Status| {
+                status.ledger.is_some_and(|it| it.needs_fuel)
+                    && status.obstacle.is_some_and(|why| {
+                        why.contains("to publish a header") || (has_owed && why.contains("reserve"))
+                    })
+            };
+            // A liar pays its debt as any member does, and gives no status.
+            let asks = self.status(node)?.map_or(self.nodes[node].lies && has_owed, asks);
             if asks && self.setup.fuel == Fuel::Meagre {
                 let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
                 self.grant(&key, &[self.setup.terms.dispute_fee * 25]);
