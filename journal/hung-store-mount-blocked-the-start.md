@@ -1,6 +1,6 @@
 # A hung mount of the object store blocked the start
 
-**Found by** a model tester, on real processes, who restarted a node while the mount of its `history.folder` did not answer.
+**Found by** two model testers, on real processes, who each restarted a node while the mount of its `history.folder` did not answer.
 
 **How it showed.** The node hung with no log line and no guard. A peer's stale close won, and a saved 900,000 was lost.
 

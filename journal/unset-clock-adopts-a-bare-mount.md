@@ -3,6 +3,7 @@
 **Found by** a model tester, reading the code, and then shown on real processes.
 
 **How it showed.** A member was first started on an empty disk with its clock a day behind, while its store was not mounted. History then went to the bare mount point, with no trouble in the status.
+Another tester showed the reverse: with a clock 30 s fast, a new head's member refused its own new store.
 
 **Cause.** "This folder is as old as the head" compared the head's first stamp with the clock at that first start.
 

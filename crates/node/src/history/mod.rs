@@ -59,7 +59,7 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
     repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
 }
 
-/// Looks in the files that the log has set aside for as long as history has a hole, ever more seldom.
+/// Tries the files that could not be read again, ever more seldom, for as long as history has a hole.
 pub(crate) fn fill_from_aside(db: &Database, manifest: Arc<Manifest>) -> io::Result<()> {
     let (mut next_try, mut pause) = (Instant::now(), LOOK_AROUND);
     let step = move |db: &Database| {
@@ -67,6 +67,7 @@ pub(crate) fn fill_from_aside(db: &Database, manifest: Arc<Manifest>) -> io::Res
             (next_try, pause) = (Instant::now(), LOOK_AROUND);
         } else if next_try <= Instant::now() {
             (next_try, pause) = (Instant::now() + pause, LONGEST_ASIDE_PAUSE.min(2 * pause));
+            db.retry_damaged_parts();
             db.fill_from_aside(&manifest)?;
         }
         Ok(Backlog::None)

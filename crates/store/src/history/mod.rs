@@ -88,6 +88,8 @@ pub enum Backlog {
 pub(crate) struct History {
     disk: Arc<dyn Disk>,
     head: HeadId,
+    /// It had no part at this start.
+    began_empty: bool,
     /// Parts from before this start, until a header in them has shown their head.
     unproven: Mutex<BTreeSet<PartName>>,
     holdings: Mutex<Holdings>,
@@ -134,9 +136,11 @@ impl History {
         // A disk that refuses this also fails the log's first append.
         let is_synced = names.is_empty() || disk.sync_directory().is_ok();
         let lost = |name: &String| PartName::parse_with(name, stored::LOST_SUFFIX);
+        let holdings = Holdings::from_names(&names);
         let history = Self {
+            began_empty: holdings.held().is_empty(),
             trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
-            holdings: Mutex::new(Holdings::from_names(&names)),
+            holdings: Mutex::new(holdings),
             index: Mutex::new(Arc::new(index)),
             recent: Mutex::default(),
             cache: Mutex::default(),

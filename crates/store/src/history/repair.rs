@@ -4,6 +4,7 @@ use std::io;
 
 use super::block::Packer;
 use super::holdings::covers;
+use super::part::Table;
 use super::write::Thinning;
 use super::{HistoryError, PartName};
 use crate::Database;
@@ -48,6 +49,26 @@ impl Database {
             _ => history.holdings.lock().local().from(part).find(|it| *it > part).map(|it| (it, 0)),
         };
         Ok(scrubbing.is_some())
+    }
+
+    /// Takes back those whose read errors have passed. It reads each up to its first damage.
+    pub fn retry_damaged_parts(&self) {
+        let history = self.history();
+        let check = |part: PartName| {
+            let file = history.disk.open(&part.to_string())?;
+            let table = Table::read(&*file, part)?;
+            (0..table.blocks()).try_for_each(|index| {
+                let bytes = table.bytes_of(index);
+                table.check(index, &file.read_vec(bytes.start, bytes.count())?)
+            })
+        };
+        let damaged = history.holdings.lock().damaged().clone();
+        for part in damaged.into_iter().filter(|part| check(*part).is_ok()) {
+            let mut holdings = history.holdings.lock();
+            if holdings.damaged().contains(&part) {
+                holdings.add_local(part);
+            }
+        }
     }
 
     /// Replaces one damaged part, and the short ones that stood in for it. False if there is none

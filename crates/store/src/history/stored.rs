@@ -34,9 +34,12 @@ impl Database {
         format!("{MARKER_PREFIX}{:016x}", self.history().disk.secret())
     }
 
-    /// Call it at a start. A folder that is still empty may stand in for a lost disk.
+    /// Call it at a start. A folder that is still empty may stand in for a lost disk, and so may one
+    /// that has lost its history.
     pub fn mark_if_new(&self) -> io::Result<()> {
-        if self.rounds() != (1..1) || self.certified().is_some() || self.store_marker().is_some() {
+        let is_blank = self.rounds() == (1..1) && self.certified().is_none();
+        let has_lost_history = self.history().began_empty && self.rounds().start > 1;
+        if !(is_blank || has_lost_history) || self.store_marker().is_some() {
             return Ok(());
         }
         self.set_store_marker(&format!("{}{NEW}", self.draw_store_marker()))

@@ -5,7 +5,7 @@ use headwater_store::{Disk, FakeDisk, Record, StoreConfig};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::Head;
-use crate::history::Past;
+use crate::history::{Past, files};
 use crate::model::*;
 
 fn segments(disk: &FakeDisk) -> Vec<String> {
@@ -132,4 +132,20 @@ fn the_segment_of_a_round_that_does_not_replay_is_kept() {
     log.append(&[Record::Rebase(100)]).unwrap();
     go_on(&disk);
     assert!(place_of(&disk, 7).unwrap().0.starts_with("aside-"));
+}
+
+#[test]
+fn a_part_that_failed_a_read_is_served_again_once_it_can_be_read() {
+    let mut past = Past::new(Head::busy(), 200);
+    past.head.restart();
+    let (db, disk) = (&past.head.db, &past.head.disk);
+    disk.fail_to_read(Some(&files(&past.head, ".part")[1]));
+    while db.scrub_history().unwrap() {}
+    db.pause_filling(db.newest_hole().unwrap().end, true).unwrap();
+    db.retry_damaged_parts();
+    assert!(db.history_from() > 1);
+    disk.fail_to_read(None);
+    db.retry_damaged_parts();
+    assert_eq!((db.history_from(), db.holes()), (1, vec![]));
+    past.assert_whole(db);
 }
