@@ -201,8 +201,9 @@ impl World {
     fn check_may_give_up(&self, node: usize, ticket: Ticket) -> Verdict {
         let head = &self.heads[self.nodes[node].head];
         let sent = &head.history.submissions[&ticket];
-        let may_give_up =
-            !sent.was_pending || self.is_left_alone(node) || head.books.settled.is_some();
+        let may_give_up = !sent.was_pending
+            || self.is_left_alone(node, sent.sent_us)
+            || head.books.settled.is_some();
         require!(P4, may_give_up, "ticket {ticket} was pending, and node {node} gave up on it");
         Ok(())
     }

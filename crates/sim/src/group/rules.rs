@@ -87,12 +87,13 @@ impl World {
         }
     }
 
-    /// Whether this node of a group has nobody left to ask how a transfer has ended.
-    pub(crate) fn is_left_alone(&self, node: usize) -> bool {
+    /// Whether this node of a group has nobody left to ask how a transfer has ended. It had a
+    /// leader after `sent_us`, even if no block shows that.
+    pub(crate) fn is_left_alone(&self, node: usize, sent_us: u64) -> bool {
         let Some(group) = self.group_of(node) else { return false };
         let served_us = group.served_us.get(&node).map_or(0, |times| times[0]);
         self.replica(node).is_some_and(|it| it.role() == NodeRole::Retired)
-            || served_us + LONGEST_ALONE_US <= self.now_us()
+            || served_us.max(sent_us) + LONGEST_ALONE_US <= self.now_us()
     }
 
     fn replica(&self, node: usize) -> Option<&Replica> {
