@@ -20,4 +20,4 @@ and their rounds pass the same checks as a peer's. A start completes a partial c
 
 **Cost.** A few segments stay on the disk after each such fault, until the operator removes them.
 
-**Tests.** `unreadable`, in `crates/store`.
+**Tests.** `unreadable`, in `crates/store`, and `segments_that_were_set_aside_fill_a_hole_with_no_peer`, in `tests/processes`.

@@ -73,12 +73,16 @@ async fn disks_that_are_lost_in_the_midst_of_trading_cost_only_the_rounds_that_n
 }
 
 impl Pair {
+    /// Of a member that is stopped.
+    fn log_start(&self, index: usize) -> u64 {
+        let disk = Arc::new(ReadOnlyDisk::new(&self.net.data_folder(member(index))));
+        let head = self.net.plan().manifests[0].head_id();
+        headwater_store::open(disk, head, Default::default()).unwrap().1.rounds().start
+    }
+
     /// The snapshot from which the store and the stopped peer's log have every round between them.
     fn whole_from(&self) -> u64 {
-        let disk = Arc::new(ReadOnlyDisk::new(&self.net.data_folder(member(1))));
-        let head = self.net.plan().manifests[0].head_id();
-        let mut first =
-            headwater_store::open(disk, head, Default::default()).unwrap().1.rounds().start;
+        let mut first = self.log_start(1);
         let stored = files_in(&stored_folder(&self.net), ".part");
         let stored: Vec<_> =
             stored.iter().map(|it| PartName::parse(name(it)).unwrap().rounds()).collect();
@@ -139,4 +143,29 @@ async fn damage_that_no_read_or_listing_meets_is_found_and_mended() {
     fs::write(&object, damaged).unwrap();
     pair.net.member(member(0)).start().unwrap();
     pair.until(|| fs::read(&object).is_ok_and(|bytes| bytes == sound)).await;
+}
+
+#[tokio::test]
+async fn segments_that_were_set_aside_fill_a_hole_with_no_peer() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let data = pair.net.data_folder(member(0));
+    let keep_all = || {
+        for path in files_in(&data, "").iter().filter(|path| name(path).starts_with("log-")) {
+            // It may have been reused meanwhile, long after its last copy.
+            if let Ok(bytes) = fs::read(path) {
+                fs::write(data.join(format!("aside-{}", name(path))), bytes).unwrap();
+            }
+        }
+    };
+    pair.trade_until(|pair| {
+        keep_all();
+        pair.is_log_cut(0)
+    })
+    .await;
+    pair.net.members().for_each(|(_, process)| process.kill());
+    keep_all();
+    assert!(pair.log_start(0) > 1);
+    fs::remove_dir_all(data.join("history")).unwrap();
+    pair.restart();
+    pair.until(|| pair.has_first(0, ".part")).await;
 }

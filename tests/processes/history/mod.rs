@@ -95,14 +95,15 @@ impl Pair {
         files.iter().any(|path| starts_at_1(path))
     }
 
+    fn is_log_cut(&self, index: usize) -> bool {
+        let logs = files_in(&self.net.data_folder(member(index)), "");
+        // A segment that was cut can stay as a spare, but its index goes.
+        let oldest = logs.iter().filter_map(|it| name(it).strip_prefix("index-")).min();
+        oldest.is_some_and(|oldest| oldest > "000000000005")
+    }
+
     async fn outgrow_the_logs(&mut self) {
-        let is_cut = |pair: &Self, index| {
-            let logs = files_in(&pair.net.data_folder(member(index)), "");
-            // A segment that was cut can stay as a spare, but its index goes.
-            let oldest = logs.iter().filter_map(|it| name(it).strip_prefix("index-")).min();
-            oldest.is_some_and(|oldest| oldest > "000000000005")
-        };
-        self.trade_until(|pair| is_cut(pair, 0) && is_cut(pair, 1)).await;
+        self.trade_until(|pair| pair.is_log_cut(0) && pair.is_log_cut(1)).await;
     }
 
     /// Every kind of question about the first transfer gets its final answer in the end.

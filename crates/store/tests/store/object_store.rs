@@ -215,6 +215,7 @@ fn a_read_can_tell_that_a_download_which_it_did_not_begin_has_ended() {
 #[test]
 fn a_folder_that_has_lost_only_its_history_may_have_had_a_store() {
     let mut head = Past::new(Head::busy(), 200).head;
+    head.restart();
     head.db.mark_if_new().unwrap();
     assert!(!head.db.may_replace_a_disk());
     let history = head.disk.folder("history");
