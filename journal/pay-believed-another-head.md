@@ -9,6 +9,7 @@ With two URLs, a node of the ended head made it say "nothing was paid" of a save
 
 **Fix.** Paying commands and the wallet send it with every request, and a node checks it on every route but the status and the manifest. That refusal sends a client to its next URL.
 Submissions alone would not do: `withdraw` would follow the other head's withdrawal of that number, and `sweep` would find nothing left there.
+`withdraw --follow` ignored `--manifest`, and now names that head too.
 
 **Cost.** Some 80 bytes a request.
 

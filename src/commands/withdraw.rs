@@ -52,6 +52,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let client = args.node.client()?;
     super::block_on(naming_stalls(&client, out, async {
         let Some(number) = args.follow else { return withdraw(&client, &args, out).await };
+        let client = args.payer.in_named_head(&client)?;
         let followed =
             timeout_at(args.payer.ledger_deadline(), follow(&client, number, args.no_wait, out));
         let withdrawal =

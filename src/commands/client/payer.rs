@@ -208,6 +208,12 @@ impl PayerArgs {
         }
     }
 
+    /// Keeps the client to the head of --manifest, if that is given.
+    pub fn in_named_head(&self, client: &Client) -> Result<Client> {
+        let named = self.manifest.as_deref().map(read_manifest).transpose()?;
+        Ok(named.map_or_else(|| client.clone(), |it| client.for_head(it.head_id())))
+    }
+
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
         self.note_formers()?;
         let manifest = within(self.head_patience(), client.manifest()).await?;

@@ -240,7 +240,8 @@ async fn a_command_stays_in_its_head_when_a_url_goes_to_another() {
     moved.tell(Lie::MovesTo { url: url(&next), token });
     let (pay, new) = (format!("pay {payee} 10"), desk.account("new", 0).await);
     desk.node = desk.node.replace(&url(&net), &moved.url);
-    for command in [&pay, "withdraw 10 --no-wait", &format!("sweep --from {own} --to {new}")] {
+    let sweep = format!("sweep --from {own} --to {new}");
+    for command in [&pay, "withdraw 10 --no-wait", "withdraw --follow 0", &sweep] {
         block_in_place(|| desk.fails(&format!("{command} --key own.key"), "is for head"));
     }
 
