@@ -2,28 +2,46 @@
 //!
 //! A backup looks just like a log whose process was killed. Only the file system knows better.
 
-use std::fs::{self, Metadata};
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use headwater_files::{Readers, replace};
+use headwater_files::{Readers, read_json, remove, replace};
+use serde::{Deserialize, Serialize};
 
 /// Which folder this one was, when a process last took it for its own.
 const ORIGIN_FILE: &str = "origin";
-/// A file whose inode changed this long after its last write may have been copied, with its dates.
+/// Has a [`Rest`], from a pause of the log until its next append.
+const REST_FILE: &str = "at-rest";
+/// A file whose inode changed this long after the last write may have been copied, with its dates.
 const COPIED_AFTER_S: i64 = 2;
 
-/// An inode's number may be used again, but not with the same date.
+/// An inode's number may be used again, but not with the same date of birth.
+type Inode = (u64, u128);
+
+/// Each is in a new file, which it names. So no restore can bring back an earlier one unseen.
+#[derive(Serialize, Deserialize)]
+struct Rest {
+    own: Inode,
+    /// Each with the time of its last write.
+    segments: Vec<(String, Inode, u128)>,
+}
+
+fn nanos(time: io::Result<SystemTime>) -> u128 {
+    time.ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default().as_nanos()
+}
+
+fn inode(file: &Metadata) -> Inode {
+    (file.ino(), nanos(file.created()))
+}
+
 fn origin_of(data: &Path) -> io::Result<String> {
-    let place = |file: Metadata| {
-        let created = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        format!("{} {}", file.ino(), created.unwrap_or_default().as_nanos())
-    };
     // A backup of hard links has the same files, in another folder.
     let (folder, identity) = (fs::metadata(data)?, fs::metadata(data.join("identity"))?);
-    Ok(format!("{} {}\n", place(folder), place(identity)))
+    // Only a copy that keeps no dates writes to the identity again.
+    Ok(format!("{:?}\n", (inode(&folder), inode(&identity), nanos(identity.modified()))))
 }
 
 /// Also true if that cannot be told, as of an earlier release's folder. Call it before the store
@@ -33,17 +51,40 @@ pub fn may_be_copy(data: &Path) -> bool {
     noted.is_none() || noted != origin_of(data).ok() || is_log_restored(data).unwrap_or(true)
 }
 
-/// A restore over the old folder replaces only the files that have changed since the backup.
+/// A restore over the old folder may replace only the files that have changed since the backup.
 fn is_log_restored(data: &Path) -> io::Result<bool> {
-    let was_copied = |file: &Metadata| file.mtime() + COPIED_AFTER_S <= file.ctime();
-    let mut segments = Vec::new();
-    for entry in fs::read_dir(data)? {
-        let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with("log-") {
-            segments.push(entry.metadata()?);
-        }
+    let (path, segments) = (data.join(REST_FILE), segments(data)?);
+    if let Ok(rest) = read_json::<Rest>(&path) {
+        let went_back = |(name, was, written): &(String, Inode, u128)| {
+            let now = segments.iter().find(|it| it.0 == *name);
+            now.is_some_and(|(_, it)| inode(it) != *was || nanos(it.modified()) < *written)
+        };
+        return Ok(rest.own != inode(&fs::metadata(path)?) || rest.segments.iter().any(went_back));
     }
-    Ok(segments.iter().max_by_key(|it| it.modified().ok()).is_some_and(was_copied))
+    // A new link or owner shows in the same way, but nothing here speaks for the folder.
+    let Some((_, newest)) = segments.iter().max_by_key(|(_, it)| it.modified().ok()) else {
+        return Ok(false);
+    };
+    let changed = newest.ctime().max(fs::metadata(data.join("identity"))?.ctime());
+    Ok(newest.mtime() + COPIED_AFTER_S <= changed)
+}
+
+fn segments(data: &Path) -> io::Result<Vec<(String, Metadata)>> {
+    let is_segment = |(name, _): &(String, _)| name.starts_with("log-");
+    let named = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry);
+    let entries = fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()?.into_iter().map(named);
+    // Upkeep may remove one at any moment.
+    Ok(entries
+        .filter(is_segment)
+        .filter_map(|(name, it)| Some((name, it.metadata().ok()?)))
+        .collect())
+}
+
+/// Opening the store gives a restored log new dates, so the folder must first stop passing for its
+/// own. A disk that refuses this takes no other write either.
+pub fn disown(data: &Path) {
+    let _ = remove(&data.join(ORIGIN_FILE));
+    end_rest(data);
 }
 
 /// Call it only once the log has the doubt that a copy is in. If it fails, the next start doubts again.
@@ -53,61 +94,22 @@ pub fn adopt(data: &Path) {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_folder_is_a_copy_once_its_files_have_been_restored() {
-        let [own, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (own, other, names) = (own.path(), other.path(), ["identity", "log-1", ORIGIN_FILE]);
-        names[..2].iter().for_each(|name| fs::write(own.join(name), name).unwrap());
-        assert!(may_be_copy(own));
-        adopt(own);
-        assert!(!may_be_copy(own));
-        names.iter().for_each(|name| fs::hard_link(own.join(name), other.join(name)).unwrap());
-        assert!(may_be_copy(other));
-
-        let segment = fs::File::options().write(true).open(own.join("log-1")).unwrap();
-        segment.set_modified(UNIX_EPOCH).unwrap();
-        assert!(may_be_copy(own));
-    }
-
-    mod known_issues {
-        use super::*;
-
-        /// A new link or owner changes a file's inode, just as a restore does.
-        #[test]
-        #[should_panic(expected = "known issue: ")]
-        fn a_quiet_folder_is_still_its_own_after_a_backup_of_links() {
-            let own = folder_with_log();
-            std::thread::sleep(std::time::Duration::from_secs(COPIED_AFTER_S as u64 + 1));
-            fs::hard_link(own.path().join("log-1"), own.path().join("backup")).unwrap();
-            assert!(!may_be_copy(own.path()), "known issue: it starts no close until vouched for");
-        }
-
-        #[test]
-        #[should_panic(expected = "known issue: ")]
-        fn a_folder_that_was_overwritten_without_dates_is_a_copy() {
-            let own = folder_with_log();
-            fs::write(own.path().join("log-1"), "an older log").unwrap();
-            assert!(may_be_copy(own.path()), "known issue: it passes for the node's own disk");
-        }
-
-        fn folder_with_log() -> tempfile::TempDir {
-            let own = tempfile::tempdir().unwrap();
-            ["identity", "log-1"].iter().for_each(|it| fs::write(own.path().join(it), it).unwrap());
-            adopt(own.path());
-            own
-        }
-
-        /// It cannot be told from that release's backup.
-        #[test]
-        #[should_panic(expected = "known issue: ")]
-        fn the_folder_that_an_earlier_release_left_is_its_own() {
-            let own = tempfile::tempdir().unwrap();
-            ["identity", "log-1"].iter().for_each(|it| fs::write(own.path().join(it), it).unwrap());
-            assert!(!may_be_copy(own.path()), "known issue: it starts no close until vouched for");
-        }
-    }
+/// Waits for no disk: a note that is lost or torn only leaves the next start to go by dates.
+pub fn begin_rest(data: &Path) -> io::Result<()> {
+    let describe = |(name, it): (String, Metadata)| (name, inode(&it), nanos(it.modified()));
+    let segments = segments(data)?.into_iter().map(describe).collect();
+    end_rest(data);
+    let mut file =
+        File::options().write(true).create_new(true).mode(0o600).open(data.join(REST_FILE))?;
+    let own = inode(&file.metadata()?);
+    // With no date of birth, a later file can have the same inode.
+    if own.1 == 0 { Ok(()) } else { file.write_all(&serde_json::to_vec(&Rest { own, segments })?) }
 }
+
+/// Call it before the log is written to.
+pub fn end_rest(data: &Path) {
+    let _ = fs::remove_file(data.join(REST_FILE));
+}
+
+#[cfg(test)]
+mod tests;

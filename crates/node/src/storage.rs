@@ -1,7 +1,7 @@
 //! Opens the store, and runs the one thread that writes its log.
 
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::{thread::Thread, time::Duration};
@@ -49,7 +49,13 @@ pub fn open(
     let mut limits = StoreConfig::default();
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
     let (mut failure, may_be_copy) = (None, origin::may_be_copy(&config.data));
-    let try_to_open = || disk(config).and_then(|disk| headwater_store::open(disk, head, limits));
+    let try_to_open = || {
+        let disk = disk(config)?;
+        if may_be_copy {
+            origin::disown(&config.data);
+        }
+        headwater_store::open(disk, head, limits)
+    };
     let opened = try_to_open.retry(OPENING_TRIES).sleep(std::thread::sleep);
     let opened = opened.when(|error| !is_a_mistake(error)).call();
     let opened = match opened {
@@ -70,8 +76,9 @@ pub fn open(
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
+    let history = history::spawn(&db, &config.history)?;
     Ok(Stored {
-        log: LogWriter::spawn(log, history::spawn(&db, &config.history)?, inputs)?,
+        log: LogWriter::spawn(log, config.data.clone(), history, inputs)?,
         db,
         summary,
         failure,
@@ -145,12 +152,12 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    fn spawn(mut log: Log, history: Thread, inputs: Inputs) -> io::Result<Self> {
+    fn spawn(mut log: Log, data: PathBuf, history: Thread, inputs: Inputs) -> io::Result<Self> {
         let (batches, queue) = std::sync::mpsc::channel::<Vec<Record>>();
         let (running, ended) = oneshot::channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
             let _running = running;
-            if let Err(error) = keep_writing(&mut log, &queue, &history, &inputs) {
+            if let Err(error) = keep_writing(&mut log, &data, &queue, &history, &inputs) {
                 let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
             }
         })?;
@@ -170,11 +177,14 @@ impl LogWriter {
 
 fn keep_writing(
     log: &mut Log,
+    data: &Path,
     queue: &Receiver<Vec<Record>>,
     history: &Thread,
     inputs: &Inputs,
 ) -> io::Result<()> {
-    let (mut records, mut next) = (0, queue.recv().ok());
+    let (mut records, mut next) = (0, rest(log, data, queue)?);
+    // The last process may have left its note.
+    next.iter().for_each(|_| origin::end_rest(data));
     while let Some(mut group) = next {
         // What arrived during the last sync shares the next.
         let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
@@ -189,22 +199,24 @@ fn keep_writing(
         records += group.len() as u64;
         let _ = inputs.blocking_send(Event::Durable { records }.into());
         history.unpark();
-        next = queue.try_recv().ok().map_or_else(|| rest(log, queue), |it| Ok(Some(it)))?;
+        next = queue.try_recv().ok().map_or_else(|| rest(log, data, queue), |it| Ok(Some(it)))?;
     }
     Ok(())
 }
 
 /// Closes the last append, and waits for the next records. None at a stop.
-fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> io::Result<Option<Vec<Record>>> {
+fn rest(
+    log: &mut Log,
+    data: &Path,
+    queue: &Receiver<Vec<Record>>,
+) -> io::Result<Option<Vec<Record>>> {
     log.write_closing_frame()?;
-    match queue.recv_timeout(CLOSING_PAUSE) {
-        Ok(records) => Ok(Some(records)),
-        Err(_) => {
-            // The log itself is sound, and an error that lasts fails its next append too.
-            if let Err(error) = log.note_rest() {
-                tracing::warn!(%error, "cannot note where the log ends");
-            }
-            Ok(queue.recv().ok())
-        }
+    if let Ok(records) = queue.recv_timeout(CLOSING_PAUSE) {
+        return Ok(Some(records));
     }
+    // The log itself is sound, and an error that lasts fails its next append too.
+    if let Err(error) = log.note_rest().and_then(|()| origin::begin_rest(data)) {
+        tracing::warn!(%error, "cannot note where the log ends");
+    }
+    Ok(queue.recv().ok().inspect(|_| origin::end_rest(data)))
 }
