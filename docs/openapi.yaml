@@ -83,6 +83,11 @@ paths:
       operationId: horizon
       summary: Learn up to what time the saved snapshots are all
       x-scope: read
+      parameters:
+        - name: until_ms
+          in: query
+          description: The time that the members are asked to vouch for, if it has passed. By default, the present.
+          schema: { type: integer, minimum: 0 }
       responses:
         "200":
           description: What is known now. The peers are asked, so the next call may know more.

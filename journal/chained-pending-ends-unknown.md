@@ -8,4 +8,4 @@
 
 **Test.** `a_pending_chain_that_the_head_settles_without_is_rejected_with_no_old_history`.
 
-**Still open.** A child with no `valid_from` whose parent went to another member. That needs the round at which it was judged to be logged with it.
+A child whose parent went to another member needed [another fix](child-of-a-parent-sent-elsewhere.md).

@@ -10,3 +10,5 @@ The node then settled, but statements still failed: history keeps only some cert
 **Test.** `a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history`.
 
 **Cost.** Each start of such a node replays its history from the first round. If that has expired, it still stays `closing`.
+
+**Still open.** That last case, in `a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history`. Nothing that the node has leads to that state: later history names the entries that were spent, but not what each held.

@@ -22,6 +22,13 @@ pub struct Horizon {
     pub is_settled: bool,
 }
 
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HorizonQuery {
+    /// The time that the members are asked to vouch for. They never seal with an earlier one again.
+    pub until_ms: Option<u64>,
+}
+
 #[serde_as]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {

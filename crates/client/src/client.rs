@@ -67,8 +67,9 @@ impl Client {
     }
 
     /// Each call has the member ask its peers again.
-    pub async fn horizon(&self) -> Result<headwater_api::Horizon, Error> {
-        self.json(self.get("/v1/horizon")).await
+    pub async fn horizon(&self, until_ms: u64) -> Result<headwater_api::Horizon, Error> {
+        let query = headwater_api::HorizonQuery { until_ms: Some(until_ms) };
+        self.json(self.get("/v1/horizon").query(&query)).await
     }
 
     /// The manifest and the member's best certificate, saved or not.

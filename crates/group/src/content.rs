@@ -197,6 +197,8 @@ impl Content {
             retirements,
             closers,
             settled,
+            word_ms,
+            pending_after: _,
             group: _,
             is_damaged: _,
             repairs: _,
@@ -212,7 +214,7 @@ impl Content {
         records.extend(owed.map(Record::Publish));
         records.extend(marks.map(Record::Marks));
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
-        records.push(Record::Stall(stall));
+        records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(retirements.map(Record::Retirements));
         records
             .extend(closers.map(Record::Closers).into_iter().chain(settled.map(Record::Settled)));
@@ -250,6 +252,7 @@ impl Content {
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
+            Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),

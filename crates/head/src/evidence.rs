@@ -22,7 +22,7 @@ pub(crate) struct Evidence<'a> {
     /// The ledger's, as this member knows it.
     pub final_height: u64,
     /// The state has all that was ever saved.
-    is_state_current: bool,
+    pub is_state_current: bool,
     /// The state is the one on which the head finally settled.
     is_state_final: bool,
 }
@@ -86,15 +86,19 @@ fn inputs_of(bytes: &[u8]) -> Vec<EntryId> {
 /// Entries that transfers would have made, had the head not settled without them.
 pub(crate) type Unmade = HashSet<EntryId>;
 
-/// Those of these transfers, however long their chains. `state` is the final one.
-pub(crate) fn unmade_by<'a>(transfers: impl Iterator<Item = &'a [u8]>, state: &State) -> Unmade {
+/// Adds to `unmade` those of these transfers, however long their chains. `state` is the final one.
+pub(crate) fn unmade_by<'a>(
+    transfers: impl Iterator<Item = &'a [u8]>,
+    state: &State,
+    mut unmade: Unmade,
+) -> Unmade {
     let (mut spenders, mut left_out) = (HashMap::<_, Vec<_>>::default(), Vec::new());
     for (id, Transfer { body, .. }) in transfers.flat_map(Transfer::decode_with_id) {
         let transfer = (id, body.outputs.len());
-        left_out.extend(body.inputs.iter().any(|it| state.entry(it).is_some()).then_some(transfer));
+        let is_unspent = |input| state.entry(input).is_some() || unmade.contains(input);
+        left_out.extend(body.inputs.iter().any(is_unspent).then_some(transfer));
         body.inputs.into_iter().for_each(|input| spenders.entry(input).or_default().push(transfer));
     }
-    let mut unmade = Unmade::default();
     while let Some((id, outputs)) = left_out.pop() {
         for entry in (0..outputs).map(|index| EntryId::of_output(id, index)) {
             unmade.insert(entry);

@@ -92,7 +92,9 @@ pub enum Message {
         asked: Fetch,
         found: Found,
     },
-    AskClock,
+    AskClock {
+        until_ms: u64,
+    },
     Clock(Clock),
 }
 

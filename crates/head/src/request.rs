@@ -76,7 +76,9 @@ pub enum Request {
         node: String,
     },
     /// Answered at once with what is known. It has the peers asked, so the next may know more.
-    Horizon,
+    Horizon {
+        until_ms: u64,
+    },
 }
 
 impl Request {

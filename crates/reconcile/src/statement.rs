@@ -216,7 +216,9 @@ async fn reach(
         && !timeline(source, manifest, kept.clone()).await?.has_passed(ceiling_ms(time)).await?
     {
         let is_far_off = Timestamp::now() + CURRENT_PATIENCE < time;
-        let horizon = match client.horizon().await {
+        // A word binds the members' seals, so none is asked for that is not needed.
+        let until_ms = if is_far_off { 0 } else { ceiling_ms(time) };
+        let horizon = match client.horizon(until_ms).await {
             Err(error) if error.is_transient() => None,
             asked => Some(asked?),
         };

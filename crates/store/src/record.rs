@@ -58,6 +58,8 @@ pub enum Record {
     Closers(Vec<u8>),
     /// What the head ended on, by a `Settle` that is final.
     Settled(Arc<Certificate>),
+    /// The member has said that no later seal of its will be earlier than this time. Replaces the last.
+    Word(u64),
 }
 
 /// An operator's order that the member start no close.
@@ -98,6 +100,8 @@ pub struct Stall {
     pub height: u64,
     /// The nodes of a group that have had their turn at leading.
     pub turns: Vec<u64>,
+    /// Those of `blocks` in which a close was due, and was not postponed.
+    pub overdue_blocks: u64,
 }
 
 /// All that a member needs from its log at a start, besides rounds. Pruning takes none of it.
@@ -137,6 +141,11 @@ pub struct Summary {
     pub closers: Option<Vec<u8>>,
     #[borsh(skip)]
     pub settled: Option<Arc<Certificate>>,
+    #[borsh(skip)]
+    pub word_ms: u64,
+    /// What the holds showed to be saved when the newest `pending` chunk was logged, if that is known.
+    #[borsh(skip)]
+    pub pending_after: Option<u64>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -146,6 +155,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// As far as the holds show.
+    pub fn saved(&self) -> u64 {
+        self.holds.iter().map(|hold| hold.number).min().unwrap_or(0)
+    }
+
     pub fn apply(&mut self, record: &Record) {
         self.salvage(record);
         match record {
@@ -156,6 +170,7 @@ impl Summary {
                     self.pending.clear();
                 }
                 self.pending.extend_from_slice(chunks);
+                self.pending_after = (!replaces).then(|| self.saved());
             }
             Record::Ended(hashes) => {
                 for hash in hashes {
@@ -183,6 +198,7 @@ impl Summary {
                     self.best = Some(certificate.clone());
                 }
             }
+            Record::Word(time_ms) => self.word_ms = *time_ms,
             Record::Closers(all) => self.closers = Some(all.clone()),
             Record::Settled(last) => self.settled = Some(last.clone()),
             Record::Retirements(all) => self.retirements = Some(all.clone()),

@@ -28,7 +28,8 @@ impl BorshSerialize for Opening {
         (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
-        (&self.facts.closers, &self.facts.settled).serialize(writer)
+        (&self.facts.closers, &self.facts.settled).serialize(writer)?;
+        (self.facts.word_ms, self.facts.pending_after).serialize(writer)
     }
 }
 
@@ -45,7 +46,8 @@ impl BorshDeserialize for Opening {
         let (postponed, vouched, stall) = added_later(rest)?;
         let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
-        let facts = Summary { closers, settled, ..facts };
+        let (word_ms, pending_after) = added_later(rest)?;
+        let facts = Summary { closers, settled, word_ms, pending_after, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

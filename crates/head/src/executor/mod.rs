@@ -26,6 +26,7 @@ pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
 use crate::jobs::load::Executed;
+use crate::jobs::open_rounds::Restored;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
@@ -104,6 +105,7 @@ impl Executor {
         only_certified: bool,
         can_fetch: bool,
         settled: Option<u64>,
+        restored: &Restored,
         out: &mut Outbox,
     ) {
         // No round can be on its way to the log at a start, and the disk may hang.
@@ -123,6 +125,7 @@ impl Executor {
                 only_certified,
                 gives_up_on_files,
                 settled,
+                restored: restored.clone(),
             });
         }
     }

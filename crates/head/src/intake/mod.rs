@@ -25,6 +25,7 @@ use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
+use crate::jobs::open_rounds::Run;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::lanes::SLICE_BYTES;
 use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
@@ -80,8 +81,8 @@ impl Intake {
     }
 
     /// Fills this member's lane again, after it has been cleared.
-    fn offer_again(&mut self) {
-        self.outcomes.offer_again();
+    fn offer_again(&mut self, runs: &[Run]) {
+        self.outcomes.offer_again(runs);
         self.screen.start_afresh();
     }
 

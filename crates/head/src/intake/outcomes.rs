@@ -17,6 +17,7 @@ use super::screen::Screen;
 use super::verdicts::Verdicts;
 use crate::evidence::Evidence;
 use crate::jobs::checks::CheckedChunk;
+use crate::jobs::open_rounds::Run;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::lanes::{Placed, weight};
 use crate::outbox::{LogPosition, Outbox};
@@ -236,10 +237,16 @@ impl Outcomes {
     }
 
     /// A copy that already ran does no harm: this one is skipped, and history gives the answer.
-    pub fn offer_again(&mut self) {
-        self.for_lane = self.open.iter().map(|open| (open.chunk.clone(), None)).collect();
+    /// The first ones end by their `runs` instead.
+    pub fn offer_again(&mut self, runs: &[Run]) {
+        let (mut runs, mut is_first) = (runs.iter(), true);
+        self.for_lane.clear();
         for open in &mut self.open {
-            (open.placed, open.screened, open.is_first_offer) = (None, None, false);
+            let run = runs.next().filter(|run| is_first && run.chunk == open.chunk.hash());
+            is_first = run.is_some();
+            open.placed = run.map(|run| (run.round.clone(), run.first_position));
+            (open.screened, open.is_first_offer) = (None, false);
+            self.for_lane.extend(run.is_none().then(|| (open.chunk.clone(), None)));
         }
     }
 
@@ -268,7 +275,11 @@ impl Outcomes {
         let (mut hashes, mut ending) = (Vec::new(), Vec::new());
         let is_saved =
             |(round, _): &(Arc<Round>, u32)| round.header.number <= evidence.horizon.saved;
-        let is_finished = |open: &mut Open| is_over || open.placed.as_ref().is_some_and(is_saved);
+        // Until it has caught up, a peer may hand back a later copy of a restored chunk.
+        let is_sure = |open: &Open| evidence.is_state_current || self.restored_end <= open.number;
+        let is_finished = |open: &mut Open| {
+            is_over || (open.placed.as_ref().is_some_and(is_saved) && is_sure(open))
+        };
         while let Some(mut open) = self.open.pop_front_if(is_finished) {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;

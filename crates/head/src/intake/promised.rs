@@ -18,6 +18,8 @@ struct Known {
     open: BTreeMap<TransferId, (usize, Bytes)>,
     /// Those that a saved round has skipped, as the log has them.
     skipped: Skipped,
+    /// What rounds that the settlement has left out had made.
+    left_out: Unmade,
     /// Worked out once, after the settlement.
     unmade: Option<Arc<Unmade>>,
 }
@@ -47,9 +49,23 @@ impl Promised {
 
     /// What the open ones would have made, as far as the final `state` shows that they did not.
     pub fn unmade(&self, state: &State) -> Arc<Unmade> {
-        let Known { open, unmade, .. } = &mut *self.0.lock();
+        let Known { open, left_out, unmade, .. } = &mut *self.0.lock();
         let transfers = open.values().map(|(_, bytes)| &bytes[..]);
-        unmade.get_or_insert_with(|| Arc::new(unmade_by(transfers, state))).clone()
+        unmade
+            .get_or_insert_with(|| Arc::new(unmade_by(transfers, state, left_out.clone())))
+            .clone()
+    }
+
+    pub fn set_left_out(&self, left_out: Unmade) {
+        let known = &mut *self.0.lock();
+        (known.left_out, known.unmade) = (left_out, None);
+    }
+
+    /// For a new role, which has its own `pending` ones.
+    pub fn inherit(&self, earlier: &Self) {
+        let Known { skipped, left_out, .. } = &*earlier.0.lock();
+        self.set_skipped(skipped.clone());
+        self.set_left_out(left_out.clone());
     }
 
     pub fn skipped(&self) -> Skipped {

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use headwater_format::{Answer, Chunk, Hash};
 use headwater_state::Checked;
-use headwater_store::{Horizon, Record};
+use headwater_store::{Horizon, Record, Summary};
 
 use super::{Intake, Promised, Refusing, Submission};
 use crate::config::{Identity, Now};
 use crate::evidence::Evidence;
 use crate::interface::Effect;
+use crate::jobs::open_rounds::{Restored, Run};
 use crate::jobs::state::SharedState;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::jobs::{Job, Task};
@@ -22,12 +23,25 @@ use crate::outbox::{LogPosition, Outbox};
 use crate::request::Sender;
 
 pub(crate) enum Mail {
-    Submitted { transfers: Vec<Submission>, sender: Sender, refusing: Refusing },
-    Checked { batch: u64, checked: Vec<Checked> },
-    Verdicts { asker: Asker, verdicts: Vec<(Question, Answer)> },
-    Sealed { round: u64 },
+    Submitted {
+        transfers: Vec<Submission>,
+        sender: Sender,
+        refusing: Refusing,
+    },
+    Checked {
+        batch: u64,
+        checked: Vec<Checked>,
+    },
+    Verdicts {
+        asker: Asker,
+        verdicts: Vec<(Question, Answer)>,
+    },
+    Sealed {
+        round: u64,
+    },
     Executed(Placed),
-    LaneCleared,
+    /// The first restored chunks stay out of it, if their runs are given.
+    LaneCleared(Vec<Run>),
     Outdated(Vec<Hash>),
 }
 
@@ -82,7 +96,7 @@ impl Turn {
                 Mail::Sealed { round } => intake.screen.on_sealed(round),
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
                 Mail::Outdated(hashes) => intake.outcomes.drop_restored(&hashes, out),
-                Mail::LaneCleared => intake.offer_again(),
+                Mail::LaneCleared(runs) => intake.offer_again(&runs),
             }
         }
         intake.advance(self.round_size, evidence, out);
@@ -114,15 +128,21 @@ pub(crate) struct IntakeStage {
     unsynced: VecDeque<LogPosition>,
     synced: u64,
     /// The chunks that the log had, until this member has caught up.
-    restored: Vec<Hash>,
+    restored: Restored,
+    /// Those of them that end as the log's own rounds have it. Also only until then.
+    runs: Vec<Run>,
 }
 
 impl IntakeStage {
     /// Offers again what an earlier process or leader answered `pending`.
-    pub fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now: Now) -> Self {
+    pub fn new(identity: Arc<Identity>, facts: &Summary, now: Now) -> Self {
         let inline_transfers = identity.tuning.inline_transfers;
-        let hashes = restored.iter().map(Chunk::hash).collect();
-        let intake = Intake::new(identity, restored, now.mono_us);
+        let restored = Restored {
+            member: identity.me,
+            chunks: facts.pending.iter().map(Chunk::hash).collect(),
+            after: facts.pending_after.unwrap_or_else(|| facts.saved()),
+        };
+        let intake = Intake::new(identity, facts.pending.clone(), now.mono_us);
         Self {
             inline_transfers,
             mail: Vec::new(),
@@ -133,7 +153,8 @@ impl IntakeStage {
             promised: intake.outcomes.promised().clone(),
             unsynced: VecDeque::new(),
             synced: 0,
-            restored: hashes,
+            restored,
+            runs: Vec::new(),
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
     }
@@ -162,17 +183,43 @@ impl IntakeStage {
         may_have_run: impl Fn(&Hash) -> bool,
         out: &mut Outbox,
     ) -> bool {
-        let hashes: Vec<_> = self.restored.extract_if(.., |hash| may_have_run(hash)).collect();
+        let hashes: Vec<_> =
+            self.restored.chunks.extract_if(.., |hash| may_have_run(hash)).collect();
         let has_any = !hashes.is_empty();
         if has_any {
+            self.runs.retain(|run| !hashes.contains(&run.chunk));
             out.append(Record::Ended(hashes.clone()));
             self.post(Mail::Outdated(hashes));
         }
         has_any
     }
 
+    pub fn restored(&self) -> &Restored {
+        &self.restored
+    }
+
+    /// A restored transfer that a round has skipped is not offered again: if the log is a backup, its
+    /// client may have been refused. If it returns true, the lane must be cleared.
+    pub fn set_runs(&mut self, mut runs: Vec<Run>) -> bool {
+        runs.truncate(runs.iter().rposition(|run| run.has_skipped).map_or(0, |last| last + 1));
+        let had_any = !std::mem::replace(&mut self.runs, runs).is_empty();
+        had_any || !self.runs.is_empty()
+    }
+
+    /// The last process had offered those again that `is_sealed` in a later round, so their runs
+    /// decide nothing. If it returns true, the lane must be cleared.
+    pub fn drop_runs(&mut self, is_sealed: impl Fn(&Hash) -> bool) -> bool {
+        let first = self.runs.iter().position(|run| is_sealed(&run.chunk));
+        first.inspect(|&first| self.runs.truncate(first)).is_some()
+    }
+
+    pub fn on_lane_cleared(&mut self) {
+        self.post(Mail::LaneCleared(self.runs.clone()));
+    }
+
     pub fn on_caught_up(&mut self) {
-        self.restored.clear();
+        self.is_turn_needed |= !self.runs.is_empty();
+        (self.restored, self.runs) = Default::default();
     }
 
     pub fn post(&mut self, mail: Mail) {
@@ -232,7 +279,7 @@ impl IntakeStage {
     pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: Option<&mut Lanes>, out: &mut Outbox) {
         let Desk { intake, out: own } = &mut **self.desk.insert(taken.0);
         // The intake will offer these again, behind the older ones.
-        let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
+        let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared(_)));
         let chunks = intake.outcomes.take_for_lane();
         if let Some(lanes) = lanes.filter(|_| !is_cleared) {
             chunks.into_iter().for_each(|(chunk, checked)| lanes.extend_own(chunk, checked));

@@ -1,17 +1,17 @@
 //! Rebuilds a member's state from its newest usable checkpoint and its log.
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    Certificate, CheckpointRef, DepositId, Entry, Hash, Manifest, Round, RoundInputs,
+    Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
 };
 use headwater_state::{Pages, State, recall_checks};
 use headwater_store::Database;
 
+use super::open_rounds::{Restored, Run, made_after, runs};
+use crate::evidence::Unmade;
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
 
@@ -48,9 +48,28 @@ pub(crate) struct Loaded {
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
     pub checkpoints: Vec<CheckpointRef>,
-    /// Of the rounds that may not have been saved yet.
-    pub newest_chunks: HashSet<Hash>,
+    pub runs: Vec<Run>,
+    /// By the rounds that the settlement has left out.
+    pub unmade: Unmade,
     pub troubles: Vec<Notice>,
+}
+
+impl Loaded {
+    pub fn with_open_rounds(
+        mut self,
+        from: Source,
+        restored: &Restored,
+        settled: Option<u64>,
+    ) -> io::Result<Self> {
+        let header = self.state.header();
+        if settled == Some(header.number) {
+            self.unmade = found(from, made_after(from.db, header).map(Some))?.unwrap_or_default();
+        } else if !self.needs_rebase {
+            let runs = runs(from.db, restored, header.number);
+            self.runs = found(from, runs.map(Some))?.unwrap_or_default();
+        }
+        Ok(self)
+    }
 }
 
 /// Where to load from.
@@ -155,11 +174,7 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
-    let (mut newest_chunks, open_from) =
-        (HashSet::new(), numbers.end.saturating_sub(MAX_OPEN_ROUNDS));
     let replayed = replay(db, &mut state, numbers, |state, round| {
-        let parcels = round.inputs.parcels.iter().filter(|_| round.header.number >= open_from);
-        newest_chunks.extend(parcels.flat_map(|parcel| &parcel.seal.chunks));
         if round.header.number == logged_certified {
             approved = state.approved();
         } else if round.header.number > logged_certified {
@@ -197,7 +212,8 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: db.checkpoints(),
-        newest_chunks,
+        runs: Vec::new(),
+        unmade: Unmade::default(),
         troubles,
     })
 }

@@ -9,6 +9,7 @@ pub(crate) mod compare;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;
+pub(crate) mod open_rounds;
 pub(crate) mod replay;
 pub(crate) mod state;
 pub(crate) mod upkeep;
@@ -27,6 +28,7 @@ use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
+use self::open_rounds::Restored;
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
@@ -109,6 +111,7 @@ pub(crate) enum Task {
         gives_up_on_files: bool,
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
+        restored: Restored,
     },
     Serve {
         peer: Option<usize>,
@@ -284,6 +287,7 @@ impl Job {
                 only_certified,
                 gives_up_on_files,
                 settled,
+                restored,
             } => {
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed, gives_up_on_files };
@@ -292,6 +296,7 @@ impl Job {
                         Some(last) => load::load_final(from, last, checkpoint),
                         None => load::load(from, through, checkpoint),
                     };
+                let loaded = loaded.and_then(|it| it.with_open_rounds(from, &restored, settled));
                 Finished::Loaded(loaded.map(Box::new))
             }
             Task::Serve { peer, link, asked } => {

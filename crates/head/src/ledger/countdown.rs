@@ -13,6 +13,9 @@ use crate::timing::{ABSENT_US, STALL_US};
 /// A close waits at most this long past the limit for a group's other nodes to try their paths.
 const TURN_BLOCKS: u64 = 20;
 
+/// Restarts put off a close that is due by at most so many times what one process is spared.
+const SPARED_STARTS: u64 = 4;
+
 /// What a voter waits for.
 #[derive(Clone, Copy)]
 pub(crate) struct Work {
@@ -173,11 +176,23 @@ impl Countdown {
                 trial: Trial::None,
             })
         });
+        let is_postponed = self.postponed_blocks(ledger) > 0;
+        let is_overdue =
+            self.count.as_ref().and_then(|it| self.left_of(&it.stall, ledger)) == Some(0);
         let Some(count) = &mut self.count else { return };
+        let before = count.stall.blocks;
         count.advance(ledger, most_blocks, now_us);
+        let Stall { blocks, overdue_blocks, .. } = &mut count.stall;
+        if is_postponed {
+            *overdue_blocks = 0;
+        } else if is_overdue && work.is_loaded {
+            *overdue_blocks = (*overdue_blocks + *blocks - before).min(most_spared_blocks(ledger));
+        }
+        let (blocks, overdue_blocks) = (*blocks, *overdue_blocks);
         out.wake_by(now_us + STALL_US);
         let is_due = match &self.logged {
-            Some(logged) => logged.blocks < count.stall.blocks && !self.is_spent(logged, ledger),
+            Some(logged) if logged.overdue_blocks != overdue_blocks => true,
+            Some(logged) => logged.blocks < blocks && !self.is_spent(logged, ledger),
             None => count.stall.time_us >= STALL_US || work.is_new_leader,
         };
         if is_due {
@@ -202,7 +217,9 @@ impl Countdown {
     pub fn blocks_left(&self, ledger: &LedgerView, now_us: u64) -> Option<u64> {
         let spared =
             self.spared_until_us.saturating_sub(now_us).div_ceil(ledger.block_us()?.max(1));
-        Some(self.left_of(&self.count.as_ref()?.stall, ledger)?.max(spared).max(self.spared_blocks))
+        let stall = &self.count.as_ref()?.stall;
+        let most_spared = most_spared_blocks(ledger).saturating_sub(stall.overdue_blocks);
+        Some(self.left_of(stall, ledger)?.max(spared.max(self.spared_blocks).min(most_spared)))
     }
 
     /// Whether a close may still wait for a mate's turn.
@@ -221,6 +238,11 @@ impl Countdown {
         let by_clock = (self.limit_blocks / 2).saturating_sub(block_times);
         Some(self.limit_blocks.saturating_sub(stall.blocks).max(by_clock))
     }
+}
+
+fn most_spared_blocks(ledger: &LedgerView) -> u64 {
+    let absent_blocks = ledger.block_us().map_or(0, |block_us| ABSENT_US.div_ceil(block_us.max(1)));
+    SPARED_STARTS * absent_blocks.max(LEASE_BLOCKS)
 }
 
 /// A first view may be of any age.

@@ -17,7 +17,7 @@ use crate::jobs::Task;
 use crate::jobs::replay::Replayed;
 use crate::message::{FetchedRound, Found};
 use crate::notice::CloseReason;
-use crate::stall::Closers;
+use crate::stall::{Closers, OwnWord};
 
 /// A job ends with the round that brings it this far, so that a long replay shows its progress.
 const JOB_TRANSFERS: usize = 30_000;
@@ -205,6 +205,7 @@ impl Keeper {
         self.intake.promised().set_skipped(facts.skipped.clone());
         self.proposes_end = facts.ending;
         self.closers = Closers::of(facts);
+        self.word = OwnWord::of(facts);
         self.retirements.copy(facts);
         self.countdown.copy(facts, &self.ledger, self.out.now_us());
         if facts.closing {

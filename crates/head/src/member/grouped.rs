@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_api::{CloseHold, Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, CheckpointRef, Chunk, Hold, Round};
+use headwater_format::{Certificate, CheckpointRef, Hold, Round};
 use headwater_mutants::mutant;
 use headwater_store::Summary;
 
@@ -155,7 +155,7 @@ impl Member {
         }
         self.keeper.votes.save_as_logged(&mut self.keeper.out);
         let voter = Voter::new(&self.keeper.identity, Some(Term { number, ..Term::default() }));
-        self.change_role(Role::Voter(Box::new(voter)), facts.pending.clone());
+        self.change_role(Role::Voter(Box::new(voter)), facts);
         let keeper = &mut self.keeper;
         keeper.proposes_end = facts.ending;
         keeper.votes.on_leading(facts);
@@ -167,7 +167,7 @@ impl Member {
     /// it `is_binding`, or the ledger shows a close.
     pub fn follow(&mut self, now: Now, is_binding: bool) {
         self.keeper.out.set_now(now);
-        self.change_role(Role::Follower(Follower::default()), Vec::new());
+        self.change_role(Role::Follower(Follower::default()), &Summary::default());
         let keeper = &mut self.keeper;
         let is_closed = keeper.ledger.view().is_some_and(|view| view.shows_close());
         if keeper.life.is_closing() && !is_closed && !is_binding {
@@ -176,7 +176,7 @@ impl Member {
         }
     }
 
-    fn change_role(&mut self, role: Role, pending: Vec<Chunk>) {
+    fn change_role(&mut self, role: Role, facts: &Summary) {
         let keeper = &mut self.keeper;
         if let Role::Voter(mut voter) = std::mem::replace(&mut self.role, role) {
             voter.disconnect_all("this node no longer leads its group", keeper);
@@ -192,9 +192,9 @@ impl Member {
         keeper.identity.peers().for_each(|peer| keeper.votes.on_new_link(peer));
         keeper.links = Links::new(keeper.identity.clone());
         keeper.reads = Reads::new(keeper.identity.clone());
-        let skipped = keeper.intake.promised().skipped();
-        keeper.intake = IntakeStage::new(keeper.identity.clone(), pending, keeper.out.now());
-        keeper.intake.promised().set_skipped(skipped);
+        let earlier = keeper.intake.promised().clone();
+        keeper.intake = IntakeStage::new(keeper.identity.clone(), facts, keeper.out.now());
+        keeper.intake.promised().inherit(&earlier);
     }
 
     /// News that is not for its present role is dropped.

@@ -27,7 +27,7 @@ use crate::reads::{Reads, Sources};
 use crate::report::Report;
 use crate::request::{Failure, Reply};
 use crate::retirements::Retirements;
-use crate::stall::{Closers, OwedProposals};
+use crate::stall::{Closers, OwedProposals, OwnWord};
 use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
@@ -54,6 +54,7 @@ pub(super) struct Keeper {
     pub countdown: Countdown,
     proposals: OwedProposals,
     pub closers: Closers,
+    pub word: OwnWord,
     pub proposes_end: bool,
 }
 
@@ -62,8 +63,9 @@ impl Keeper {
         let identity = Arc::new(Identity::new(&config));
         let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key));
         let life = Lifecycle::new(summary.closing);
-        let pending = std::mem::take(&mut summary.pending);
-        let pending = if mutant("forget-pending") { Vec::new() } else { pending };
+        if mutant("forget-pending") {
+            summary.pending.clear();
+        }
         let ledger = LedgerView::new(
             Stamp::known_from(&identity.manifest, summary.best.as_deref()),
             config.has_tower,
@@ -75,7 +77,7 @@ impl Keeper {
             mates: Vec::new(),
             paths: 0,
             retirements: Retirements::new(identity.clone(), &summary),
-            intake: IntakeStage::new(identity.clone(), pending, now),
+            intake: IntakeStage::new(identity.clone(), &summary, now),
             reads: Reads::new(identity.clone()),
             executor: Executor::new(identity.clone()),
             upkeep: StoreUpkeep::default(),
@@ -89,6 +91,7 @@ impl Keeper {
             ledger,
             proposals: OwedProposals::default(),
             closers: Closers::of(&summary),
+            word: OwnWord::of(&summary),
             proposes_end: summary.ending,
             life,
             identity,

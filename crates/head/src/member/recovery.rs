@@ -9,7 +9,6 @@ use headwater_store::Record;
 
 use super::keeper::Keeper;
 use super::{Member, Role};
-use crate::intake::Mail;
 use crate::jobs::fetch::VerifiedRound;
 use crate::jobs::load::Loaded;
 use crate::jobs::upkeep::Upkeep;
@@ -35,6 +34,7 @@ impl Member {
             only_certified,
             can_fetch,
             settled,
+            keeper.intake.restored(),
             &mut keeper.out,
         );
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
@@ -65,6 +65,11 @@ impl Member {
         let certificates = keeper.votes.certificates();
         let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
         let Some(newest) = keeper.executor.header().filter(|_| is_level) else { return };
+        let taken_back: Vec<_> = voter.lanes.parcels().parcels_of(keeper.identity.me).collect();
+        if keeper.intake.drop_runs(|hash| taken_back.iter().any(|it| it.seal.chunks.contains(hash)))
+        {
+            return self.start_afresh();
+        }
         keeper.life.finish_catching_up();
         keeper.intake.on_caught_up();
         keeper.votes.on_caught_up(&mut keeper.out);
@@ -102,9 +107,11 @@ impl Member {
         keeper.out.rules.on_found(loaded.log_end.certified);
         keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
-        // The disk that this is a copy of may have gone on to answer for these very rounds.
-        if keeper.votes.may_lack_newest() {
-            self.drop_outdated_pending(|hash| loaded.newest_chunks.contains(hash));
+        keeper.intake.promised().set_left_out(loaded.unmade);
+        // In a close nothing is offered.
+        let runs = if keeper.life.is_closing() { Vec::new() } else { loaded.runs };
+        if keeper.intake.set_runs(runs) {
+            self.start_afresh();
         }
     }
 
@@ -112,8 +119,9 @@ impl Member {
         if let Some(Verified { mut rounds, delivery }) = fetched {
             let certified = self.keeper.votes.certificates().certified();
             self.keeper.catch_up.cut_if_stripped(&mut rounds, certified);
-            let me = self.keeper.identity.me;
-            let parcels = || rounds.iter().filter_map(|(round, _)| round.inputs.parcels.get(me));
+            let (me, after) = (self.keeper.identity.me, self.keeper.intake.restored().after);
+            let later = || rounds.iter().filter(|(round, _)| round.header.number > after);
+            let parcels = || later().filter_map(|(round, _)| round.inputs.parcels.get(me));
             self.drop_outdated_pending(|hash| parcels().any(|it| it.seal.chunks.contains(hash)));
             let last = rounds.last().map(|(round, _)| round.header.clone());
             let mut has_progressed = self.replay(rounds);
@@ -196,7 +204,7 @@ impl Member {
             voter.lanes.clear();
         }
         keeper.links.forget_synced();
-        keeper.intake.post(Mail::LaneCleared);
+        keeper.intake.on_lane_cleared();
         keeper.reads.forget_values();
         keeper.out.poll_again();
     }

@@ -1,33 +1,70 @@
 //! Every member's word on its clock, from which a statement learns that a period is over.
 //!
-//! A snapshot's time comes from its seals. So once each member has said what time it is, and has
-//! sealed nothing unsaved, no snapshot with an earlier time can follow. Asking starts no round, and
-//! nobody owes an answer.
+//! A snapshot's time comes from its seals. So once each member has said that a time has passed, and
+//! has sealed nothing unsaved, no snapshot with an earlier time can follow. Asking starts no round,
+//! and nobody owes an answer.
+//!
+//! Invariant: a word is in the log before it is given, and binds every later process and leader.
+
+use headwater_store::{Record, Summary};
 
 use crate::links::Links;
 use crate::message::{Clock, Message};
-use crate::outbox::Outbox;
+use crate::outbox::{LogPosition, Outbox};
 use crate::timing::PING_AGAIN_US;
 
+/// A word this far ahead is taken to be a wrong clock's. Keeping it could stop the head's time for years.
+const VOID_AHEAD_MS: u64 = 24 * 3_600_000;
+
 pub(crate) struct Clocks {
-    /// By member. A word outlasts its link. It is true unless that member's clock goes back.
+    /// By member. A word outlasts its link.
     words: Vec<Option<Clock>>,
+    /// The latest time that a client, and then that any member, has asked about and not been told of.
+    to_ask_ms: Option<u64>,
+    asked_ms: u64,
+    /// By bit.
+    askers: u16,
     next_ask_us: u64,
 }
 
 impl Clocks {
     pub fn new(members: usize) -> Self {
-        Self { words: vec![None; members], next_ask_us: 0 }
+        Self { words: vec![None; members], to_ask_ms: None, asked_ms: 0, askers: 0, next_ask_us: 0 }
     }
 
     pub fn on_word(&mut self, member: usize, word: Clock) {
         self.words[member] = Some(word);
     }
 
-    pub fn ask(&mut self, links: &Links, out: &mut Outbox) {
-        if self.next_ask_us <= out.now_us() {
+    pub fn on_asked(&mut self, member: usize, until_ms: u64) {
+        (self.asked_ms, self.askers) = (self.asked_ms.max(until_ms), self.askers | 1 << member);
+    }
+
+    pub fn ask(&mut self, me: usize, until_ms: u64) {
+        self.on_asked(me, until_ms);
+        self.to_ask_ms = self.to_ask_ms.max(Some(until_ms));
+    }
+
+    /// For a member that votes, and has `sealed` every round up to that one.
+    pub fn advance(
+        &mut self,
+        (me, sealed): (usize, u64),
+        own: &mut OwnWord,
+        links: &Links,
+        out: &mut Outbox,
+    ) {
+        if let Some(until_ms) = self.to_ask_ms.take_if(|_| out.reached_or_wake(self.next_ask_us)) {
             self.next_ask_us = out.now_us() + PING_AGAIN_US;
-            links.broadcast(Message::AskClock, out);
+            links.broadcast(Message::AskClock { until_ms }, out);
+        }
+        if self.askers == 0 || !own.raise(self.asked_ms, out) {
+            return;
+        }
+        self.asked_ms = 0;
+        if let Some(time_ms) = own.durable_ms(out) {
+            let (word, askers) = (Clock { time_ms, sealed }, std::mem::take(&mut self.askers));
+            links.broadcast_where(Message::Clock(word), |peer| askers >> peer & 1 == 1, out);
+            self.on_word(me, word);
         }
     }
 
@@ -36,5 +73,48 @@ impl Clocks {
         let until_ms =
             |word: &Option<Clock>| word.filter(|it| it.sealed <= saved).map(|it| it.time_ms);
         self.words.iter().map(until_ms).min().flatten().unwrap_or(0)
+    }
+}
+
+/// The time before which this member seals nothing.
+#[derive(Default)]
+pub(crate) struct OwnWord {
+    time_ms: u64,
+    logged_at: LogPosition,
+    next_log_us: u64,
+}
+
+impl OwnWord {
+    pub fn of(facts: &Summary) -> Self {
+        Self { time_ms: facts.word_ms, ..Self::default() }
+    }
+
+    /// The time for a seal.
+    pub fn clock_ms(&self, out: &Outbox) -> u64 {
+        self.binding_ms(out).max(out.now().wall_ms)
+    }
+
+    fn binding_ms(&self, out: &Outbox) -> u64 {
+        let is_void = self.time_ms.saturating_sub(out.now().wall_ms) > VOID_AHEAD_MS;
+        if is_void { 0 } else { self.time_ms }
+    }
+
+    fn durable_ms(&self, out: &Outbox) -> Option<u64> {
+        out.is_durable(self.logged_at).then(|| self.binding_ms(out))
+    }
+
+    /// It goes no further than it was asked, so a clock that is ahead binds nothing by itself.
+    /// Returns false if that must wait, or askers could keep the disk busy.
+    fn raise(&mut self, asked_ms: u64, out: &mut Outbox) -> bool {
+        let time_ms = asked_ms.min(out.now().wall_ms);
+        if time_ms <= self.binding_ms(out) {
+            return true;
+        }
+        let may_log = out.is_durable(self.logged_at) && out.reached_or_wake(self.next_log_us);
+        if may_log {
+            let logged_at = out.append(Record::Word(time_ms));
+            *self = Self { time_ms, logged_at, next_log_us: out.now_us() + PING_AGAIN_US };
+        }
+        may_log
     }
 }

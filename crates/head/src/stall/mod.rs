@@ -12,6 +12,7 @@ mod steps;
 mod versions;
 
 use clocks::Clocks;
+pub(crate) use clocks::OwnWord;
 pub(crate) use closers::Closers;
 pub(crate) use debts::Debts;
 pub(crate) use proposals::OwedProposals;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
-    Accounts, Balance, Barrier, Entries, FanoutPage, Horizon, OwnerBalance, PageQuery, Unspent,
+    Accounts, Balance, Barrier, Entries, FanoutPage, Horizon, HorizonQuery, OwnerBalance,
+    PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Reply, Request};
@@ -31,11 +32,14 @@ async fn barrier(State(app): Shared) -> Result<Json<Barrier>> {
     Ok(Json(Barrier { snapshot: app.barrier().await? }))
 }
 
-async fn horizon(State(app): Shared) -> Result<Json<Horizon>> {
-    app.ask(Request::Horizon, |reply| match reply {
-        Reply::Horizon(horizon) => Some(Json(horizon)),
-        _ => None,
-    })
+async fn horizon(State(app): Shared, Query(query): Query<HorizonQuery>) -> Result<Json<Horizon>> {
+    app.ask(
+        Request::Horizon { until_ms: query.until_ms.unwrap_or(u64::MAX) },
+        |reply| match reply {
+            Reply::Horizon(horizon) => Some(Json(horizon)),
+            _ => None,
+        },
+    )
     .await
 }
 

@@ -201,6 +201,19 @@ fn a_restart_keeps_the_count_and_adds_nothing_for_the_time_between() -> Verdict 
 }
 
 #[test]
+fn a_node_that_is_restarted_every_few_blocks_still_closes() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    stall(&mut world, 0)?;
+    world.run_blocks(LIMIT_BLOCKS - 5)?;
+    for _ in 0..50 {
+        world.restart(0)?;
+        world.run_blocks(3)?;
+    }
+    assert_ne!(world.phase(0), Some(Phase::Open));
+    Ok(())
+}
+
+#[test]
 fn a_count_that_a_restart_took_over_ends_once_the_head_saves() -> Verdict {
     let mut world = traded(Setup::default())?;
     world.crash(1, false);

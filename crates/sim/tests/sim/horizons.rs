@@ -1,32 +1,96 @@
-//! The members' word that no snapshot with an earlier time is still to come.
+//! What the members' words on the time promise a statement.
+
+use headwater_head::{Reply, Request};
+use headwater_sim::{Fault, Setup, Verdict, World};
+
+use crate::groups::{GROUP, grouped, setup};
+use crate::script::Script;
+
+fn horizon_ms(world: &mut World, until_ms: u64) -> Verdict<u64> {
+    world.reply_to(0, Request::Horizon { until_ms })?;
+    world.run_us(100_000)?;
+    let reply = world.reply_to(0, Request::Horizon { until_ms: 0 })?;
+    let Some(Reply::Horizon(horizon)) = reply else { panic!("{reply:?}") };
+    Ok(horizon.complete_until_ms)
+}
+
+fn stamp_ms(world: &World) -> u64 {
+    world.heads[0].model.last_saved().header.time_ms
+}
+
+fn next_stamp_ms(world: &mut World) -> Verdict<u64> {
+    let before = world.saved();
+    // Even a transfer that has expired starts a round.
+    world.pay(0, 100)?;
+    assert!(world.saved() > before);
+    Ok(stamp_ms(world))
+}
+
+#[test]
+fn a_members_word_on_the_time_holds_after_its_clock_is_set_back() -> Verdict {
+    for (node, is_restarted) in [(0, false), (1, false), (1, true)] {
+        let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+        world.run_us(200_000_000)?;
+        let promised_ms = horizon_ms(&mut world, u64::MAX)?;
+        assert!(promised_ms > stamp_ms(&world) + 190_000);
+        world.inject(Fault::ClockJump { node, by_ms: -75_000 })?;
+        if is_restarted {
+            world.crash(node, true);
+            world.start(node)?;
+        }
+        assert!(next_stamp_ms(&mut world)? >= promised_ms);
+    }
+    Ok(())
+}
+
+#[test]
+fn and_binds_its_groups_next_leader() -> Verdict {
+    let (mut world, leader, [first, second]) = grouped(setup())?;
+    world.run_us(200_000_000)?;
+    let promised_ms = horizon_ms(&mut world, u64::MAX)?;
+    assert!(promised_ms > stamp_ms(&world) + 190_000);
+    for node in [1, first, second] {
+        world.inject(Fault::ClockJump { node, by_ms: -75_000 })?;
+    }
+    world.crash(leader, true);
+    world.run_blocks(10)?;
+    assert!(world.leader_of(GROUP).is_some());
+    assert!(next_stamp_ms(&mut world)? >= promised_ms);
+    Ok(())
+}
+
+#[test]
+fn clocks_that_are_ahead_do_not_stop_the_heads_time() -> Verdict {
+    // The asker's clock may be wrong too.
+    for (ahead_ms, is_asker_right) in [(3_600_000, true), (30 * 86_400_000, false)] {
+        let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+        let now_ms = next_stamp_ms(&mut world)?;
+        (0..2).try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms: ahead_ms }))?;
+        world.run_blocks(4)?;
+        horizon_ms(&mut world, if is_asker_right { now_ms } else { u64::MAX })?;
+        (0..2).try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms: -ahead_ms }))?;
+        world.run_blocks(4)?;
+        assert!(next_stamp_ms(&mut world)? < now_ms + 60_000);
+    }
+    Ok(())
+}
 
 mod known_issues {
-    use headwater_head::{Reply, Request};
-    use headwater_sim::{Fault, Setup, Verdict, World};
+    use super::*;
 
-    use crate::script::Script;
-
+    /// No member can tell it from the mending of a clock that was days ahead.
     #[test]
-    #[should_panic(expected = "known issue: a snapshot is stamped before the horizon")]
-    fn a_members_word_on_the_time_holds_after_its_clock_is_set_back() {
+    #[should_panic(expected = "known issue: ")]
+    fn a_word_on_the_time_holds_after_the_clock_is_set_back_by_days() {
         let script = || {
             let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
-            world.run_us(200_000_000)?;
-            world.reply_to(0, Request::Horizon)?;
-            world.run_us(100_000)?;
-            let reply = world.reply_to(0, Request::Horizon)?;
-            let Some(Reply::Horizon(horizon)) = reply else { panic!("{reply:?}") };
-            world.inject(Fault::ClockJump { node: 1, by_ms: -75_000 })?;
-            let before = world.saved();
-            // Even a transfer that has expired starts a round.
-            world.pay(0, 100)?;
-            assert!(world.saved() > before);
-            Verdict::Ok((
-                horizon.complete_until_ms,
-                world.heads[0].model.last_saved().header.time_ms,
-            ))
+            let idle_ms = 3 * 86_400_000;
+            (0..2).try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms: idle_ms }))?;
+            world.run_blocks(4)?;
+            let promised_ms = horizon_ms(&mut world, u64::MAX)?;
+            world.inject(Fault::ClockJump { node: 1, by_ms: -2 * 86_400_000 })?;
+            Verdict::Ok(next_stamp_ms(&mut world)? >= promised_ms)
         };
-        let (promised_ms, stamp_ms) = script().unwrap();
-        assert!(stamp_ms >= promised_ms, "known issue: a snapshot is stamped before the horizon");
+        assert!(script().unwrap(), "known issue: a snapshot is stamped before the horizon");
     }
 }

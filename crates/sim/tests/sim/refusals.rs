@@ -1,10 +1,11 @@
 //! A submission that was `pending` and then `refused` is over: nothing offers it again.
 
-use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
-use headwater_head::Ticket;
-use headwater_sim::{Damage, Fault, Setup, Verdict, World};
+use std::sync::Arc;
 
-use headwater_store::{Record, Vouched};
+use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
+use headwater_head::{Reply, Request, Ticket};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World};
+use headwater_store::{FakeDisk, Record, Vouched};
 
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
@@ -71,35 +72,93 @@ fn nor_does_a_backup_from_when_it_was_pending() -> Verdict {
     world.heal_and_finish()
 }
 
-#[test]
-fn nor_does_a_copy_that_has_the_very_round_that_skipped_it() -> Verdict {
-    let mut world = World::funded(Setup::default(), 1)?;
-    let (parent, child) = parent_and_child(&mut world);
+/// As a node does when it finds that its folder is a copy.
+fn doubt(world: &World, disk: &FakeDisk) {
+    let opened =
+        headwater_store::open(Arc::new(disk.clone()), world.heads[0].id, world.setup.store);
+    opened
+        .and_then(|(mut log, ..)| log.append(&[Record::Vouched(Vouched::NotYet)]))
+        .expect("it opens");
+}
+
+/// Returns the child and its ticket, once a round that is certified and not saved has skipped it.
+fn skip_a_pending_child(world: &mut World) -> Verdict<(Transfer, Ticket)> {
+    let (parent, child) = parent_and_child(world);
     // With no lease, node 0 signs and does not hold.
     world.inject(Fault::LedgerCut { node: 0 })?;
     world.run_blocks(8)?;
     world.restart(2)?;
     let tickets = world.submit(2, [&child, &parent].map(headwater_format::encode).to_vec());
     world.run_blocks(3)?;
-    let copy = world.nodes[2].disk.copy();
-    world.heal_all()?;
-    assert!(matches!(world.await_outcome(tickets[0])?, Answer::Refused(_)));
-    world.run_blocks(2)?;
+    Ok((child, tickets[0]))
+}
 
-    // As a node does when it finds that its folder is a copy.
-    let opened = headwater_store::open(
-        std::sync::Arc::new(copy.clone()),
-        world.heads[0].id,
-        world.setup.store,
-    );
-    opened
-        .and_then(|(mut log, ..)| log.append(&[Record::Vouched(Vouched::NotYet)]))
-        .expect("it opens");
-    let loss = Fault::LoseData { node: 2, damage: Damage::Wipe };
-    world.inject(loss)?;
-    world.nodes[2].disk = copy;
-    world.heal(loss)?;
+#[test]
+fn nor_does_a_copy_that_has_the_very_round_that_skipped_it() -> Verdict {
+    for is_seen_as_copy in [true, false] {
+        let mut world = World::funded(Setup::default(), 1)?;
+        let (child, ticket) = skip_a_pending_child(&mut world)?;
+        let copy = world.nodes[2].disk.copy();
+        world.heal_all()?;
+        assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
+        world.run_blocks(2)?;
+
+        if is_seen_as_copy {
+            doubt(&world, &copy);
+        }
+        let loss = Fault::LoseData { node: 2, damage: Damage::Wipe };
+        world.inject(loss)?;
+        world.nodes[2].disk = copy;
+        world.heal(loss)?;
+        world.run_blocks(6)?;
+        assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
+        assert!(matches!(look_up(&mut world, &child)?, Answer::Refused(_)));
+        assert!(matches!(world.answer_to(2, &child)?, Answer::Saved { .. }), "a resend is new");
+    }
+    Ok(())
+}
+
+fn look_up(world: &mut World, transfer: &Transfer) -> Verdict<Answer> {
+    match world.reply_to(2, Request::Lookup { id: transfer.id() })? {
+        Some(Reply::Lookup(answer)) => Ok(answer),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// As at an upgrade.
+fn restart_in_doubt(world: &mut World) -> Verdict {
+    world.crash(2, false);
+    doubt(world, &world.nodes[2].disk);
+    world.start(2)?;
+    world.run_blocks(2)
+}
+
+#[test]
+fn a_folder_that_only_looks_like_a_copy_keeps_what_is_pending_in_an_open_round() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (child, _) = skip_a_pending_child(&mut world)?;
+    restart_in_doubt(&mut world)?;
+    assert_eq!(look_up(&mut world, &child)?, Answer::Pending);
+    world.heal_and_finish()
+}
+
+#[test]
+fn nor_does_it_drop_a_resend_of_what_an_earlier_round_has_skipped() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (parent, child) = parent_and_child(&mut world);
+    world.inject(PAUSE)?;
+    world.restart(2)?;
+    let ticket = send_until_pending(&mut world, 2, &child)?;
+    world.heal(PAUSE)?;
+    assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
+    world.answer_to(2, &parent)?;
+    world.crash(0, false);
+    send_until_pending(&mut world, 2, &child)?;
+    // No peer is left to hand its parcel back.
+    world.crash(1, false);
+    restart_in_doubt(&mut world)?;
+    [0, 1].into_iter().try_for_each(|node| world.start(node))?;
     world.run_blocks(6)?;
-    assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
+    assert!(world.heads[0].model.saved_in.contains_key(&child.id()));
     Ok(())
 }

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Answer, Rejection};
-use headwater_head::{Condition, Config, Effect, Event, Incarnation, Member, Now, Reply, Request};
-use headwater_sim::{Fault, Setup, Verdict, World};
-use headwater_store::Record;
+use headwater_format::{Answer, Certificate, Rejection};
+use headwater_head::{
+    Condition, Config, Effect, Event, Incarnation, Member, Now, Reply, Request, Status,
+};
+use headwater_sim::{Fault, Lie, Setup, Verdict, World};
+use headwater_store::{Database, FakeDisk, Record};
 
 use crate::mutants::assert_script_catches;
 use crate::refusals::{parent_and_child, send_until_pending};
@@ -111,50 +113,66 @@ fn a_settled_head_and_who_closed_it_are_known_after_a_restart_with_no_ledger_and
     Ok(())
 }
 
-/// The world would rightly call the old kit's win a loss, so this member runs beside it.
+/// Returns a certificate from before the start of node 0's log.
+fn outlive_a_snapshot(world: &mut World) -> Verdict<Arc<Certificate>> {
+    let old = Arc::new(world.heads[0].model.certificates[&world.saved()].clone());
+    while world.nodes[0].db().is_some_and(|db| db.rounds().start <= old.number() + 1) {
+        world.trade(30)?;
+    }
+    Ok(old)
+}
+
+fn settled_disk(world: &World, last: &Arc<Certificate>) -> Arc<FakeDisk> {
+    let disk = Arc::new(world.nodes[0].disk.copy());
+    let opened = headwater_store::open(disk.clone(), world.heads[0].id, world.setup.store);
+    let ending = [Record::Closing, Record::Settled(last.clone())];
+    opened.and_then(|(mut log, ..)| log.append(&ending)).expect("it opens");
+    disk
+}
+
+/// The world would rightly call an old kit's win a loss, so this member runs beside it.
+fn start_settled_on(world: &World, disk: &Arc<FakeDisk>) -> (Status, Database) {
+    let head = &world.heads[0];
+    let (firm, now) = (&head.cast.firms[0], Now::default());
+    let (mut log, db, facts) =
+        headwater_store::open(disk.clone(), head.id, world.setup.store).expect("it opens");
+    let config = Config {
+        manifest: head.cast.manifest.clone(),
+        head_key: firm.head.clone(),
+        fuel_key: firm.fuel.clone(),
+        incarnation: Incarnation::new(head.id, 0, 0, &firm.head),
+        has_tower: false,
+        tuning: world.setup.tuning,
+    };
+    let (mut member, mut records) = (Member::new(config, facts, now), 0);
+    for _ in 0..20 {
+        for effect in member.poll(now) {
+            match effect {
+                Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
+                Effect::Append(record) => {
+                    log.append(&[record]).expect("it has room");
+                    records += 1;
+                    member.handle(now, Event::Durable { records });
+                }
+                _ => {}
+            }
+        }
+    }
+    (member.status(), db)
+}
+
 #[test]
 fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history() -> Verdict {
     let mut world = funded()?;
     world.trade(5)?;
-    let old = Arc::new(world.heads[0].model.certificates[&world.saved()].clone());
     let entries = world.heads[0].model.last_saved().entries.len() as u64;
-    while world.nodes[0].db().is_some_and(|db| db.rounds().start <= old.number() + 1) {
-        world.trade(30)?;
-    }
-    let (head, disk) = (&world.heads[0], Arc::new(world.nodes[0].disk.copy()));
-    let (firm, now) = (&head.cast.firms[0], Now::default());
-    let opened = headwater_store::open(disk.clone(), head.id, world.setup.store);
-    let ending = [Record::Closing, Record::Settled(old.clone())];
-    opened.and_then(|(mut log, ..)| log.append(&ending)).expect("it opens");
+    let old = outlive_a_snapshot(&mut world)?;
+    let disk = settled_disk(&world, &old);
     // The second start finds the log that the first has left.
     for _ in 0..2 {
-        let (mut log, db, facts) =
-            headwater_store::open(disk.clone(), head.id, world.setup.store).expect("it opens");
-        let config = Config {
-            manifest: head.cast.manifest.clone(),
-            head_key: firm.head.clone(),
-            fuel_key: firm.fuel.clone(),
-            incarnation: Incarnation::new(head.id, 0, 0, &firm.head),
-            has_tower: false,
-            tuning: world.setup.tuning,
-        };
-        let (mut member, mut records) = (Member::new(config, facts, now), 0);
-        for _ in 0..20 {
-            for effect in member.poll(now) {
-                match effect {
-                    Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
-                    Effect::Append(record) => {
-                        log.append(&[record]).expect("it has room");
-                        records += 1;
-                        member.handle(now, Event::Durable { records });
-                    }
-                    _ => {}
-                }
-            }
-        }
+        let (status, db) = start_settled_on(&world, &disk);
         let served = db.applied_round(old.number()).expect("history has it").certificate;
         assert_eq!(served.as_ref(), Some(&*old));
-        let status = member.status();
         assert_eq!(
             (status.condition, status.saved, status.entries),
             (Condition::Settled, old.number(), entries)
@@ -163,31 +181,48 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
     Ok(())
 }
 
-mod known_issues {
-    use headwater_sim::Lie;
+#[test]
+fn a_pending_child_whose_parent_went_to_another_member_is_rejected_with_no_old_history() -> Verdict
+{
+    let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, 1)?;
+    expire_first_rounds(&mut world)?;
+    world.inject(Fault::Lie { head: 0, lie: Lie::HideCertificates, victims: u16::MAX })?;
+    let (parent, child) = parent_and_child(&mut world);
+    send_until_pending(&mut world, 1, &parent)?;
+    world.vanish(2);
+    let ticket = send_until_pending(&mut world, 0, &child)?;
+    world.ask(0, Request::Close);
+    world.await_payouts(0)?;
+    let rejected = Answer::Rejected(Rejection::Settled);
+    assert_eq!(world.await_outcome(ticket)?, rejected);
+    world.restart(0)?;
+    world.run_blocks(2)?;
+    let found = world.reply_to(0, Request::Lookup { id: child.id() })?;
+    assert_eq!(found, Some(Reply::Lookup(rejected)));
+    Ok(())
+}
 
+fn expire_first_rounds(world: &mut World) -> Verdict {
+    while world.status_of(0)?.history_from == 1 {
+        world.trade(30)?;
+        world.run_blocks(3)?;
+        world.nodes[0].db().into_iter().for_each(|db| db.expire_history(u64::MAX, 0));
+    }
+    Ok(())
+}
+
+mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn a_pending_child_whose_parent_went_to_another_member_is_rejected_with_no_old_history() {
+    fn a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history() {
         let script = || {
-            let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, 1)?;
-            while world.status_of(0)?.history_from == 1 {
-                world.trade(30)?;
-                world.run_blocks(3)?;
-                world.nodes[0].db().into_iter().for_each(|db| db.expire_history(u64::MAX, 0));
-            }
-            world.inject(Fault::Lie { head: 0, lie: Lie::HideCertificates, victims: u16::MAX })?;
-            let (parent, child) = parent_and_child(&mut world);
-            send_until_pending(&mut world, 1, &parent)?;
-            world.vanish(2);
-            let ticket = send_until_pending(&mut world, 0, &child)?;
-            world.ask(0, Request::Close);
-            world.await_payouts(0)?;
-            world.await_outcome(ticket)
+            let mut world = funded()?;
+            expire_first_rounds(&mut world)?;
+            let old = outlive_a_snapshot(&mut world)?;
+            Verdict::Ok(start_settled_on(&world, &settled_disk(&world, &old)).0.condition)
         };
-        let is_rejected = script().unwrap() == Answer::Rejected(Rejection::Settled);
-        assert!(is_rejected, "known issue: it ends as history_gone");
+        assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
     }
 }

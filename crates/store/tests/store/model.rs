@@ -128,6 +128,7 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(group) => self.facts.group = Some(group),
+            Record::Word(time_ms) => self.facts.word_ms = time_ms,
             Record::Closers(all) => self.facts.closers = Some(all),
             Record::Settled(last) => self.facts.settled = Some(last),
             Record::Retirements(all) => self.facts.retirements = Some(all),
