@@ -15,6 +15,7 @@ mod node;
 mod origin;
 mod payout;
 mod second_look;
+mod restart;
 mod storage;
 mod threads;
 mod tickets;

@@ -27,7 +27,7 @@ use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::second_look::Folder;
 use crate::threads::{Pools, Threads};
-use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
+use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, restart, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -135,7 +135,9 @@ async fn start(
     let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
-            (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
+            let mut member = Member::new(core_config, stored.summary, now);
+            member.log_again(stored.unlogged);
+            (Core::Lone(Box::new(member)), None)
         }
         Some((group, listener)) => {
             let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
@@ -148,6 +150,7 @@ async fn start(
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
+    let own_db = stored.failure.is_none().then(|| stored.db.clone());
     if let Some(why) = stored.failure {
         core.handle(now, headwater_group::Event::Member(Event::LogFailed(why)));
     }
@@ -200,7 +203,10 @@ async fn start(
     Ok(async move {
         let _links_in_group = links_in_group;
         let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-        driver.run_while(stop).await?;
+        tokio::select! {
+            failed = restart::drive(&mut driver, own_db, &path) => failed?,
+            _ = stop => {}
+        }
 
         info!("stopping");
         driver.begin_stopping();

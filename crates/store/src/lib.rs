@@ -16,6 +16,7 @@ mod layout;
 mod log;
 mod movement;
 mod payments;
+mod probe;
 mod record;
 mod recover;
 mod rest;
@@ -75,10 +76,8 @@ impl StoreConfig {
         if free_bytes >= self.reserved_bytes() {
             return Ok(());
         }
-        let text = format!(
-            "the disk is nearly full, with {} MiB left: make room, and start the node again",
-            free_bytes >> 20
-        );
+        let text =
+            format!("the disk is nearly full, with {} MiB left: make room", free_bytes >> 20);
         Err(std::io::Error::new(std::io::ErrorKind::StorageFull, text))
     }
 
