@@ -6,6 +6,8 @@
 
 **Fix.** A process sends each of its proofs to every peer, once on each link. Both sides keep those against the eight latest processes, so no replay of an old one displaces them.
 
-**Test.** `a_peer_that_never_met_the_old_process_is_given_the_proof_too`.
+A peer also logs them, at most once a second, so they outlast its restart or its change of leader. That costs each peer one sync when a lone node restarts.
 
-**Still open.** The old process may reach a restarted peer before the new one does. That peer cannot tell it from a restart with a mended clock.
+**Test.** `a_peer_that_never_met_the_old_process_is_given_the_proof_too`, and `a_peer_keeps_its_proofs_through_a_restart`, which was expected to fail before.
+
+**Still open.** The old process may reach a peer that has lost its disk before the new one does. That peer cannot tell it from a restart with a mended clock.

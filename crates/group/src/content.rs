@@ -198,6 +198,7 @@ impl Content {
             closers,
             settled,
             word_ms,
+            successions,
             pending_after: _,
             group: _,
             is_damaged: _,
@@ -215,6 +216,7 @@ impl Content {
         records.extend(marks.map(Record::Marks));
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
+        records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
         records
             .extend(closers.map(Record::Closers).into_iter().chain(settled.map(Record::Settled)));
@@ -253,6 +255,7 @@ impl Content {
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
+            Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),
             Record::Stall(stall) => new_if(*stall != facts.stall),

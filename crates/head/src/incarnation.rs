@@ -135,6 +135,10 @@ impl Predecessors {
         self.proofs.keep(proof);
     }
 
+    pub fn proofs(&self) -> &[Succession] {
+        self.proofs.all()
+    }
+
     pub fn proof_against(&self, process: &Incarnation) -> Option<Succession> {
         let all = self.met.iter().filter_map(|(_, proof)| proof.as_ref()).chain(self.proofs.all());
         all.copied().find(|proof| proof.ends(process))

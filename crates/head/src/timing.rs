@@ -54,6 +54,8 @@ pub const HEARING_US: u64 = PONG_US / 2;
 pub const UNLINKED_US: u64 = 2_000_000;
 /// How long a call from a node that does not lead may last.
 pub const CALL_US: u64 = OFFER_TIMEOUT_US;
+/// A liar can make up proofs against its own processes, and each would cost a write.
+pub const PROOFS_GAP_US: u64 = 1_000_000;
 pub const KNOCK_GAP_US: u64 = 1_000_000;
 
 // Stalls and closes

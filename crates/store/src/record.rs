@@ -60,6 +60,8 @@ pub enum Record {
     Settled(Arc<Certificate>),
     /// The member has said that no later seal of its will be earlier than this time. Replaces the last.
     Word(u64),
+    /// The proofs that peers' processes have been replaced. Replaces the last.
+    Successions(Vec<u8>),
 }
 
 /// An operator's order that the member start no close.
@@ -143,6 +145,8 @@ pub struct Summary {
     pub settled: Option<Arc<Certificate>>,
     #[borsh(skip)]
     pub word_ms: u64,
+    #[borsh(skip)]
+    pub successions: Option<Vec<u8>>,
     /// What the holds showed to be saved when the newest `pending` chunk was logged, if that is known.
     #[borsh(skip)]
     pub pending_after: Option<u64>,
@@ -199,6 +203,7 @@ impl Summary {
                 }
             }
             Record::Word(time_ms) => self.word_ms = *time_ms,
+            Record::Successions(all) => self.successions = Some(all.clone()),
             Record::Closers(all) => self.closers = Some(all.clone()),
             Record::Settled(last) => self.settled = Some(last.clone()),
             Record::Retirements(all) => self.retirements = Some(all.clone()),

@@ -29,7 +29,7 @@ impl BorshSerialize for Opening {
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
-        (self.facts.word_ms, self.facts.pending_after).serialize(writer)
+        (self.facts.word_ms, self.facts.pending_after, &self.facts.successions).serialize(writer)
     }
 }
 
@@ -46,8 +46,8 @@ impl BorshDeserialize for Opening {
         let (postponed, vouched, stall) = added_later(rest)?;
         let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
-        let (word_ms, pending_after) = added_later(rest)?;
-        let facts = Summary { closers, settled, word_ms, pending_after, ..facts };
+        let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
+        let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -190,7 +190,7 @@ impl Member {
             keeper.life.begin_catching_up();
         }
         keeper.identity.peers().for_each(|peer| keeper.votes.on_new_link(peer));
-        keeper.links = Links::new(keeper.identity.clone());
+        keeper.links = Links::new(keeper.identity.clone()).knowing(facts);
         keeper.reads = Reads::new(keeper.identity.clone());
         let earlier = keeper.intake.promised().clone();
         keeper.intake = IntakeStage::new(keeper.identity.clone(), facts, keeper.out.now());

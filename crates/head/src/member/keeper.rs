@@ -73,7 +73,7 @@ impl Keeper {
         let limit_blocks = identity.manifest.terms.stall_limit_blocks;
         let mut keeper = Self {
             out: Outbox::new(now),
-            links: Links::new(identity.clone()),
+            links: Links::new(identity.clone()).knowing(&summary),
             mates: Vec::new(),
             paths: 0,
             retirements: Retirements::new(identity.clone(), &summary),

@@ -221,6 +221,31 @@ fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
     });
 }
 
+/// Whether the head saves on, if the old process is the first to reach a peer that was made to `forget`.
+fn outlasts_the_old_process(forget: fn(&mut World) -> Verdict) -> Verdict<bool> {
+    let mut world = funded()?;
+    world.inject(Fault::Pause { node: 0 })?;
+    world.start_twin(0, true)?;
+    world.run_blocks(2)?;
+    let twin = world.heads[0].seats[0];
+    let cuts = [Fault::Cut { from: 2, to: 0 }, Fault::Cut { from: twin, to: 1 }];
+    cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
+    forget(&mut world)?;
+    world.heal(Fault::Pause { node: 0 })?;
+    world.pay(0, 0)?;
+    world.pay(twin, 0)?;
+    world.run_blocks(SILENT_BLOCKS)?;
+    cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
+    world.run_blocks(10)?;
+    Ok(matches!(world.pay(twin, 40)?, Some(Answer::Saved { .. })))
+}
+
+#[test]
+fn a_peer_keeps_its_proofs_through_a_restart() -> Verdict {
+    assert!(outlasts_the_old_process(|world| world.restart(1))?);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
@@ -228,24 +253,7 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "known issue: ")]
     fn an_old_process_that_first_reaches_a_peer_with_no_proof_stalls_nothing() {
-        let script = || {
-            let mut world = funded()?;
-            world.inject(Fault::Pause { node: 0 })?;
-            world.start_twin(0, true)?;
-            world.run_blocks(2)?;
-            let twin = world.heads[0].seats[0];
-            let cuts = [Fault::Cut { from: 2, to: 0 }, Fault::Cut { from: twin, to: 1 }];
-            cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
-            world.restart(1)?;
-            world.heal(Fault::Pause { node: 0 })?;
-            world.pay(0, 0)?;
-            world.pay(twin, 0)?;
-            world.run_blocks(SILENT_BLOCKS)?;
-            cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
-            world.run_blocks(10)?;
-            world.pay(twin, 40)
-        };
-        let is_saved = matches!(script().unwrap(), Some(Answer::Saved { .. }));
-        assert!(is_saved, "known issue: both have sealed one round");
+        let is_saving = outlasts_the_old_process(|world| world.wipe(1)).unwrap();
+        assert!(is_saving, "known issue: both have sealed one round");
     }
 }

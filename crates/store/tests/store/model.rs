@@ -129,6 +129,7 @@ impl Model {
             }
             Record::Group(group) => self.facts.group = Some(group),
             Record::Word(time_ms) => self.facts.word_ms = time_ms,
+            Record::Successions(all) => self.facts.successions = Some(all),
             Record::Closers(all) => self.facts.closers = Some(all),
             Record::Settled(last) => self.facts.settled = Some(last),
             Record::Retirements(all) => self.facts.retirements = Some(all),
