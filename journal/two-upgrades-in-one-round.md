@@ -4,8 +4,16 @@
 
 **Cause.** A round in which only some seals have version 1 got a version 1 header under 0.5.0, and a version 2 one under 0.6.0.
 
-**Not fixed.** A member that runs such a round for the first time cannot tell from the round which release its peers signed it under, and either result may be certified.
-Taking 0.5.0's rule mends this case, and breaks a round left open under 0.6.0, which takes one fault fewer. Peers would have to tell each other the version first, and a liar could
-then give two members different ones. The head closes, and nothing saved is lost.
+**Fix.** The round itself cannot show which release its peers signed it under, but their signatures can. A member that has all of them first runs such a round in version 1.
+It logs that only if every signature fits, and otherwise loads its state again and takes version 2. A process tries this once, and only in a head that is still in version 1.
 
-**Test.** `a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5`, expected to fail.
+| Option | Verdict |
+|---|---|
+| Take 0.5.0's rule | It breaks a round left open under 0.6.0, which takes one fault fewer. |
+| Go by any one peer's signature | A liar could give two honest members different versions, and each would name the other. |
+
+**Cost.** One more load, if the peers ran the round under a later release.
+
+**Test.** `a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5`. It replaces one of that name which was expected to fail, and which gave the member no signatures.
+
+**Still open.** Two members have yet to run the round, and a third ran it under 0.5.0. The head closes, and nothing saved is lost.

@@ -33,6 +33,18 @@ impl State {
         self.run(parcels, events, checked, stays_v1, height)
     }
 
+    /// As [`Self::execute`], by the rule of release 0.5 for a round with some seals of version 1.
+    pub fn execute_in_version_1(
+        &mut self,
+        parcels: Vec<Parcel>,
+        events: Vec<HeadEvent>,
+        checked: &[&Checked],
+    ) -> Round {
+        let seals = parcels.iter().map(|parcel| &parcel.seal);
+        let height = next_ledger_height(self.header.ledger_height, seals);
+        self.run(parcels, events, checked, true, height)
+    }
+
     /// As [`Self::execute`], for a round that is logged or certified with `header`. It keeps that
     /// one's version and height: release 0.5 gave version 1 to a round with a single such seal, and
     /// took the lowest height however far it lagged.

@@ -29,7 +29,12 @@ impl BorshSerialize for Opening {
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
-        (self.facts.word_ms, self.facts.pending_after, &self.facts.successions).serialize(writer)
+        let Summary { word_ms, pending_after, successions, .. } = &self.facts;
+        // An opening that ends here has their defaults.
+        if (*word_ms, pending_after, successions) == (0, &None, &None) {
+            return Ok(());
+        }
+        (word_ms, pending_after, successions).serialize(writer)
     }
 }
 

@@ -1,18 +1,24 @@
 //! Release 0.5 gave version 1 to a round with a single such seal. Those rounds still open.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_format::{Manifest, Round, SecretKey, decode};
+use headwater_format::{
+    Certificate, Domain, Manifest, Parcel, Round, Salt, Seal, SecretKey, decode,
+};
 use headwater_state::State;
-use headwater_store::{FakeDisk, Record, StoreConfig};
+use headwater_store::{Database, FakeDisk, Record, StoreConfig};
 
 use super::*;
 use crate::config::tests::two_members;
+use crate::incarnation::Incarnation;
 use crate::interface::Event;
+use crate::message::Message;
 
 /// Run by that release: nine random rounds in which the first member's seals have version 1, and
 /// then three with no such seal.
 const STORED: &[u8] = include_bytes!("mixed-seals.bin");
+const ME: usize = 1;
 const NOW: Now = Now { mono_us: 0, wall_ms: 0 };
 
 fn stored() -> (Manifest, Vec<Arc<Round>>) {
@@ -20,13 +26,12 @@ fn stored() -> (Manifest, Vec<Arc<Round>>) {
 }
 
 /// A member that has loaded a log with these rounds.
-fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> Member {
+fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> (Member, Database) {
     let disk = Arc::new(FakeDisk::new(0));
     let opened = headwater_store::open(disk, manifest.head_id(), StoreConfig::default());
     let (mut log, db, summary) = opened.unwrap();
     rounds.iter().for_each(|round| log.append(&[Record::Round(round.clone())]).unwrap());
-    let mut config =
-        Config { manifest, head_key: SecretKey::from_seed([101; 32]), ..two_members().0 };
+    let mut config = Config { manifest, head_key: key(ME), ..two_members().0 };
     config.tuning.inline_transfers = usize::MAX;
     let mut member = Member::new(config, summary, NOW);
     for effect in member.poll(NOW) {
@@ -34,7 +39,7 @@ fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> Member {
             member.handle(NOW, Event::Done(job.run(&db)));
         }
     }
-    member
+    (member, db)
 }
 
 #[test]
@@ -48,23 +53,93 @@ fn such_a_round_has_version_2_when_it_first_runs() {
 fn logged_and_fetched_rounds_keep_their_version() {
     let (manifest, rounds) = stored();
     for logged in [1, 5, rounds.len()] {
-        let mut member = started_on(manifest.clone(), &rounds[..logged]);
+        let (mut member, _) = started_on(manifest.clone(), &rounds[..logged]);
         assert_eq!(member.keeper.executor.header(), Some(&rounds[logged - 1].header));
         member.start_logged(rounds[logged..].iter().map(|it| (it.clone(), None)).collect());
         assert_eq!(member.keeper.executor.header(), rounds.last().map(|last| &last.header));
     }
 }
 
+fn key(member: usize) -> SecretKey {
+    SecretKey::from_seed([100 + member as u8; 32])
+}
+
+/// The member is on an empty disk. Its peers hand back a round in which only its own seal has
+/// version 1, and the `signers` have signed that. Returns whether its first header has version 1.
+fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> bool {
+    let manifest = stored().0;
+    let (head, members) = (manifest.head_id(), manifest.members.len());
+    let parcel = |member| {
+        let (salt, (chunks, proposals)) = ((member != ME).then(Salt::default), Default::default());
+        let seal = Seal { round: 1, salt, chunks, clock_ms: 0, final_height: 0, proposals };
+        Parcel {
+            signature: key(member).sign(Domain::Seal, &seal.digest(head)),
+            seal,
+            chunks: vec![],
+        }
+    };
+    let (mut state, parcels) = (State::new(&manifest, 0), (0..members).map(parcel).collect());
+    let header = state.header().clone();
+    let signatures = (0..members).map(|it| key(it).sign(Domain::Header, &header.hash())).collect();
+    let first = Arc::new(Certificate { header, signatures, unpaid: Vec::new() });
+    let signed = match is_signed_in_version_1 {
+        true => state.execute_in_version_1(parcels, Vec::new(), &[]),
+        false => state.execute(parcels, Vec::new(), &[]),
+    };
+    let greeting = |peer: usize| {
+        let sealed = [ME, peer].map(|member| Message::Parcel {
+            member: member as u8,
+            parcel: parcel(member),
+            is_bulk: false,
+            best: None,
+        });
+        let signature = key(peer).sign(Domain::Header, &signed.header.hash());
+        let signature =
+            signers.contains(&peer).then_some(Message::Signature { number: 1, signature });
+        let start = [Message::Certificates(vec![first.clone()])].into_iter().chain(sealed);
+        start.chain(signature).chain([Message::Synced { in_bulk: 0 }])
+    };
+
+    let ((mut member, db), mut link) = (started_on(manifest, &[]), 0);
+    // The first is of the doubt that an empty disk is in.
+    let mut records = 1;
+    for _ in 0..20 {
+        for peer in member.keeper.links.unreachable().collect::<Vec<_>>() {
+            link += 1;
+            let incarnation = Incarnation::new(head, 0, 0, &key(peer));
+            member.handle(NOW, Event::LinkUp { link, peer, incarnation });
+            greeting(peer).for_each(|message| member.handle(NOW, Event::Message { link, message }));
+        }
+        for effect in member.poll(NOW) {
+            match effect {
+                Effect::Run(job) => member.handle(NOW, Event::Done(job.run(&db))),
+                Effect::Append(Record::Round(round)) => return round.header.is_v1(),
+                Effect::Append(_) => records += 1,
+                _ => {}
+            }
+        }
+        member.handle(NOW, Event::Durable { records });
+    }
+    panic!("it runs no round");
+}
+
+#[test]
+fn a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5() {
+    assert!(runs_in_version_1(0..3, true));
+}
+
+#[test]
+fn and_with_peers_that_ran_it_under_a_later_release() {
+    assert!(!runs_in_version_1(0..3, false));
+}
+
 mod known_issues {
     use super::*;
 
-    /// Its peers may have signed it under that release, and it may just as well have been signed
-    /// with version 2 under the next.
+    /// On fewer signatures, a liar could give two members different versions.
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5() {
-        let (manifest, rounds) = stored();
-        let own = State::new(&manifest, 0).replay(rounds[0].inputs.clone()).header;
-        assert!(own == rounds[0].header, "known issue: the round gets another version");
+    fn a_member_agrees_with_the_only_peer_that_ran_such_a_round_under_0_5() {
+        assert!(runs_in_version_1(0..1, true), "known issue: the round gets another version");
     }
 }

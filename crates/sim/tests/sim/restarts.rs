@@ -446,26 +446,3 @@ pub fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
     };
     [120, 0].repeat(8).into_iter().map(link).collect()
 }
-
-#[test]
-fn tmp_sweep() {
-    for seed in 0..60 {
-        let script = || {
-            let mut world = World::funded(Setup { members: 8, ..Setup::default() }, seed)?;
-            while checkpoint(&world) == 0 {
-                world.trade(1)?;
-            }
-            let usual_us = std::mem::replace(&mut world.setup.sync_us, 16_000_000);
-            world.wipe(0)?;
-            world.run_us(400_000_000)?;
-            if world.status_of(0)?.condition == Condition::Recovering {
-                eprintln!("seed {seed} recovering");
-            }
-            world.setup.sync_us = usual_us;
-            world.require_progress(0)
-        };
-        if let Err(e) = script() {
-            eprintln!("seed {seed}: {e:.600}");
-        }
-    }
-}

@@ -216,7 +216,8 @@ fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
         world.inject(Fault::Pause { node: 0 })?;
         world.start_twin(0, true)?;
         world.run_blocks(2)?;
-        world.restart(1)?;
+        // A restart alone would leave it the proof.
+        world.wipe(1)?;
         assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
     });
 }
