@@ -12,3 +12,4 @@ The node then settled, but statements still failed: history keeps only some cert
 **Cost.** Each start of such a node replays its history from the first round. If that has expired, it still stays `closing`.
 
 **Still open.** That last case, in `a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history`. Nothing that the node has leads to that state: later history names the entries that were spent, but not what each held.
+A model tester also showed it for a node on an empty disk. Its peers have the history, but a node fills in only below a round of its own. Filling in from the final certificate down would mend that, and was not built.

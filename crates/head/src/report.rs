@@ -284,6 +284,7 @@ impl Report<'_> {
         let paid = on_ledger
             .filter(|head| matches!(head.phase, LedgerPhase::Settled { .. }))
             .map(|head| &head.certificate.header);
+        let paid = self.ledger.final_certificate().map(|last| &last.header).or(paid).or(header);
         // A close waits for nobody.
         let waits = !self.life.is_closing() && !is_settled;
         let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
@@ -308,8 +309,8 @@ impl Report<'_> {
             entries: self.executor.entry_count(),
             lanes: self.executor.lane_rooms(),
             open_transfers: self.intake.open_transfers(),
-            exit_amount: paid.or(header).map_or(0, |header| header.member_totals[self.identity.me]),
-            fanout_pages: header.map_or(0, |header| header.other_owners.page_count()),
+            exit_amount: paid.map_or(0, |header| header.member_totals[self.identity.me]),
+            fanout_pages: paid.map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: best
                 .filter(|_| !is_settled)
                 .map_or(0, |best| self.in_transit(best)),

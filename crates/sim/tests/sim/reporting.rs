@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use headwater_format::{Answer, Certificate, Rejection};
 use headwater_head::{
-    Condition, Config, Effect, Event, Incarnation, Member, Now, Reply, Request, Status,
+    Condition, Config, Effect, Event, Incarnation, LinkId, Member, Now, Reply, Request, Status,
 };
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 use headwater_store::{Database, FakeDisk, Record};
@@ -122,43 +122,63 @@ fn outlive_a_snapshot(world: &mut World) -> Verdict<Arc<Certificate>> {
     Ok(old)
 }
 
-fn settled_disk(world: &World, last: &Arc<Certificate>) -> Arc<FakeDisk> {
-    let disk = Arc::new(world.nodes[0].disk.copy());
+fn settled(world: &World, disk: FakeDisk, last: &Arc<Certificate>) -> Arc<FakeDisk> {
+    let disk = Arc::new(disk);
     let opened = headwater_store::open(disk.clone(), world.heads[0].id, world.setup.store);
     let ending = [Record::Closing, Record::Settled(last.clone())];
     opened.and_then(|(mut log, ..)| log.append(&ending)).expect("it opens");
     disk
 }
 
-/// The world would rightly call an old kit's win a loss, so this member runs beside it.
-fn start_settled_on(world: &World, disk: &Arc<FakeDisk>) -> (Status, Database) {
+/// The world would rightly call an old kit's win a loss, so these members run beside it, with no
+/// ledger. Each is linked to the first, whose status and store are returned.
+fn start_beside(world: &World, disks: &[Arc<FakeDisk>]) -> (Status, Database) {
     let head = &world.heads[0];
-    let (firm, now) = (&head.cast.firms[0], Now::default());
-    let (mut log, db, facts) =
-        headwater_store::open(disk.clone(), head.id, world.setup.store).expect("it opens");
-    let config = Config {
-        manifest: head.cast.manifest.clone(),
-        head_key: firm.head.clone(),
-        fuel_key: firm.fuel.clone(),
-        incarnation: Incarnation::new(head.id, 0, 0, &firm.head),
-        has_tower: false,
-        tuning: world.setup.tuning,
+    let process = |member: usize| Incarnation::new(head.id, 0, 0, &head.cast.firms[member].head);
+    let start = |(disk, member): (&Arc<FakeDisk>, usize)| {
+        let (log, db, facts) =
+            headwater_store::open(disk.clone(), head.id, world.setup.store).expect("it opens");
+        let config = Config {
+            manifest: head.cast.manifest.clone(),
+            head_key: head.cast.firms[member].head.clone(),
+            fuel_key: head.cast.firms[member].fuel.clone(),
+            incarnation: process(member),
+            has_tower: false,
+            tuning: world.setup.tuning,
+        };
+        (Member::new(config, facts, Now::default()), log, db, 0)
     };
-    let (mut member, mut records) = (Member::new(config, facts, now), 0);
-    for _ in 0..20 {
-        for effect in member.poll(now) {
-            match effect {
-                Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
-                Effect::Append(record) => {
-                    log.append(&[record]).expect("it has room");
-                    records += 1;
-                    member.handle(now, Event::Durable { records });
+    let mut nodes: Vec<_> = disks.iter().zip(0..).map(start).collect();
+    // A link has the number of the member at its other end.
+    for (member, peer) in (1..disks.len()).flat_map(|it| [(0, it), (it, 0)]) {
+        let event = Event::LinkUp { link: peer as LinkId, peer, incarnation: process(peer) };
+        nodes[member].0.handle(Now::default(), event);
+    }
+    for step in 0..1_000 {
+        let now = Now { mono_us: step * 10_000, wall_ms: 0 };
+        for at in 0..nodes.len() {
+            for effect in nodes[at].0.poll(now) {
+                let (member, log, db, records) = &mut nodes[at];
+                match effect {
+                    Effect::Run(job) => member.handle(now, Event::Done(job.run(db))),
+                    Effect::Append(record) => {
+                        log.append(&[record]).expect("it has room");
+                        *records += 1;
+                        member.handle(now, Event::Durable { records: *records });
+                    }
+                    Effect::Send { links, message } => {
+                        for peer in links {
+                            let event =
+                                Event::Message { link: at as LinkId, message: message.clone() };
+                            nodes[peer as usize].0.handle(now, event);
+                        }
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
         }
     }
-    (member.status(), db)
+    (nodes[0].0.status(), nodes[0].2.clone())
 }
 
 #[test]
@@ -167,10 +187,12 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
     world.trade(5)?;
     let entries = world.heads[0].model.last_saved().entries.len() as u64;
     let old = outlive_a_snapshot(&mut world)?;
-    let disk = settled_disk(&world, &old);
+    assert_ne!(world.status_of(0)?.exit_amount, old.header.member_totals[0]);
+    let disk = settled(&world, world.nodes[0].disk.copy(), &old);
     // The second start finds the log that the first has left.
     for _ in 0..2 {
-        let (status, db) = start_settled_on(&world, &disk);
+        let (status, db) = start_beside(&world, std::slice::from_ref(&disk));
+        assert_eq!(status.exit_amount, old.header.member_totals[0]);
         let served = db.applied_round(old.number()).expect("history has it").certificate;
         assert_eq!(served.as_ref(), Some(&*old));
         assert_eq!(
@@ -221,7 +243,23 @@ mod known_issues {
             let mut world = funded()?;
             expire_first_rounds(&mut world)?;
             let old = outlive_a_snapshot(&mut world)?;
-            Verdict::Ok(start_settled_on(&world, &settled_disk(&world, &old)).0.condition)
+            let disk = settled(&world, world.nodes[0].disk.copy(), &old);
+            Verdict::Ok(start_beside(&world, &[disk]).0.condition)
+        };
+        assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn an_empty_node_settles_on_a_snapshot_from_before_its_peers_logs() {
+        let script = || {
+            let mut world = funded()?;
+            world.trade(5)?;
+            let old = outlive_a_snapshot(&mut world)?;
+            world.trade(90)?;
+            let disks = [FakeDisk::new(0), world.nodes[1].disk.copy(), world.nodes[2].disk.copy()];
+            let disks = disks.map(|disk| settled(&world, disk, &old));
+            Verdict::Ok(start_beside(&world, &disks).0.condition)
         };
         assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
     }

@@ -1,7 +1,7 @@
 //! Two live processes with one head key. The head must go on saving through one of them.
 
 use headwater_format::Answer;
-use headwater_sim::{Fault, Lie, Setup, Verdict, World};
+use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
 use crate::groups;
 use crate::mutants::assert_script_catches;
@@ -209,15 +209,22 @@ fn no_fault_of_links_lets_two_processes_seal_one_round() -> Verdict {
     (0..60).try_for_each(trouble_a_hand_over)
 }
 
+/// A restart alone would leave it the proof.
+fn restore_peer(world: &mut World) -> Verdict {
+    let loss = Fault::LoseData { node: 1, damage: Damage::OldCopy };
+    world.inject(loss)?;
+    world.heal(loss)
+}
+
 #[test]
 fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
     assert_script_catches("prove-only-when-asked", || {
         let mut world = funded()?;
+        world.back_up(1);
         world.inject(Fault::Pause { node: 0 })?;
         world.start_twin(0, true)?;
         world.run_blocks(2)?;
-        // A restart alone would leave it the proof.
-        world.wipe(1)?;
+        restore_peer(&mut world)?;
         assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
     });
 }
@@ -225,6 +232,7 @@ fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
 /// Whether the head saves on, if the old process is the first to reach a peer that was made to `forget`.
 fn outlasts_the_old_process(forget: fn(&mut World) -> Verdict) -> Verdict<bool> {
     let mut world = funded()?;
+    world.back_up(1);
     world.inject(Fault::Pause { node: 0 })?;
     world.start_twin(0, true)?;
     world.run_blocks(2)?;
@@ -254,7 +262,7 @@ mod known_issues {
     #[test]
     #[should_panic(expected = "known issue: ")]
     fn an_old_process_that_first_reaches_a_peer_with_no_proof_stalls_nothing() {
-        let is_saving = outlasts_the_old_process(|world| world.wipe(1)).unwrap();
+        let is_saving = outlasts_the_old_process(restore_peer).unwrap();
         assert!(is_saving, "known issue: both have sealed one round");
     }
 }
