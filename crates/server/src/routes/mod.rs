@@ -28,7 +28,8 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 8] = [
+const WITH_QUERY: [&str; 9] = [
+    "/horizon",
     "/transfers",
     "/entries",
     "/accounts",
