@@ -200,6 +200,7 @@ impl Content {
             word_ms,
             successions,
             pending_after: _,
+            pending_since_doubt: _,
             group: _,
             is_damaged: _,
             repairs: _,

@@ -289,6 +289,7 @@ impl Reads {
         &mut self,
         read: u64,
         found: io::Result<LookupResult>,
+        awaits_store: bool,
         from: Sources,
         out: &mut Outbox,
     ) {
@@ -314,6 +315,8 @@ impl Reads {
             Answer::Unknown if read.has_passed_barrier && read.may_lack_skipped => {
                 Answer::Refused(Refusal::NotHereYet)
             }
+            // Its caller asks again, which needs no peer and starts no round.
+            Answer::Refused(Refusal::NotHereYet) if awaits_store => answer,
             _ if read.has_passed_barrier => answer,
             _ => return self.waiting.push_back(read),
         };

@@ -150,6 +150,10 @@ pub struct Summary {
     /// What the holds showed to be saved when the newest `pending` chunk was logged, if that is known.
     #[borsh(skip)]
     pub pending_after: Option<u64>,
+    /// The `pending` chunks that came after the log was last doubted, until it next saves. No lost
+    /// disk has had them.
+    #[borsh(skip)]
+    pub pending_since_doubt: Vec<Hash>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -168,13 +172,19 @@ impl Summary {
         self.salvage(record);
         match record {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
-            Record::Holds(holds) => self.holds.clone_from(holds),
+            Record::Holds(holds) => {
+                self.holds.clone_from(holds);
+                self.pending_since_doubt.clear();
+            }
             Record::Pending { replaces, chunks } => {
                 if *replaces {
                     self.pending.clear();
                 }
                 self.pending.extend_from_slice(chunks);
                 self.pending_after = (!replaces).then(|| self.saved());
+                if self.vouched == Vouched::NotYet && !replaces {
+                    self.pending_since_doubt.extend(chunks.iter().map(Chunk::hash));
+                }
             }
             Record::Ended(hashes) => {
                 for hash in hashes {
@@ -211,7 +221,8 @@ impl Summary {
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Postponed(postponed) => self.postponed = *postponed,
             Record::Vouched(doubt @ (Vouched::NotYet | Vouched::NotByPeers)) => {
-                self.vouched = *doubt
+                self.vouched = *doubt;
+                self.pending_since_doubt.clear();
             }
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,

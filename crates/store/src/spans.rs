@@ -29,12 +29,14 @@ impl BorshSerialize for Opening {
         (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
-        let Summary { word_ms, pending_after, successions, .. } = &self.facts;
+        let Summary { word_ms, pending_after, successions, pending_since_doubt, .. } = &self.facts;
         // An opening that ends here has their defaults.
-        if (*word_ms, pending_after, successions) == (0, &None, &None) {
+        if (*word_ms, pending_after, successions) == (0, &None, &None)
+            && pending_since_doubt.is_empty()
+        {
             return Ok(());
         }
-        (word_ms, pending_after, successions).serialize(writer)
+        (word_ms, pending_after, successions, pending_since_doubt).serialize(writer)
     }
 }
 
@@ -53,6 +55,7 @@ impl BorshDeserialize for Opening {
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
         let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
+        let facts = Summary { pending_since_doubt: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

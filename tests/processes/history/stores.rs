@@ -9,6 +9,7 @@ use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::IntoResponse;
 use headwater_devnet::Signal;
+use headwater_files::{ExitKit, KIT_FILE};
 
 use super::*;
 
@@ -69,6 +70,44 @@ async fn nothing_leaves_the_disk_for_a_bare_mount_point_or_another_store() {
     pair.restart();
     pair.until(|| files_in(&stored, ".part").iter().any(|path| starts_at_1(path))).await;
     pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+async fn a_stored_transfer_is_found_with_no_peer() {
+    let mut pair = Pair::start(store_in).await;
+    pair.outgrow_the_logs().await;
+    pair.trade_until(|pair| pair.has_first(0, ".stored") && !pair.has_first(0, ".part")).await;
+    pair.net.member(member(1)).kill();
+    // It then has none of that part in memory.
+    pair.restart();
+    let (client, (transfer, snapshot)) = (pair.net.client(member(0)).unwrap(), &pair.first);
+    pair.net.wait_for_status(member(0), |it| it.saved > *snapshot).await;
+    let ask = || async {
+        let answer = client.lookup(transfer.id()).await.unwrap();
+        answer.is_final().then_some(answer).context("the store is slow")
+    };
+    assert_eq!(wait_for(None, ask).await.unwrap(), Answer::Saved { snapshot: *snapshot });
+}
+
+#[tokio::test]
+async fn a_head_that_settled_before_the_log_is_rebuilt_from_the_store() {
+    let mut pair = Pair::start(store_in).await;
+    let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    pair.outgrow_the_logs().await;
+    pair.trade_until(|pair| pair.has_first(0, ".stored") && !pair.has_first(0, ".part")).await;
+    let net = &pair.net;
+    net.members().for_each(|(_, process)| process.kill());
+    let kit = ExitKit {
+        certificate: old.clone(),
+        ..ExitKit::read(&net.data_folder(member(1)).join(KIT_FILE)).unwrap()
+    };
+    let at = net.folder(member(1));
+    std::fs::write(at.join("old.json"), serde_json::to_vec(&kit).unwrap()).unwrap();
+    let ledger = net.plan().ledger_url();
+    run(&at, &format!("exit old.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes"));
+    net.member(member(0)).start().unwrap();
+    let status = net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_eq!(status.saved, old.number());
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 //! Invariant: the intake takes its mail in the order in which it was posted. What it puts in the
 //! lane arrives there in order, unless the lane has been cleared since.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use headwater_format::{Answer, Chunk, Hash};
@@ -129,6 +129,8 @@ pub(crate) struct IntakeStage {
     synced: u64,
     /// The chunks that the log had, until this member has caught up.
     restored: Restored,
+    /// Those of them that no lost disk can have answered.
+    since_doubt: BTreeSet<Hash>,
     /// Those of them that end as the log's own rounds have it. Also only until then.
     runs: Vec<Run>,
 }
@@ -154,6 +156,7 @@ impl IntakeStage {
             unsynced: VecDeque::new(),
             synced: 0,
             restored,
+            since_doubt: facts.pending_since_doubt.iter().copied().collect(),
             runs: Vec::new(),
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
@@ -183,8 +186,8 @@ impl IntakeStage {
         may_have_run: impl Fn(&Hash) -> bool,
         out: &mut Outbox,
     ) -> bool {
-        let hashes: Vec<_> =
-            self.restored.chunks.extract_if(.., |hash| may_have_run(hash)).collect();
+        let is_outdated = |hash: &mut Hash| !self.since_doubt.contains(hash) && may_have_run(hash);
+        let hashes: Vec<_> = self.restored.chunks.extract_if(.., is_outdated).collect();
         let has_any = !hashes.is_empty();
         if has_any {
             self.runs.retain(|run| !hashes.contains(&run.chunk));

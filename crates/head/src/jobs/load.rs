@@ -121,11 +121,14 @@ pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loa
 pub(crate) fn load_final(from: Source, last: u64, certified: u64) -> io::Result<Loaded> {
     let loaded = load(from, last, certified)?;
     let first = loaded.state.header().number + 1;
-    if first > last || [first, last].into_iter().any(|it| from.db.applied_round(it).is_err()) {
+    if first > last || [first, last].into_iter().any(|it| from.db.await_applied_round(it).is_err())
+    {
         return Ok(loaded);
     }
     let mut pages = Pages::from(loaded.state);
-    if !(first..=last).all(|it| from.db.applied_round(it).is_ok_and(|round| pages.run(&round))) {
+    if !(first..=last)
+        .all(|it| from.db.await_applied_round(it).is_ok_and(|round| pages.run(&round)))
+    {
         drop(pages);
         return load(from, last, certified);
     }

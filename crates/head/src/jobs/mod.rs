@@ -181,6 +181,8 @@ pub(crate) enum Finished {
     Lookup {
         read: u64,
         found: io::Result<LookupResult>,
+        /// The object store may be about to give what it lacked.
+        awaits_store: bool,
     },
     /// Whether the certified chain has that header, if the disk can tell.
     HeaderCompared {
@@ -278,7 +280,11 @@ impl Job {
                 let verdicts = questions.into_iter().zip(answers).collect();
                 Finished::Verdicts { asker, verdicts }
             }
-            Task::Lookup { read, lookup } => Finished::Lookup { read, found: lookup.run(db) },
+            Task::Lookup { read, lookup } => {
+                let (ended, found) = (db.downloads_ended(), lookup.run(db));
+                let awaits_store = db.is_downloading() || db.downloads_ended() != ended;
+                Finished::Lookup { read, found, awaits_store }
+            }
             Task::Load {
                 manifest,
                 hash_seed,

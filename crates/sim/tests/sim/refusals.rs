@@ -162,3 +162,26 @@ fn nor_does_it_drop_a_resend_of_what_an_earlier_round_has_skipped() -> Verdict {
     assert!(world.heads[0].model.saved_in.contains_key(&child.id()));
     Ok(())
 }
+
+#[test]
+fn what_became_pending_on_a_restored_disk_outlasts_a_restart_and_a_fetched_checkpoint() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (copy, old) = (world.nodes[2].disk.copy(), world.saved());
+    while (0..2).any(|peer| world.nodes[peer].db().is_some_and(|db| db.rounds().start <= old + 1)) {
+        world.trade(30)?;
+    }
+    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    doubt(&world, &copy);
+    let loss = Fault::LoseData { node: 2, damage: Damage::Wipe };
+    world.inject(loss)?;
+    world.nodes[2].disk = copy;
+    world.heal(loss)?;
+    let (payment, _) = parent_and_child(&mut world);
+    send_until_pending(&mut world, 2, &payment)?;
+    world.restart(2)?;
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(8)?;
+    assert!(world.paths.count("checkpoint fetched") > 0);
+    assert!(world.heads[0].model.saved_in.contains_key(&payment.id()));
+    Ok(())
+}

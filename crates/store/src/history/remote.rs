@@ -4,11 +4,13 @@
 use std::collections::BTreeSet;
 use std::{io, num::NonZero, ops::Range, sync::Arc};
 
+use headwater_format::AppliedRound;
 use lru::LruCache;
+use parking_lot::Condvar;
 
-use super::History;
 use super::foreign::name_owner;
 use super::part::{PartName, STORED_SUFFIX, Table};
+use super::{History, HistoryError};
 use crate::Database;
 
 /// Fetched together: about a mebibyte.
@@ -29,6 +31,7 @@ pub struct Remote {
     wake: Option<Box<dyn Fn() + Send>>,
     wanted: Vec<Download>,
     ended: u64,
+    on_ended: Arc<Condvar>,
     /// Wanted, or being downloaded.
     awaited: BTreeSet<(PartName, usize)>,
     groups: LruCache<(PartName, usize), Arc<Vec<u8>>>,
@@ -42,7 +45,16 @@ impl Default for Remote {
     fn default() -> Self {
         let (wake, wanted, ended, awaited, cannot_give, others_lack_before) = Default::default();
         let groups = LruCache::new(CACHED_GROUPS);
-        Self { wake, wanted, ended, awaited, groups, cannot_give, others_lack_before }
+        Self {
+            wake,
+            wanted,
+            ended,
+            on_ended: Arc::default(),
+            awaited,
+            groups,
+            cannot_give,
+            others_lack_before,
+        }
     }
 }
 
@@ -123,6 +135,25 @@ impl Database {
         self.history().remote.lock().ended
     }
 
+    /// As [`Self::applied_round`], but blocks while the object store is being asked for it.
+    pub fn await_applied_round(&self, number: u64) -> Result<AppliedRound, HistoryError> {
+        loop {
+            let before = self.downloads_ended();
+            let read = self.applied_round(number);
+            // A download that fails leaves a hole.
+            let is_held = || self.history().holdings.lock().at_hand().contains(&number);
+            if !matches!(read, Err(HistoryError::NotHereYet)) || !is_held() {
+                return read;
+            }
+            let mut remote = self.history().remote.lock();
+            let on_ended = remote.on_ended.clone();
+            on_ended.wait_while(&mut remote, |it| it.ended == before && !it.awaited.is_empty());
+            if remote.ended == before {
+                return read;
+            }
+        }
+    }
+
     /// False if there are no bytes, or wrong ones. Peers are then asked for those rounds.
     pub fn on_downloaded(
         &self,
@@ -142,6 +173,7 @@ impl Database {
         let mut remote = history.remote.lock();
         remote.awaited.remove(&(part, group));
         remote.ended += 1;
+        remote.on_ended.notify_all();
         whole.map(|bytes| remote.groups.put((part, group), Arc::new(bytes))).is_some()
     }
 
