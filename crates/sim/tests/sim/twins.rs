@@ -63,7 +63,10 @@ fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
         world.heal(Fault::Pause { node: 0 })?;
         world.run_blocks(2)?;
         world.heal(Fault::Pause { node: 2 })?;
-        assert!(matches!(world.pay(1, 8)?, Some(Answer::Saved { .. })));
+        // Until that round is saved, the next payment could be of the same coin.
+        let before = world.saved();
+        assert!(world.run_until(1, |world| world.saved() > before)?);
+        assert!(matches!(world.pay(1, 7)?, Some(Answer::Saved { .. })));
         Ok(())
     });
 }
