@@ -8,6 +8,8 @@ volume, and the other lagged. They closed without a payment that only the third,
 **Fix, for most cases.** Nodes already tell each other how far they have synced. Each now keeps that on its disk. A node that comes back with less counts as having lost data, at both of them, until it has
 had a leader and has caught up. So last night's snapshot is noticed by any mate that has seen it sync a round since. The finding is logged, as the node soon fetches up to the mark from that very mate.
 
+A node that doubts its own data is left to that doubt. At first it was marked too, and a mate that missed its recovery would then never close with it.
+
 **What is left, and why no rule can mend it.** The snapshot may have all that the lagging node ever saw it sync. Take two histories, alike up to the moment of the snapshot, with node c away.
 
 | | Then | a and c must |
@@ -25,6 +27,6 @@ The disks of a and c, and the ledger, are the same in both. So they act alike, a
 
 A peer, a watchtower or b contests if it returns within the window.
 
-**Tests.** `two_nodes_start_no_close_while_one_has_seen_the_other_come_back_with_less`, with a mutant. A test in `known_issues` shows the rest.
+**Tests.** `two_nodes_start_no_close_while_one_has_seen_the_other_come_back_with_less`, with a mutant, and `a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_the_loss`. A test in `known_issues` shows the rest.
 
 **Cost.** 34 bytes in each of a node's writes, and one more small write when traffic pauses for a second.

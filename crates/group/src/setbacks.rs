@@ -3,6 +3,7 @@
 //! A volume that was put back to a snapshot passes for the node's own. Only a mate can tell.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_head::CloseHold;
 
 use crate::health::Health;
 use crate::pair::NodeId;
@@ -23,7 +24,8 @@ impl Setbacks {
     pub fn on_health(&mut self, node: NodeId, other: Option<NodeId>, health: &Health) {
         let known = self.0.iter().position(|it| it.node == node);
         let mark = &mut self.0[known.unwrap_or(usize::from(Some(self.0[0].node) == other))];
-        if known.is_none() {
+        // One that doubts its own data says when that ends, which this node may be away for.
+        if known.is_none() || health.close_hold == Some(CloseHold::Unvouched) {
             *mark = Mark { node, ..Mark::default() };
         }
         mark.is_set_back =

@@ -325,6 +325,26 @@ fn two_nodes_start_no_close_while_one_has_seen_the_other_come_back_with_less() {
     });
 }
 
+#[test]
+fn a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_the_loss() -> Verdict
+{
+    let (mut world, leader, [wiped, away]) = grouped(impatient())?;
+    world.run_blocks(3)?;
+    cut_off(&mut world, wiped, &[leader])?;
+    world.wipe(wiped)?;
+    world.run_blocks(2)?;
+    world.crash(away, false);
+    world.heal_all()?;
+    world.trade(1)?;
+    world.run_blocks(10)?;
+    [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
+    world.restart(wiped)?;
+    world.start(away)?;
+    world.pay(away, 1)?;
+    world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+    world.finish()
+}
+
 mod known_issues {
     use super::*;
 
