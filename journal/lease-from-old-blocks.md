@@ -24,6 +24,9 @@ The first fix judged the pace at which tips came. It was patched four times, and
 | The nonce alone | An honest copy that is catching up would repeat it |
 | **The tip's age and the nonce** | Chosen. No clock is compared with another |
 
+A model tester then put a quick gateway that dropped the nonce beside a true URL that was 1.5 blocks late. The true views were all "behind", so a healthy head closed. A tip that was used before now renews
+the lease by its age, however late it comes (`a_late_endpoint_renews_the_lease_if_the_one_ahead_cannot_date_its_tips`). Tips with no age are logged.
+
 **Cost.** The ledger must be upgraded first, and a real one must tell its tip's age. A URL that is always more than about three blocks behind gives no lease.
 A start and the end of a pause no longer wait for a further block. A second ledger process that mines on a copy of the journal is a fork, which nothing here detects.
 

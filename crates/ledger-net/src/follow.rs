@@ -81,6 +81,7 @@ impl Poll {
     ) {
         let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
         let mut seen: Option<Seen> = None;
+        let (mut last_tip, mut undated_tips) = (None, 0u64);
         while queries.changed().await.is_ok() {
             self.client.offer_stranded().await;
             let sighting = loop {
@@ -108,7 +109,19 @@ impl Poll {
                     offer_answered: *self.offer_answered.borrow_and_update(),
                 };
             };
-            seen = Some(Seen::from(&sighting.view));
+            let Sighting { view, tip_age_ms, .. } = &sighting;
+            // A ledger that has restarted cannot date one tip.
+            if last_tip.replace(view.tip) != Some(view.tip) {
+                undated_tips = if tip_age_ms.is_some() { 0 } else { undated_tips + 1 };
+                if undated_tips == 2 {
+                    tracing::warn!(
+                        url = self.client.url(),
+                        "the main ledger's blocks come with no age, and give no lease: upgrade it, \
+                         or have its gateway pass the whole query and cache nothing"
+                    );
+                }
+            }
+            seen = Some(Seen::from(view));
             self.block_ms.send_replace(sighting.view.block_ms);
             queries.mark_unchanged();
             if sightings.send(sighting).await.is_err() {

@@ -114,11 +114,16 @@ impl Lookout {
     /// On success the caller uses this view in place of the last.
     pub fn take(&mut self, sighting: &Sighting) -> Result<(), Unusable> {
         let &Sighting { endpoint, sent, ref view, .. } = sighting;
+        let is_new = !self.tips.contains(&view.tip);
+        // The caller has used this tip, so its age counts however late it comes. The endpoint that
+        // is ahead may say none.
+        if !is_new {
+            self.renew(sighting);
+        }
         Stamp::of(view).check(self.least)?;
         let erases_final = self.erases_final(sighting)?;
         let answers = self.offer_answered.into_iter().chain(sighting.offer_answered);
         self.offer_answered = answers.max_by_key(|it| it.mono_us);
-        let is_new = !self.tips.contains(&view.tip);
         // An endpoint may itself go back in a rollback. Another that shows a former tip is late.
         let is_elsewhere = |newest: &Newest| newest.endpoint != endpoint && newest.tip != view.tip;
         if !is_new && self.newest.as_ref().is_some_and(is_elsewhere) {
@@ -126,8 +131,8 @@ impl Lookout {
         }
 
         let final_height = view.last_final.height;
-        self.renew(sighting);
         if is_new {
+            self.renew(sighting);
             self.moved = self.newest.is_some().then_some(sent);
             if self.tips.len() == REMEMBERED_TIPS {
                 self.tips.pop_front();

@@ -155,6 +155,18 @@ fn an_endpoint_that_is_first_with_each_tip_and_cannot_date_it_costs_no_lease() {
 }
 
 #[test]
+fn a_late_endpoint_renews_the_lease_if_the_one_ahead_cannot_date_its_tips() {
+    let mut lookout = following(30);
+    for time in 2..20 {
+        let undated = Sighting { tip_age_ms: None, ..ask(&lookout, 1, &chain(29 + time), time) };
+        lookout.take(&undated).unwrap();
+        let late = ask(&lookout, 0, &chain(27 + time), time - 2);
+        assert_eq!(lookout.take(&late), Err(Unusable::Behind));
+        assert_eq!(lookout.lease(at(time)), Ok(()), "{time}");
+    }
+}
+
+#[test]
 fn a_lease_needs_an_offer_that_was_answered_lately() {
     let mut lookout = following(30);
     for time in 2..=6 {
@@ -196,7 +208,8 @@ fn a_stuck_endpoint_does_not_renew_the_lease() {
 fn two_stuck_endpoints_do_not_add_up_to_one_that_moves() {
     let mut lookout = following(20);
     see_made(&mut lookout, 1, &fork(20), 2, 50);
-    assert_eq!(see(&mut lookout, 0, &chain(20), 50), Err(Unusable::Behind));
+    let stuck = Sighting { tip_age_ms: Some(49 * BLOCK_MS), ..ask(&lookout, 0, &chain(20), 50) };
+    assert_eq!(lookout.take(&stuck), Err(Unusable::Behind));
     see_made(&mut lookout, 2, &chain(25), 7, 50);
     assert_eq!(lookout.lease(at(50)), Err(Lapse::OldBlocks));
     see(&mut lookout, 2, &chain(27), 52).unwrap();
@@ -249,4 +262,20 @@ fn a_reply_to_an_old_query_cannot_hide_a_broken_finality() {
     assert_eq!(lookout.take(&slow), Err(Unusable::Overtaken));
     see(&mut lookout, 1, &fork(40), 2).unwrap();
     assert!(lookout.is_finality_broken());
+}
+
+mod known_issues {
+    use super::*;
+
+    /// A lookout that is cut off sees the same whether or not the ledger's operator hurries it.
+    #[test]
+    #[should_panic(expected = "known issue: a lease outlasts a window that was hurried")]
+    fn a_lease_ends_before_a_window_that_the_ledgers_operator_hurries() {
+        let (lookout, mut ledger) = (following(30), chain(30));
+        (0..testkit::terms().window_blocks).for_each(|_| _ = ledger.mine());
+        assert!(
+            lookout.lease(at(2)).is_err(),
+            "known issue: a lease outlasts a window that was hurried"
+        );
+    }
 }
