@@ -7,8 +7,10 @@
 **Fix.** A node that starts hears both others, and so sees whether two of the three doubt their data, or have come back with less. It then says so before it joins.
 A leader that has not heard every peer logs the doubt for the group, ahead of the image.
 
+A second tester got round that by retiring one of the two, which then had no seat to be counted in. So a free seat counts as a loss.
+
 **Not chosen.** Leaving it to the winner to look at its mates. It needs only one of them, and may never hear the other.
 
-**Test.** `a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks`, with a mutant.
+**Tests.** `a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks` and the one after it, each with a mutant.
 
-**Cost.** A lone member that becomes a group has two empty nodes too. Until it has heard every peer once, it closes only on its operator's order.
+**Cost.** A lone member that becomes a group has two empty nodes too. Until it has heard every peer once, it closes only on its operator's order. So it is after one lost disk in a group that has a free seat.

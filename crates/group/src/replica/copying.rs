@@ -69,6 +69,7 @@ impl Replica {
             let (reach, best) = (content.reach(), content.facts().best.clone());
             let pending = &content.facts().pending;
             let has = self.copying.pieces.get_or_insert_with(|| Pieces::new(pending)).names();
+            self.count_losses();
             if self.has_seen_two_lost {
                 self.mates.send(leader, Body::TwoLost, &mut self.out);
             }

@@ -29,7 +29,10 @@ impl Replica {
             health.close_hold == Some(CloseHold::Unvouched)
                 || all().any(|(_, other)| other.set_back.contains(&Some(*node)))
         });
-        self.has_seen_two_lost |= lost.count() >= 2;
+        // Only retiring frees a seat, and that node's data has gone with it.
+        let is_free = |seat: &Seat| self.mates.id(*seat).is_none() && !mutant("count-no-free-seat");
+        self.has_seen_two_lost |=
+            lost.count() + Seat::BOTH.into_iter().filter(is_free).count() >= 2;
     }
 
     /// The doubt is in the log before the image that would end the follower's own.

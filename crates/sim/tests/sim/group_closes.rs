@@ -2,7 +2,7 @@
 
 use headwater_format::{Answer, Phase};
 use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
-use headwater_sim::{Damage, Fault, Setup, Verdict, World};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
 use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup};
 use crate::mutants::assert_script_catches;
@@ -280,6 +280,24 @@ fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks()
         world.pay(away, 1)?;
         world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
         world.finish()
+    });
+}
+
+#[test]
+fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() {
+    assert_script_catches("count-no-free-seat", || {
+        let (mut world, gone, [wiped, away]) = grouped(impatient())?;
+        world.crash(away, false);
+        world.trade(3)?;
+        [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
+        world.wipe(wiped)?;
+        world.start(away)?;
+        world.run_blocks(2)?;
+        let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
+        assert_eq!(reply, Some(Reply::Accepted));
+        world.pay(away, 1)?;
+        assert_eq!(world.leader_of(GROUP), Some(away));
+        stays_open(&mut world)
     });
 }
 
