@@ -552,6 +552,7 @@ components:
         waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
         history_from: { $ref: "#/components/schemas/Count" }
         history_from_ms: { $ref: "#/components/schemas/Count" }
+        head: { $ref: "#/components/schemas/Bytes32", description: "With `conflict`: its own head, if the request named another." }
         answer: { $ref: "#/components/schemas/Answer" }
     ErrorCode:
       description: Why a request failed.

@@ -352,4 +352,5 @@ components:
                  conflict, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
         message: { type: string }
         history_from: { $ref: "#/components/schemas/Count", description: "With `pruned`, for incoming payments: the first snapshot that is kept." }
+        head: { $ref: "#/components/schemas/Hash", description: "With `conflict`: its own head, if the request named another." }
         history_from_ms: { $ref: "#/components/schemas/Count", description: "With `pruned`: no history that is gone is later than this." }

@@ -184,8 +184,22 @@ def test_a_submission_is_not_refused_if_another_node_may_have_taken_it(
 def wallet_in(head: str, status: str, is_final: bool) -> Callable[[str | None], bytes]:
     """Its reply does for one order and for a batch."""
     report = {"id": "a", "head": head, "status": status, "final": is_final, "message": ""}
+    report |= {"code": "head_settled"} if status == "failed" else {}
     own = reply(200, payments=[report], **report)
-    return lambda named: own if named in (None, head) else error(409, "conflict")
+    return lambda named: own if named in (None, head) else elsewhere(head)
+
+
+def elsewhere(head: str) -> bytes:
+    return reply(409, error={"code": "conflict", "message": "", "head": head})
+
+
+def test_a_url_in_another_head_is_passed_over(node: Serve) -> None:
+    other, kept = node(elsewhere("02" * 32)), TRANSFER.for_head("01" * 32)
+    assert Client([other, node(SAVED)], "token").deliver(kept) == Saved(TRANSFER.id, 7)
+    with pytest.raises(Unreachable):
+        WalletService([node(b""), other], "token", head="01" * 32).report("a")
+    with pytest.raises(ApiError, match="conflict"):
+        WalletService([other, other], "token", head="01" * 32).report("a")
 
 
 def test_an_order_stays_in_the_head_that_first_reported_on_it(node: Serve) -> None:
@@ -202,5 +216,14 @@ def test_an_id_is_not_called_unpaid_while_the_partner_is_in_another_head(node: S
         with pytest.raises(ApiError, match="different heads"):
             ask(WalletService(urls, "token"), order)
     assert WalletService(urls, "token", head="01" * 32).pay(order).status == "saved"
-    for partner in [ended, b""]:
-        assert WalletService([urls[0], node(partner)], "token").pay(order).status == "failed"
+    assert WalletService([urls[0], node(ended)], "token").pay(order).status == "failed"
+
+
+def test_nor_is_it_after_a_settlement_while_the_partner_is_silent(node: Serve) -> None:
+    head, order = "02" * 32, Order(id="a", amount=1)
+    urls = [node(wallet_in(head, "failed", True)), node(b"")]
+    with pytest.raises(Unreachable, match="`head`"):
+        WalletService(urls, "token").pay(order, 0.5)
+    assert WalletService(urls, "token", head=head).pay(order).status == "failed"
+    urls[0] = node(wallet_in(head, "cancelled", True))
+    assert WalletService(urls, "token").pay(order).status == "cancelled"

@@ -38,16 +38,25 @@ export class ApiError extends HeadwaterError {
   readonly code: string;
   readonly waitingFor: number[];
   readonly historyFrom: number | undefined;
+  /** The server's own, if the request named another. */
+  readonly head: string | undefined;
 
   constructor(
     readonly status: number,
-    problem: { code: string; message: string; waiting_for?: number[]; history_from?: number },
+    problem: {
+      code: string;
+      message: string;
+      waiting_for?: number[];
+      history_from?: number;
+      head?: string;
+    },
   ) {
     super(`${problem.code}: ${problem.message}`);
     this.isTransient = [408, 429, 502, 503].includes(status);
     this.code = problem.code;
     this.waitingFor = problem.waiting_for ?? [];
     this.historyFrom = problem.history_from;
+    this.head = problem.head;
   }
 }
 

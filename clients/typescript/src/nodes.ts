@@ -14,7 +14,7 @@ const HISTORY_PATIENCE_MS = 6000;
 const MOST_REPLY_BYTES = 16 << 20;
 
 /** Of several nodes' errors, the highest is thrown. No node would mend a request's own. */
-const Rank = { connection: 0, server: 1, gone: 2, coming: 3, request: 4 };
+const Rank = { elsewhere: -1, connection: 0, server: 1, gone: 2, coming: 3, request: 4 };
 
 export interface Sending {
   waitMs?: number;
@@ -61,13 +61,19 @@ export class Nodes {
     this.#startAt(1);
   }
 
+  /** Every node by itself. */
+  each(timeoutMs: number): Nodes[] {
+    return this.#urls.map((url) => new Nodes([url], this.#token, timeoutMs));
+  }
+
   /** Patience doubles while nodes are slow. An error is thrown only if none does better. */
   async request<T>(target: string, sending: Sending, read: (reply: Reply) => T): Promise<T> {
     const { waitMs = 0, signal } = sending;
     const began = performance.now();
     const deadline = Math.max(sending.deadline ?? Infinity, began) + GRACE_MS;
     let patienceMs = this.areSeveral ? FIRST_PATIENCE_MS : this.#timeoutMs;
-    let failure: HeadwaterError = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
+    const late = new Unreachable(`no reply from ${this.#urls.join(", ")} in time`);
+    let failure: HeadwaterError = late;
     for (let order = this.#urls; ; patienceMs *= 2) {
       const slow: string[] = [];
       for (const url of order) {
@@ -82,7 +88,7 @@ export class Nodes {
           if (!(error instanceof HeadwaterError)) throw error;
           sending.misses?.push(error);
           if (error.cause instanceof Error && error.cause.name === "AbortError") slow.push(url);
-          if (rank(error) >= rank(failure)) failure = error;
+          if (failure === late || rank(error) >= rank(failure)) failure = error;
           if (rank(error) < Rank.request) continue;
           this.#startAt(this.#urls.indexOf(url));
           throw error;
@@ -156,6 +162,7 @@ async function textOf(response: AsyncIterable<Buffer>): Promise<string> {
 
 function rank(error: HeadwaterError): number {
   if (!(error instanceof ApiError)) return Rank.connection;
+  if (error.head !== undefined) return Rank.elsewhere;
   if (error.code === "pruned") return Rank.gone;
   if (error.code === "not_here_yet") return Rank.coming;
   return error.status >= 500 ? Rank.server : Rank.request;

@@ -2,56 +2,46 @@
 
 import { z } from "zod";
 
-import { type Call, call } from "./calls.js";
-import { ApiError, HeadwaterError } from "./errors.js";
+import { call } from "./calls.js";
+import { ApiError, HeadwaterError, Unreachable } from "./errors.js";
 import type { Nodes } from "./nodes.js";
 
 const PARTNER_WAIT_MS = 2000;
+/** A wallet gives these before it looks at the head. */
+const EARLY_CODES = ["unauthorized", "forbidden", "rate_limited", "busy"];
 
 /** The caller's head, or else the first that a wallet names in this call. */
 export class OneHead {
   readonly #nodes: Nodes;
-  #head: string | undefined;
+  head: string | undefined;
   #isCertain: boolean;
 
   constructor(nodes: Nodes, head: string | undefined) {
     this.#nodes = nodes;
-    this.#head = head;
-    this.#isCertain = head !== undefined;
+    this.head = head;
+    this.#isCertain = head !== undefined || !nodes.areSeveral;
   }
 
-  async send<S extends z.ZodType>(reply: S, path: string[], options: Call): Promise<z.output<S>> {
-    const request = () => call(this.#nodes, reply, path, { ...options, head: this.#head });
-    try {
-      return await request();
-    } catch (error) {
-      if (!(isConflict(error) && this.#head && this.#nodes.areSeveral)) throw error;
-    }
-    this.#nodes.moveOn();
-    return request();
-  }
-
-  /** Takes in a report. Throws if its id is unpaid in one head, and may be paid in another. */
-  async note(head: string | undefined, unpaidId: string | undefined, deadline?: number) {
-    this.#head ??= head;
-    if (this.#isCertain || !(unpaidId && this.#head && this.#nodes.areSeveral)) return;
-    this.#nodes.moveOn();
-    const options = { waitMs: PARTNER_WAIT_MS, head: this.#head, deadline };
-    try {
-      await call(this.#nodes, z.unknown(), ["payments", unpaidId], options);
-    } catch (error) {
-      if (!(error instanceof HeadwaterError)) throw error;
-      if (isConflict(error)) {
-        const message =
-          `the wallets are in different heads, and one may have paid ${unpaidId}: ` +
-          "give the client the order's `head`, or stop the wallet whose head has ended";
-        throw new ApiError(error.status, { code: error.code, message });
+  /** Throws if another of the wallets may have paid that id in another head. */
+  async requireAllInIt(unpaidId: string, hasSettled: boolean, deadline?: number): Promise<void> {
+    if (this.#isCertain || this.head === undefined) return;
+    const advice = `one may have paid ${unpaidId}: give the client the order's \`head\``;
+    for (const wallet of this.#nodes.each(PARTNER_WAIT_MS)) {
+      try {
+        await call(wallet, z.unknown(), ["payments", unpaidId], { head: this.head, deadline });
+      } catch (cause) {
+        if (!(cause instanceof HeadwaterError)) throw cause;
+        if (cause instanceof ApiError && cause.head !== undefined) {
+          const message = `the wallets are in different heads, and ${advice}`;
+          throw new ApiError(cause.status, { code: cause.code, message });
+        }
+        const isSilent = !(cause instanceof ApiError) || EARLY_CODES.includes(cause.code);
+        if (hasSettled && isSilent) {
+          const message = `the head has settled, a wallet does not answer, and ${advice}`;
+          throw new Unreachable(message, { cause });
+        }
       }
     }
     this.#isCertain = true;
   }
-}
-
-function isConflict(error: unknown): error is ApiError {
-  return error instanceof ApiError && error.code === "conflict";
 }

@@ -32,6 +32,7 @@ export type Answer = z.output<typeof Answer>;
 export const ErrorBody = z.object({
   error: z.object({
     code: z.string(),
+    head: Hex32.optional(),
     message: z.string(),
     waiting_for: z.array(Count).optional(),
     history_from: Count.optional(),

@@ -111,14 +111,14 @@ export class WalletService {
 
   async report(order: Order | string): Promise<Report> {
     const { id, query } = locate(order);
-    const head = new OneHead(this.#nodes, this.#head);
-    return noted(head, await head.send(Report, ["payments", id], { query }));
+    const report = await call(this.#nodes, Report, ["payments", id], { query, head: this.#head });
+    return noted(new OneHead(this.#nodes, this.#head), report);
   }
 
   /** As `pay`, in batches. The results are in the same order. */
   payAll(orders: readonly Order[], timeoutMs = 600_000): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
-    const head = new OneHead(this.#nodes, this.#head);
+    const within = new OneHead(this.#nodes, this.#head);
     const sendOpen = async (deadline: number) => {
       ensure(
         new Set(orders.map(({ id }) => id)).size === orders.length,
@@ -128,13 +128,17 @@ export class WalletService {
       const left = orders.filter(({ id }) => !isOver(results.get(id)));
       for (let at = 0; at < left.length; at += BATCH_ORDERS) {
         const body = encoded({ payments: left.slice(at, at + BATCH_ORDERS) });
-        const reply = await head.send(BatchReport, ["batches"], {
+        const reply = await call(this.#nodes, BatchReport, ["batches"], {
+          head: within.head,
           body,
           waitMs: WAIT_MS,
           deadline,
         });
         for (const result of reply.payments) {
-          results.set(result.id, "error" in result ? result : await noted(head, result, deadline));
+          results.set(
+            result.id,
+            "error" in result ? result : await noted(within, result, deadline),
+          );
         }
       }
       return orders.flatMap(({ id }) => results.get(id) ?? []);
@@ -167,10 +171,10 @@ export class WalletService {
   }
 
   #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {
-    const head = new OneHead(this.#nodes, this.#head);
+    const within = new OneHead(this.#nodes, this.#head);
     const send = async (deadline: number) => {
-      const report = await head.send(Report, path, { ...options, waitMs: WAIT_MS, deadline });
-      return noted(head, report, deadline);
+      const sending = { ...options, waitMs: WAIT_MS, head: within.head, deadline };
+      return noted(within, await call(this.#nodes, Report, path, sending), deadline);
     };
     return this.#repeat(send, isOver, timeoutMs);
   }
@@ -242,9 +246,11 @@ function locate(order: Order | string): { id: string; query: Call["query"] } {
   return { id, query: { created_at: created_at?.toISOString() ?? null } };
 }
 
-async function noted(head: OneHead, report: Report, deadline?: number): Promise<Report> {
-  const isUnpaid = report.final && report.status !== "saved";
-  await head.note(report.head, isUnpaid ? report.id : undefined, deadline);
+async function noted(within: OneHead, report: Report, deadline?: number): Promise<Report> {
+  within.head ??= report.head;
+  if (report.id !== undefined && report.final && report.status !== "saved") {
+    await within.requireAllInIt(report.id, report.code === "head_settled", deadline);
+  }
   return report;
 }
 

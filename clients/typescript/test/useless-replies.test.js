@@ -135,13 +135,17 @@ test("a submission is not refused if another node may have taken it", async (con
   assert.equal((await submit(broken, forged)).code, "bad_witness");
 });
 
+const elsewhere = (head) => reply(409, { error: { code: "conflict", message: "", head } });
+const BROKEN = (response) => response.destroy();
+
 /** Its reply does for one order and for a batch. */
 function walletIn(head, status, final) {
-  const report = { id: "a", head, status, final, message: "" };
+  const code = status === "failed" ? "head_settled" : undefined;
+  const report = { id: "a", head, status, final, code, message: "" };
   const own = reply(200, { ...report, payments: [report] });
   return (response) => {
     const named = response.req.headers["headwater-head"] ?? head;
-    (named === head ? own : error(409, "conflict"))(response);
+    (named === head ? own : elsewhere(head))(response);
   };
 }
 const [HEAD, ORDER] = ["01".repeat(32), { id: "a", amount: 1n }];
@@ -160,7 +164,26 @@ test("an id is not called unpaid while the partner is in another head", async (c
   await assert.rejects(wallet().report(ORDER), /different heads/);
   await assert.rejects(wallet().payAll([ORDER]), /different heads/);
   assert.equal((await wallet({ head: HEAD }).pay(ORDER)).status, "saved");
-  for (const partner of [ENDED, (response) => response.destroy()]) {
-    assert.equal((await (await nodes(context, ENDED, partner)).wallet.pay(ORDER)).status, "failed");
-  }
+  assert.equal((await (await nodes(context, ENDED, ENDED)).wallet.pay(ORDER)).status, "failed");
+});
+
+test("nor is it after a settlement while the partner is silent", async (context) => {
+  const { wallet, urls } = await nodes(context, walletIn(HEAD, "failed", true), BROKEN);
+  await assert.rejects(wallet.pay(ORDER, 500), /`head`/);
+  assert.equal(
+    (await new WalletService(urls, "token", { head: HEAD }).pay(ORDER)).status,
+    "failed",
+  );
+  const open = await nodes(context, walletIn(HEAD, "cancelled", true), BROKEN);
+  assert.equal((await open.wallet.pay(ORDER)).status, "cancelled");
+});
+
+test("a URL in another head is passed over", async (context) => {
+  const other = elsewhere("02".repeat(32));
+  const { client } = await nodes(context, other, SAVED);
+  assert.equal((await client.deliver(transfer.forHead(HEAD))).outcome, "saved");
+  const report = async (...replies) =>
+    new WalletService((await nodes(context, ...replies)).urls, "token", { head: HEAD }).report("a");
+  await assert.rejects(report(BROKEN, other), { name: "Unreachable" });
+  await assert.rejects(report(other, other), { code: "conflict" });
 });

@@ -1,5 +1,6 @@
 //! Why a request failed. An error says nothing about a transfer's outcome.
 
+use headwater_format::HeadId;
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 
@@ -76,13 +77,21 @@ pub struct ApiError {
     pub history_from_ms: Option<u64>,
     /// With `not_saved`, for a receipt: what a look-up says.
     pub answer: Option<Box<TransferAnswer>>,
+    /// With `conflict`: the server's own head, if the request named another.
+    pub head: Option<Box<HeadId>>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let message = message.into();
         let (history_from, history_from_ms) = (None, None);
-        Self { code, message, waiting_for: None, history_from, history_from_ms, answer: None }
+        let (waiting_for, answer, head) = (None, None, None);
+        Self { code, message, waiting_for, history_from, history_from_ms, answer, head }
+    }
+
+    /// For a request that names a head other than `own`.
+    pub fn elsewhere(own: HeadId, message: String) -> Self {
+        Self { head: Some(own.into()), ..Self::new(ErrorCode::Conflict, message) }
     }
 
     pub fn pruned(history_from: u64, time_ms: u64) -> Self {

@@ -55,7 +55,10 @@ async fn nothing_passes_to_a_partner_in_another_head() {
     let head = firm.net.plan().manifests[0].head_id().to_string();
     let look = http.get(format!("{url}/v1/payments/wage")).bearer_auth(&second.token);
     for request in [cancel, look] {
-        assert_eq!(request.header("headwater-head", &head).send().await.unwrap().status(), 409);
+        let refusal = request.header("headwater-head", &head).send().await.unwrap();
+        assert_eq!(refusal.status(), 409);
+        let own = next.net.plan().manifests[0].head_id().to_string();
+        assert_eq!(refusal.json::<Value>().await.unwrap()["error"]["head"], own);
     }
     assert_eq!(ending(&first).await["head"], head);
 }

@@ -43,12 +43,14 @@ class ApiError(HeadwaterError):
         message: str,
         waiting_for: Sequence[int] = (),
         history_from: int | None = None,
+        head: str | None = None,
     ) -> None:
         super().__init__(f"{code}: {message}")
         self.status = status
         self.code = code
         self.waiting_for = list(waiting_for)
         self.history_from = history_from
+        self.head = head
         self.is_transient = status in (408, 429, 502, 503)
 
 

@@ -1,10 +1,11 @@
 """Carries each request to the first of a member's nodes that answers it."""
 
+import copy
 import ipaddress
 import os
 import ssl
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import TypeVar
@@ -41,6 +42,7 @@ class Request:
 class _Rank(IntEnum):
     """Of several nodes' errors, the highest is raised. No node would mend a request's own."""
 
+    ELSEWHERE = -1
     CONNECTION = 0
     SERVER = 1
     GONE = 2
@@ -78,6 +80,13 @@ class Nodes:
         """Starts the next request at another node."""
         self._current = (self._current + 1) % len(self._urls)
 
+    def each(self, timeout_s: float) -> Iterator["Nodes"]:
+        """Every node by itself, on the same connections."""
+        for url in self._urls:
+            one = copy.copy(self)
+            one._urls, one.are_several, one._current, one._timeout_s = [url], False, 0, timeout_s
+            yield one
+
     def request(
         self, request: Request, read: Callable[[int, bytes], _Reply], misses: list[HeadwaterError]
     ) -> _Reply:
@@ -89,7 +98,8 @@ class Nodes:
         order = [(first + step) % count for step in range(count)]
         patience_s = _FIRST_PATIENCE_S if self.are_several else self._timeout_s
         deadline = max(request.deadline, began) + _GRACE_S
-        failure: HeadwaterError = Unreachable(f"no reply from {', '.join(self._urls)} in time")
+        late = Unreachable(f"no reply from {', '.join(self._urls)} in time")
+        failure: HeadwaterError = late
         while True:
             slow: set[int] = set()
             for index in order:
@@ -103,7 +113,7 @@ class Nodes:
                     misses.append(error)
                     if _is_time_out(error.__cause__):
                         slow.add(index)
-                    if _rank(error) >= _rank(failure):
+                    if failure is late or _rank(error) >= _rank(failure):
                         failure = error
                     if _rank(error) < _Rank.REQUEST:
                         continue
@@ -149,6 +159,8 @@ def _is_time_out(cause: BaseException | None) -> bool:
 def _rank(error: HeadwaterError) -> _Rank:
     if not isinstance(error, ApiError):
         return _Rank.CONNECTION
+    if error.head:
+        return _Rank.ELSEWHERE
     of_history = {"pruned": _Rank.GONE, "not_here_yet": _Rank.COMING}
     return of_history.get(error.code, _Rank.SERVER if error.status >= 500 else _Rank.REQUEST)
 

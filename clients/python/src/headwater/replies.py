@@ -27,6 +27,7 @@ class Problem(Model):
     message: str
     waiting_for: tuple[int, ...] = ()
     history_from: int | None = None
+    head: Hex32 | None = None
 
 
 class ErrorBody(Model):

@@ -142,16 +142,15 @@ class WalletService(Connected):
         return self._settle(f"{path}/cancel", "{}", timeout_s, query)
 
     def report(self, order: Order | str) -> Report:
-        head = OneHead(self._nodes, self._head)
-        report = head.send(Report, *_locate(order), None, None, math.inf)
-        _note(head, report, math.inf)
+        report = call(self._nodes, Report, *_locate(order), head=self._head)
+        _note(OneHead(self._nodes, self._head), report, math.inf)
         return report
 
     def pay_all(self, orders: Sequence[Order], timeout_s: float = 600) -> list[Report | Refused]:
         """As `pay`, in batches. The results are in the same order."""
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
-        head = OneHead(self._nodes, self._head)
+        within = OneHead(self._nodes, self._head)
 
         def send_open(deadline: float) -> bool:
             left = [order for order in orders if not _is_over(results.get(order.id))]
@@ -159,10 +158,18 @@ class WalletService(Connected):
                 body = (
                     _Batch(payments=tuple(left[at : at + _BATCH_ORDERS])).model_dump_json().encode()
                 )
-                reply = head.send(_BatchReport, "/v1/batches", None, body, _WAIT_MS, deadline)
+                reply = call(
+                    self._nodes,
+                    _BatchReport,
+                    "/v1/batches",
+                    wait_ms=_WAIT_MS,
+                    body=body,
+                    head=within.head,
+                    deadline=deadline,
+                )
                 for result in reply.payments:
                     if isinstance(result, Report):
-                        _note(head, result, deadline)
+                        _note(within, result, deadline)
                 results.update((result.id, result) for result in reply.payments)
             return all(map(_is_over, results.values()))
 
@@ -199,12 +206,22 @@ class WalletService(Connected):
         self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
     ) -> Report:
         reports: list[Report] = []
-        head = OneHead(self._nodes, self._head)
+        within = OneHead(self._nodes, self._head)
 
         def send(deadline: float) -> bool:
-            reports[:] = [head.send(Report, path, query, body.encode(), _WAIT_MS, deadline)]
-            _note(head, reports[0], deadline)
-            return reports[0].final
+            report = call(
+                self._nodes,
+                Report,
+                path,
+                query,
+                wait_ms=_WAIT_MS,
+                body=body.encode(),
+                head=within.head,
+                deadline=deadline,
+            )
+            _note(within, report, deadline)
+            reports[:] = [report]
+            return report.final
 
         self._repeat(send, timeout_s)
         return reports[0]
@@ -248,9 +265,10 @@ def _locate(order: Order | str) -> tuple[str, dict[str, str]]:
     } if created_at else {}
 
 
-def _note(head: OneHead, report: Report, deadline: float) -> None:
-    is_unpaid = report.final and report.status != "saved"
-    head.note(report.head, report.id if is_unpaid else None, deadline)
+def _note(within: OneHead, report: Report, deadline: float) -> None:
+    within.head = within.head or report.head
+    if report.id and report.final and report.status != "saved":
+        within.require_all_in_it(report.id, report.code == "head_settled", deadline)
 
 
 def _is_over(result: Report | Refused | None) -> bool:

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
-use headwater_api::{ErrorCode, HEAD_HEADER};
+use headwater_api::{ApiError, HEAD_HEADER};
 use headwater_format::HeadId;
 
 use crate::app::{App, Routes};
@@ -90,7 +90,7 @@ async fn refuse_other_heads(
             named.ok_or_else(|| Problem::bad_request("Headwater-Head must be a head's id"))?;
         if named != head {
             let message = format!("that is for head {named}: only a member of it can answer");
-            return Err(Problem::new(ErrorCode::Conflict, message));
+            return Err(ApiError::elsewhere(head, message).into());
         }
     }
     Ok(next.run(request).await)

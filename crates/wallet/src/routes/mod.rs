@@ -10,7 +10,7 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::middleware::map_request_with_state;
 use axum::{Extension, Router};
-use headwater_client::api::{ErrorCode, HEAD_HEADER};
+use headwater_client::api::{ApiError, ErrorCode, HEAD_HEADER};
 use headwater_format::Address;
 use headwater_http::Scope;
 use headwater_http::access::{Access, Grant};
@@ -40,10 +40,9 @@ async fn require_head(State(service): Shared, request: Request) -> Result<Reques
     let head = service.core.members.head;
     match request.headers().get(HEAD_HEADER).is_none_or(|named| *named == head.to_string()) {
         true => Ok(request),
-        false => Err(Problem::new(
-            ErrorCode::Conflict,
-            format!("this wallet is in another head, {head}"),
-        )),
+        false => {
+            Err(ApiError::elsewhere(head, format!("this wallet is in another head, {head}")).into())
+        }
     }
 }
 
