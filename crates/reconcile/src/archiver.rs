@@ -90,6 +90,16 @@ impl Archiver {
                 "the member has no certificate for snapshot {newest} yet: run this again"
             );
         }
+        let last = self.chain.after();
+        if last > newest {
+            let status = self.client.status().await?.member;
+            let settled = status.saved;
+            ensure!(
+                status.condition != Condition::Settled || last <= settled,
+                "the head settled on snapshot {settled}, which undid the archive's later ones, up to \
+                 {last}: end its statements with --to {settled}, or start a new archive"
+            );
+        }
         Ok(())
     }
 

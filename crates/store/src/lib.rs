@@ -92,12 +92,15 @@ fn damaged(what: impl Into<String>) -> std::io::Error {
 }
 
 const EIO: i32 = 5;
+/// With these two, Linux's file systems report a bad checksum or a broken structure of their own.
+const EBADMSG: i32 = 74;
+const EUCLEAN: i32 = 117;
 
 /// Whether data is lost, as against a passing trouble such as too many open files.
 fn is_damage(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || error.raw_os_error() == Some(EIO)
+        || matches!(error.raw_os_error(), Some(EIO | EBADMSG | EUCLEAN))
 }
 
 fn misuse(what: impl Into<String>) -> std::io::Error {

@@ -59,3 +59,24 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
     wait_until_stored(&pair, saved).await;
     assert_eq!(files_in(&stored, ".unsaved").len(), 1);
 }
+
+#[tokio::test]
+async fn an_archive_with_snapshots_that_the_settlement_left_out_is_not_called_complete() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let settled = pair.first.1;
+    let certificate = pair.net.client(member(0)).unwrap().snapshot(settled).await.unwrap();
+    pair.trade(3).await;
+    let (net, books) = (&pair.net, pair.net.folder(member(0)));
+    let url = net.plan().member(member(0)).api_url();
+    let save = format!("archive save books --url {url} --token-file token");
+    assert!(run(&books, &save)["last"].as_u64() > Some(settled));
+
+    net.members().for_each(|(_, process)| process.kill());
+    let (at, manifest) = (net.folder(member(1)), net.plan().manifests[0].clone());
+    ExitKit { manifest, certificate }.write(&at.join("kit.json")).unwrap();
+    let keys = "--key head.key --fuel-key fuel.key --yes";
+    run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
+    net.member(member(0)).start().unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_fails(&books, &save, &format!("settled on snapshot {settled},"));
+}

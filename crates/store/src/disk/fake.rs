@@ -32,6 +32,7 @@ struct Medium {
     fail_next_sync: bool,
     unopenable: Option<(String, io::ErrorKind)>,
     unreadable: Option<Inode>,
+    read_error: i32,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
     clock_ms: u64,
@@ -195,6 +196,7 @@ impl FakeDisk {
             fail_next_sync: false,
             unopenable: None,
             unreadable: None,
+            read_error: crate::EIO,
             capacity_bytes: None,
             is_read_only: false,
             clock_ms: 0,
@@ -299,6 +301,11 @@ impl FakeDisk {
     pub fn fail_to_read(&self, name: Option<&str>) {
         let mut medium = self.0.lock();
         medium.unreadable = name.and_then(|name| medium.inode(name).ok());
+    }
+
+    /// The system's number for the error that such reads give.
+    pub fn set_read_error(&self, number: i32) {
+        self.0.lock().read_error = number;
     }
 
     /// Lets `count` more writes, syncs and directory changes through, then fails all until a crash.
@@ -426,7 +433,7 @@ impl DiskFile for FakeFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.with(|medium| match medium.unreadable == Some(self.inode) {
-            true => Err(io::Error::from_raw_os_error(crate::EIO)),
+            true => Err(io::Error::from_raw_os_error(medium.read_error)),
             false => medium.contents[&self.inode].read_at(offset, buffer),
         })
     }

@@ -149,3 +149,16 @@ fn a_part_that_failed_a_read_is_served_again_once_it_can_be_read() {
     assert_eq!((db.history_from(), db.holes()), (1, vec![]));
     past.assert_whole(db);
 }
+
+#[test]
+fn what_the_file_system_calls_corrupt_is_damage() {
+    const EBADMSG: i32 = 74;
+    const EUCLEAN: i32 = 117;
+    for error in [EBADMSG, EUCLEAN] {
+        let disk = logged(UNPRUNED);
+        write_checkpoint(&open_fake(&disk, UNPRUNED).1, 5).unwrap();
+        disk.set_read_error(error);
+        disk.fail_to_read(Some("checkpoint-000000000005"));
+        assert_eq!(open_fake(&disk, UNPRUNED).1.checkpoints(), []);
+    }
+}
