@@ -43,7 +43,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
         12_279, 13_043, 19_438, 20_840, 25_228, 27_435, 33_019, 33_685, 50_809, 55_321, 62_445,
-        64_036, 93_528, 112_526, 215_698, 237_346, 283_979, 293_508,
+        64_036, 93_528, 112_526, 215_698, 237_346, 283_979, 293_508, 643_502,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

@@ -1,6 +1,7 @@
 //! Stories that take hours, or an order of events that seeds do not reach.
 
 mod crowds;
+mod hidden;
 mod reuses;
 mod stops;
 

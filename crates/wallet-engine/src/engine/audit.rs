@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use headwater_format::EntryId;
 use headwater_mutants::mutant;
 
-use super::Engine;
+use super::{Account, Engine};
 use crate::memory::Skimmed;
 use crate::tally::Tally;
 use crate::*;
@@ -86,8 +86,9 @@ impl<R: Rows> Engine<R> {
             }
             _ if item.snapshot <= tally.counted_through => true,
             ItemKind::Spent { amount, inputs, .. } => {
+                let was_hidden = self.lacked_any(index, item.snapshot, inputs);
                 self.count_spend(index, item.snapshot, inputs) == u128::from(*amount)
-                    || self.has_read_whole(index)
+                    || (self.has_read_whole(index) && !was_hidden)
                     || mutant("wallet-needs-no-origin")
             }
             ItemKind::Entry(coin) | ItemKind::MovedIn(coin, _) | ItemKind::Borrowed(coin, _) => {
@@ -100,6 +101,21 @@ impl<R: Rows> Engine<R> {
             ItemKind::Withdrawal { .. } => true,
         };
         (is_listed && is_sound) || !is_audited()
+    }
+
+    /// Whether the last listing left out an entry that is spent after it, and is older than all that was
+    /// read. Another wallet may be paying from it.
+    fn lacked_any(&self, index: usize, snapshot: u64, inputs: &[EntryId]) -> bool {
+        let Account { address, swept_at, listed, .. } = &self.accounts[index];
+        let is_known = |input: &EntryId| {
+            self.memory.lineages[address].tally.has(input)
+                || listed.as_ref().is_some_and(|it| it.entries.contains(input))
+        };
+        self.has_swept()
+            && !self.is_former(index)
+            && snapshot > *swept_at
+            && !inputs.iter().all(is_known)
+            && !mutant("wallet-ignores-hidden-entries")
     }
 
     fn count_spend(&mut self, index: usize, snapshot: u64, inputs: &[EntryId]) -> u128 {

@@ -267,7 +267,10 @@ impl<R: Rows> Engine<R> {
     }
 
     fn catch_up(&mut self) -> io::Result<()> {
-        self.may_have_forgotten = false;
+        if std::mem::take(&mut self.may_have_forgotten) {
+            // The cache now counts as whole, and only its memory leads to unlisted addresses' endings.
+            self.save_due_ms = 0;
+        }
         self.phase = if self.is_settled() { Phase::Ended } else { Phase::Paying };
         self.attempts.has_caught_up = true;
         self.effects.notices.push(Notice::CaughtUp);
