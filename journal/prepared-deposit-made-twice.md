@@ -10,6 +10,6 @@ With no id, `--prepare --resume` wrote a new deposit. And a frozen ledger held e
 **Fix.** No transfer that the ledger lacks is offered while it has a live one with the same tag: not by `deposit`, by `send`, or again after a rollback. A journal's transfer comes first only if the ledger has it.
 `--prepare --resume` fails, and the first calls keep `--timeout`, or 5 s if that is less.
 
-**What stays:** two journals that offer different entries within one round trip both find the id unused.
+Two runs at once needed [a rule of the ledger](one-deposit-id-from-two-journals.md).
 
 **Tests.** `a_prepared_deposit_adds_nothing_once_another_journal_has_used_its_id`, `resuming_prepares_no_new_deposit`, and `a_frozen_ledger_is_held_to_a_deposits_timeout`.

@@ -164,3 +164,52 @@ async fn a_frozen_ledger_is_held_to_a_deposits_timeout() -> Result<()> {
     assert!(error.contains("has not answered in time"), "{error}");
     Ok(())
 }
+
+#[tokio::test]
+async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let net = Net::funded(spec(2)).await;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let (slow, far) = (format!("http://{}", listener.local_addr()?), direct.replace("http://", ""));
+    let is_held = tokio::sync::watch::Sender::new(None);
+    let gate = is_held.clone();
+    // It holds up the first offer.
+    let pass_on = async move |near: tokio::net::TcpStream| -> Result<()> {
+        let (mut down, mut to_far) = tokio::net::TcpStream::connect(&far).await?.into_split();
+        let ((mut up, mut to_near), mut bytes) = (near.into_split(), [0; 4096]);
+        tokio::spawn(async move { tokio::io::copy(&mut down, &mut to_near).await });
+        while let len @ 1.. = up.read(&mut bytes).await? {
+            if bytes.starts_with(b"POST /v1/offer") {
+                gate.send_modify(|it| _ = it.get_or_insert(true));
+                gate.subscribe().wait_for(|it| *it == Some(false)).await?;
+            }
+            to_far.write_all(&bytes[..len]).await?;
+        }
+        Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let pass_on = pass_on.clone();
+            tokio::spawn(async move { pass_on(near).await });
+        }
+    });
+    let (admin, address) = (net.ledger_admin()?, net.address(member(0)));
+    let order = deposit(&net, "5000 --id march", &node);
+
+    admin.faucet(&[Entry { amount: 20_000, address }]).await?;
+    let late = result_of(&net, order.replace(&direct, &slow).replace("/journal", "/other"));
+    let early = async {
+        is_held.subscribe().wait_for(Option::is_some).await.unwrap();
+        // So it spends another entry.
+        admin.faucet(&[Entry { amount: 6_000, address }]).await.unwrap();
+        let made = result_of(&net, order.clone()).await;
+        is_held.send_replace(Some(false));
+        made
+    };
+    let (late, early) = tokio::join!(late, early);
+    assert_eq!(net.balance(member(0)).await?, DEPOSIT + 5000);
+    assert_eq!(late.unwrap(), early.unwrap());
+    Ok(())
+}

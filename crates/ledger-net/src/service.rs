@@ -156,7 +156,7 @@ impl Service {
         let Durable { ledger, journal, .. } = &mut *self.durable.write();
         self.check_disk()?;
         let turned_away_fee = ledger.turned_away_fee();
-        let outcome = ledger.admit(verified);
+        let outcome = ledger.check_tag(&verified).and_then(|()| ledger.admit(verified));
         if outcome == Ok(Offered::Queued) || ledger.turned_away_fee() != turned_away_fee {
             self.or_stop(journal.append(&record))?;
         }

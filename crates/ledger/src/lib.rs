@@ -15,6 +15,7 @@ mod offer;
 mod query;
 mod queue;
 mod state;
+mod tags;
 #[cfg(feature = "testkit")]
 pub mod testkit;
 mod window;

@@ -8,7 +8,8 @@ use headwater_client::{Client, Journal};
 use headwater_format::{
     Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
 };
-use headwater_ledger_net::{DepositState, LedgerClient, LedgerError, Stamp, Views};
+use headwater_ledger_net::LedgerError::Refused;
+use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -185,7 +186,16 @@ async fn begin(args: &Args, order: &Order, out: Output) -> Result<(Transfer, Jou
             purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await?;
         purse.lock(purse.signed(draft), journal).await
     };
-    locking.await.context("nothing was deposited")
+    match locking.await {
+        // Another journal's run came between this one's look and its offer.
+        Err(error) if matches!(error.downcast_ref(), Some(Refused(OfferError::TagUsed { .. }))) => {
+            let journal = order.journal(&args.payer)?;
+            let made = order.earlier(&args.payer, &journal, &purse.look().await?).await?;
+            out.progress("another run has just made this deposit: following that one");
+            Ok((made.ok_or(error).context("nothing was deposited")?, journal))
+        }
+        locked => locked.context("nothing was deposited"),
+    }
 }
 
 /// An id keeps its one transaction until that is proven dead, so any of its files may be sent.
@@ -231,9 +241,11 @@ pub async fn send(
     let purse = Purse::new(Views::new(ledger, &manifest, from.owner), None, from, None);
     let offering = async {
         purse.check_id_unused(transfer).await.context("nothing was deposited")?;
-        if let Err(refusal @ LedgerError::Refused(_)) = purse.ledger().offer(transfer).await
+        if let Err(refusal @ Refused(_)) = purse.ledger().offer(transfer).await
             && !purse.is_made(transfer.id()).await?
         {
+            let is_used = matches!(refusal, Refused(OfferError::TagUsed { .. }));
+            ensure!(!is_used, "nothing was deposited: {refusal}");
             let last = transfer.body.valid_until.unwrap_or(u64::MAX);
             bail!(
                 "{refusal}. Send it again if that can be mended, or else prepare it again once block \

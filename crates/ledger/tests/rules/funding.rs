@@ -156,3 +156,37 @@ fn each_withdrawal_is_paid_once_by_whichever_operation_raises_the_header() {
     }
     assert_eq!(world.funds_of(0), 1_000_000 - 60);
 }
+
+#[test]
+fn a_tag_is_used_once_until_its_deposit_is_refunded_for_good() {
+    use headwater_format::{Transfer, Witness};
+    use headwater_ledger::{Candidate, Erased, OfferError, Rollback, testkit};
+
+    let mut world = World::new();
+    world.payer = world.head.members[1].funds.clone();
+    let draft = |world: &mut World, tag: Option<u64>| {
+        let deadline = world.ledger.tip().height + 4;
+        let mut transfer = world.transfer(10, world.head.deposit(1, 50, deadline));
+        let tag = tag.map(|tag| Witness::new(&testkit::key("tag", tag), transfer.id()));
+        transfer.witnesses.extend(tag);
+        transfer
+    };
+    let check = |world: &World, transfer: &Transfer| {
+        world.ledger.check_tag(&Candidate::new(transfer.clone()).unwrap().verified_before())
+    };
+    let [first, twin, other, plain, like_plain] =
+        [Some(0), Some(0), Some(1), None, None].map(|tag| draft(&mut world, tag));
+    let (deposit, used) = (first.id(), Err(OfferError::TagUsed { by: first.id() }));
+    world.ledger.offer(first.clone()).unwrap();
+    world.ledger.offer(plain).unwrap();
+    assert_eq!(check(&world, &twin), used);
+    assert!([first, other, like_plain].iter().all(|it| check(&world, it).is_ok()));
+    world.mine(1);
+    world.ledger.roll_back(&Rollback::new(1, Erased::Requeue)).unwrap();
+    assert_eq!(check(&world, &twin), used);
+    world.mine(5);
+    world.run(Operation::Recover { deposit });
+    assert_eq!(check(&world, &twin), used);
+    world.mine(10);
+    assert_eq!(check(&world, &twin), Ok(()));
+}
