@@ -9,6 +9,8 @@
 **Fix.** A sweep back from a listed address puts it into use until its next sweep away. No ending is written at an address that is not in use.
 A thief with two former keys can make such a sweep too. That only ends ids unpaid, as a forged payment can, and the feed never goes past the move to the present address.
 
+Another model tester found two holes in that. A sweep back was noted only if its sender was listed then; now all are, and the list is asked later. And a change of key that was undone and made again lost the feed in between.
+
 Refusing to serve from such an address was dropped. It would force the very change of key that loses the endings.
 
 **Cost.** While only swept addresses have money, cancellations and failures stay `pending`. The same tester showed that for a wallet with a second, empty account, and it is a known issue.

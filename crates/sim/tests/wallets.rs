@@ -49,6 +49,15 @@ fn the_seeds_that_once_failed_keep_every_promise() {
     }
 }
 
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "known issue: a final withdrawal has no number")]
+    fn a_withdrawal_under_a_former_key_is_final_only_with_its_number() {
+        let verdict = super::simulate_wallets(58_224).verdict;
+        assert!(verdict.is_ok(), "known issue: a final withdrawal has no number: {verdict:?}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {

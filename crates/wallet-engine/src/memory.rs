@@ -45,8 +45,8 @@ pub(crate) struct Notes {
     pub latecomers: BTreeMap<Address, Option<u64>>,
     /// The accounts that were added to a journal in use, each with how far that had read.
     pub added: BTreeMap<Address, u64>,
-    /// For an address that was replaced: each snapshot with a sweep back to it, and with its next sweep away.
-    pub reuses: BTreeMap<Address, BTreeMap<u64, Option<u64>>>,
+    /// For an address that was replaced: each snapshot with a sweep back to it, with its sender and the next sweep away.
+    pub reuses: BTreeMap<Address, BTreeMap<u64, (Address, Option<u64>)>>,
     pub skimmed: BTreeMap<Address, Skimmed>,
     /// History that is gone may have been stepped over, and a withdrawal's number with it.
     pub has_skipped: bool,

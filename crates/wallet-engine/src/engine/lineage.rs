@@ -77,7 +77,10 @@ impl<R: Rows> Engine<R> {
             let end = own.min_by_key(|it| it.1).filter(|it| is_first(it.0)).map(|it| *it.1);
             // Never past the move to the present address, as a thief may have two former keys.
             let reused =
-                arrival.and_then(|it| Some(self.last_reuse(*former, it)?.unwrap_or(it).min(it)));
+                arrival.and_then(|it| Some(self.last_reuse(*former, it)?.1.unwrap_or(it).min(it)));
+            // No thief can sweep back from the present address.
+            let retried = self.last_reuse(*former, u64::MAX).filter(|it| it.0 == *present);
+            let reused = reused.max(retried.and_then(|it| it.1));
             let end = end.map(|end| end.max(reused.unwrap_or(0)));
             (end.is_some() || (is_audited && self.has_read_all(1))).then_some((*former, end))
         };
@@ -135,8 +138,8 @@ impl<R: Rows> Engine<R> {
         let moved_to = spend.sends(Memo::Moved);
         let is_to_own = moved_to.is_some_and(|to| self.heir_of(to).is_some());
         let has_gap = self.memory.gone_until_ms.is_some();
-        let reuses = self.memory.notes.reuses.get_mut(&spend.from).filter(|_| is_to_own);
-        if let Some((_, end)) = reuses.and_then(|it| it.range_mut(..=spend.snapshot).next_back()) {
+        let reuses = self.memory.notes.reuses.get_mut(&spend.from).filter(|_| moved_to.is_some());
+        for (_, (_, end)) in reuses.into_iter().flat_map(|it| it.range_mut(..=spend.snapshot)) {
             end.get_or_insert(spend.snapshot);
         }
         let lineage = self.lineage(spend.from);
@@ -172,22 +175,25 @@ impl<R: Rows> Engine<R> {
         let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
         let reuse = self.last_reuse(self.accounts[index].address, snapshot);
         moved_to.iter().any(|(to, since)| *since <= snapshot && self.heir_of(*to).is_some())
-            && reuse.is_none_or(|end| end.is_some_and(|end| end <= snapshot))
+            && reuse.is_none_or(|(_, end)| end.is_some_and(|end| end <= snapshot))
     }
 
-    /// The end, if it has one yet, of the address's last reuse that began by `snapshot`.
-    fn last_reuse(&self, address: Address, snapshot: u64) -> Option<Option<u64>> {
-        Some(*self.memory.notes.reuses.get(&address)?.range(..=snapshot).next_back()?.1)
+    /// The sender and the end of the address's last reuse that began by `snapshot`. Only a listed
+    /// address can put a replaced one back into use, or its thief could.
+    fn last_reuse(&self, address: Address, snapshot: u64) -> Option<(Address, Option<u64>)> {
+        let is_listed = |from| self.accounts.iter().any(|it| it.address == from && it.is_listed);
+        let reuses = self.memory.notes.reuses.get(&address)?.range(..=snapshot);
+        reuses.map(|it| *it.1).rfind(|(from, _)| is_listed(*from))
     }
 
-    /// Only a listed address can put a replaced one back into use, or its thief could.
+    /// Whoever sent it, as that address may be listed later.
     pub(super) fn note_reuse(&mut self, index: usize, from: Address, snapshot: u64) {
         let address = self.accounts[index].address;
-        let is_listed = self.accounts.iter().any(|it| it.address == from && it.is_listed);
-        if is_listed && from != address && self.is_replaced(index, snapshot) {
+        let has_moved = self.lineage(address).moved_to.values().any(|since| *since <= snapshot);
+        if has_moved && from != address {
             let reuses = self.memory.notes.reuses.entry(address).or_default();
-            if reuses.len() < MAX_FORMERS {
-                reuses.entry(snapshot).or_default();
+            if reuses.len() < MAX_FORMERS && !reuses.values().any(|it| *it == (from, None)) {
+                reuses.entry(snapshot).or_insert((from, None));
             }
         }
     }

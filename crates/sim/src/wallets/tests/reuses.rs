@@ -49,6 +49,33 @@ fn an_address_that_was_swept_back_keeps_its_endings_and_its_feed_through_the_nex
 }
 
 #[test]
+fn a_sweep_back_counts_once_its_sender_is_listed() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let second = world.move_side_to(SIDE)?;
+    world.serve_side_anew(&[])?;
+    let side = Signer { formers: Some(vec![second.address]), ..world.signers[SIDE].clone() };
+    world.start_with(SERVICE, Role::Service, vec![side]);
+    world.wait(5)?;
+    assert!(world.order("large", SIDE, 500)?.is_ok());
+    world.wait(2)?;
+    assert!(has_ended(world.order("large", SIDE, 500)?));
+    Ok(())
+}
+
+#[test]
+fn a_change_of_key_that_is_undone_and_made_again_keeps_the_feed_in_between() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    world.move_side_to(SIDE)?;
+    let first = world.move_side_to(2)?;
+    let moved_again = world.head.saved();
+    world.serve_side_anew(&[&first])?;
+    assert_eq!(world.former_ends(), [Some(moved_again)]);
+    Ok(())
+}
+
+#[test]
 fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     let mut world = World::with_balances([0, 100])?;
     let (first, second) = (world.move_side_to(2)?, world.move_side_to(3)?);
