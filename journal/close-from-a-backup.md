@@ -9,3 +9,4 @@
 **Test.** `origin.rs`'s own, and `the_open_rounds_of_a_backup_that_nothing_gives_away_start_no_close`.
 
 **Still open.** Such a snapshot with `origin` left in place, a waiting transfer, and a peer away for the stall limit. Its bytes and dates are those of a crashed node, which must close. No rule can tell them apart.
+A counter outside the volume goes back with a snapshot of the whole machine, and one on the ledger would cost a fee for each save.

@@ -85,6 +85,8 @@ pub const ROUND_AFTER_US: u64 = 500_000;
 /// A source that takes longer over a reply is passed over, while there are others.
 pub const SLOW_REPLY_US: u64 = 1_000_000;
 pub const FETCH_TIMEOUT_US: u64 = 3_000_000;
+/// A peer whose bytes keep coming is asked for the same again only after this long.
+pub const LOST_REPLY_US: u64 = 120_000_000;
 pub const NEXT_SOURCE_US: u64 = 20_000;
 pub const OFFER_TIMEOUT_US: u64 = 60_000_000;
 /// Leaves the links, the disk and the cores to the head between two offers: at least this long, and

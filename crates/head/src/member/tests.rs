@@ -114,6 +114,25 @@ fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
 }
 
 #[test]
+fn a_peer_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
+    let (mut member, _) = far_behind();
+    let (mut asked, mut records) = (Vec::new(), 1);
+    member.handle(at(0), Event::Message { link: LINK, message: Message::Synced { in_bulk: 0 } });
+    for now_us in (0..60 * SECOND_US).step_by(100_000) {
+        member.handle(at(now_us), Event::Receiving { link: LINK });
+        for effect in member.poll(at(now_us)) {
+            match effect {
+                Effect::Send { message: Message::Fetch(fetch), .. } => asked.push(fetch),
+                Effect::Append(_) => records += 1,
+                _ => {}
+            }
+        }
+        member.handle(at(now_us), Event::Durable { records });
+    }
+    assert_eq!(asked, [crate::message::Fetch::Rounds { from: 1 }]);
+}
+
+#[test]
 fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
     let (mut member, head) = far_behind();
     let signature = head.members[1].head.sign(Domain::Seal, &Hash::default());

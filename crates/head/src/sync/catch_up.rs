@@ -21,7 +21,7 @@ use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
 use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::{LogPosition, Outbox};
-use crate::timing::{FETCH_TIMEOUT_US, NEXT_SOURCE_US, backed_off_us};
+use crate::timing::{FETCH_TIMEOUT_US, LOST_REPLY_US, NEXT_SOURCE_US, backed_off_us};
 
 /// A certified round, and a checkpoint from which it can be reached.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +74,9 @@ pub(crate) struct CatchUp {
     time_outs: usize,
     retry_at_us: u64,
     asked: Option<Asked>,
+    /// Requests to peers that have had no reply, also those whose time ran out. Each has the time
+    /// until which its link counts as busy with a long message.
+    unanswered: Vec<(Asked, u64)>,
     /// The round that was the target then.
     asked_up_to: u64,
     /// It waits until the reply before it has been checked.
@@ -104,6 +107,7 @@ impl CatchUp {
             time_outs: 0,
             retry_at_us: 0,
             asked: None,
+            unanswered: Vec::new(),
             asked_up_to: 0,
             reply: None,
             appended_at_last_reply: LogPosition::default(),
@@ -232,8 +236,19 @@ impl CatchUp {
     }
 
     fn ask(&mut self, fetch: Fetch, up_to: u64, candidates: Candidates, out: &mut Outbox) {
-        (self.asked, self.asked_up_to) =
-            (candidates.ask(self.chooser.current(), fetch, out), up_to);
+        let (source, now_us) = (self.chooser.current(), out.now_us());
+        self.unanswered.retain(|(it, busy_until_us)| {
+            !it.is_lost(candidates) && now_us < (it.at_us + LOST_REPLY_US).min(*busy_until_us)
+        });
+        // On a slow link, a second copy of the reply would only keep the next one waiting.
+        let earlier = self.unanswered.iter().map(|it| it.0).find(|it| it.is_for(source, fetch));
+        self.asked =
+            earlier.map(|it| it.renewed(now_us)).or_else(|| candidates.ask(source, fetch, out));
+        // A mate, or a peer that is only called, may drop a request.
+        if earlier.is_none() && candidates.links.is_some() && matches!(source, Source::Peer(_)) {
+            self.unanswered.extend(self.asked.map(|it| (it, 0)));
+        }
+        self.asked_up_to = up_to;
         out.wake_by(out.now_us() + self.time_out_us(candidates));
     }
 
@@ -281,7 +296,13 @@ impl CatchUp {
         }
     }
 
+    pub fn on_receiving(&mut self, link: LinkId, now_us: u64) {
+        let on_link = self.unanswered.iter_mut().filter(|(it, _)| it.link == link);
+        on_link.for_each(|(_, busy_until_us)| *busy_until_us = now_us + FETCH_TIMEOUT_US);
+    }
+
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &Outbox) {
+        self.unanswered.retain(|(it, _)| !it.is_answered_by(link, fetch));
         let Some(asked) = self.asked.take_if(|it| it.is_answered_by(link, fetch)) else { return };
         let is_full = match (fetch, &found) {
             (Fetch::Rounds { from }, Found::Rounds(rounds) | Found::RoundsBefore(rounds, _)) => {

@@ -92,6 +92,14 @@ impl Asked {
         (self.link, self.fetch) == (link, fetch)
     }
 
+    pub fn is_for(&self, source: Source, fetch: Fetch) -> bool {
+        (self.source, self.fetch) == (source, fetch)
+    }
+
+    pub fn renewed(self, at_us: u64) -> Self {
+        Self { at_us, ..self }
+    }
+
     pub fn is_lost(&self, candidates: Candidates) -> bool {
         candidates.link_to(self.source) != Some(self.link)
     }
