@@ -42,19 +42,10 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
-        12_279, 13_043, 19_438, 20_840, 25_228, 27_435, 33_019, 33_685, 50_809, 55_321, 62_445,
-        64_036, 93_528, 112_526, 215_698, 237_346, 283_979, 293_508, 643_502,
+        12_279, 13_043, 19_438, 20_840, 25_228, 27_435, 33_019, 33_685, 50_809, 55_321, 58_224,
+        62_445, 64_036, 93_528, 112_526, 215_698, 237_346, 283_979, 293_508, 643_502,
     ] {
         simulate_wallets(seed).verdict.unwrap();
-    }
-}
-
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "known issue: a final withdrawal has no number")]
-    fn a_withdrawal_under_a_former_key_is_final_only_with_its_number() {
-        let verdict = super::simulate_wallets(58_224).verdict;
-        assert!(verdict.is_ok(), "known issue: a final withdrawal has no number: {verdict:?}");
     }
 }
 

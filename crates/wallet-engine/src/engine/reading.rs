@@ -237,7 +237,10 @@ impl<R: Rows> Engine<R> {
                 if let Some((_, key)) = paid.filter(|paid| paid.0 == transfer) {
                     let record = Record::new(Ending::Saved(transfer), Some(snapshot));
                     let record = Record { withdrawal: Some(number), ..record };
-                    match account.is_listed {
+                    // The id may have ended while the address was listed.
+                    let is_known =
+                        self.cache.record(key)?.is_some_and(|it| it.ending == record.ending);
+                    match account.is_listed || is_known {
                         true => _ = self.cache.add(key, record)?,
                         false => self.cache.add_unlisted(key, account.address, record)?,
                     }
