@@ -8,9 +8,11 @@
 A leader that has not heard every peer logs the doubt for the group, ahead of the image.
 
 A second tester got round that by retiring one of the two, which then had no seat to be counted in. So a free seat counts as a loss.
+The same tester paused the leader meanwhile. It kept its term with the two empty nodes, and had heard its peers in that term, long before. So a leader that is told this on a link
+that is newer than its lead steps down. Stepping down at every such word would never end while a node catches up.
 
 **Not chosen.** Leaving it to the winner to look at its mates. It needs only one of them, and may never hear the other.
 
-**Tests.** `a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks` and the one after it, each with a mutant.
+**Tests.** `a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks` and the two after it, each with a mutant.
 
 **Cost.** A lone member that becomes a group has two empty nodes too. Until it has heard every peer once, it closes only on its operator's order. So it is after one lost disk in a group that has a free seat.

@@ -1,11 +1,12 @@
 //! Which nodes have lost data. What was saved need be on only two of the three, so once two have,
 //! the third's log vouches for nothing, though it is whole.
 
-use headwater_head::{CloseHold, GroupLog, GroupNews, NodeRole};
+use headwater_head::{CloseHold, GroupLog, GroupNews, LinkId, NodeRole};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Vouched};
 
 use super::Replica;
+use super::roles::Stage;
 use crate::consensus::{Consensus, Seat};
 use crate::health::Health;
 
@@ -36,7 +37,15 @@ impl Replica {
     }
 
     /// The doubt is in the log before the image that would end the follower's own.
-    pub(super) fn doubt_own_log(&mut self) {
+    pub(super) fn doubt_own_log(&mut self, link: LinkId) {
+        // Since it heard its peers, the two may have had a later term, and forgotten it.
+        if let Stage::Leading { first_links, .. } = &self.stage
+            && !first_links.contains(&Some(link))
+            && !mutant("lead-on-after-two-losses")
+        {
+            self.consensus.iter_mut().for_each(|it| it.step_down(0, self.now.mono_us));
+            return self.note_deposed();
+        }
         if self.consensus.as_ref().is_some_and(Consensus::is_leader)
             && !self.member.outlook().has_heard_peers
             && self.log.content().facts().vouched != Vouched::NotByPeers

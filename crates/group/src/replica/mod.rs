@@ -277,7 +277,7 @@ impl Replica {
             }
             Body::Receiving => self.on_sign_of_life(seat),
             Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
-            Body::TwoLost => self.doubt_own_log(),
+            Body::TwoLost => self.doubt_own_log(link),
             Body::Image { position, image } => self.on_image(seat, position, image),
             Body::Portion { term, records, pieces } => self.on_portion(term, records, pieces),
             Body::Behind { target, newest } => self.on_behind(seat, target, newest),

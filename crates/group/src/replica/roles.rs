@@ -1,6 +1,6 @@
 //! From starting to following to leading, and back.
 
-use headwater_head::{GroupLog, GroupNews, NodeTrouble};
+use headwater_head::{GroupLog, GroupNews, LinkId, NodeTrouble};
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
@@ -24,6 +24,8 @@ pub(super) enum Stage {
         outranked: Option<(u64, u64)>,
         /// When it proposed a close, and the confirmation that it asked for then.
         proposed_close: Option<(u64, u64)>,
+        /// Those that it had to its mates when it began to lead.
+        first_links: [Option<LinkId>; 2],
     },
 }
 
@@ -142,7 +144,8 @@ impl Replica {
         self.out.push(Effect::Speak(incarnation));
         let rules = Rules::new(self.log.content().last_round());
         let (gate, outranked, proposed_close) = Default::default();
-        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close };
+        let first_links = Seat::BOTH.map(|seat| self.mates.link(seat));
+        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close, first_links };
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();

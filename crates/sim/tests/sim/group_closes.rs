@@ -4,7 +4,9 @@ use headwater_format::{Answer, Phase};
 use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
-use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup};
+use crate::groups::{
+    GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup, wait_us,
+};
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -297,6 +299,27 @@ fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() {
         assert_eq!(reply, Some(Reply::Accepted));
         world.pay(away, 1)?;
         assert_eq!(world.leader_of(GROUP), Some(away));
+        stays_open(&mut world)
+    });
+}
+
+#[test]
+fn nor_does_a_leader_that_was_paused_while_both_others_saved_and_lost_their_disks() {
+    assert_script_catches("lead-on-after-two-losses", || {
+        let (mut world, paused, others) = grouped(impatient())?;
+        let payment = world.payment();
+        cut_off(&mut world, paused, &[0, 1, others[0], others[1]])?;
+        world.inject(Fault::Pause { node: paused })?;
+        wait_us(&mut world, others[0])?;
+        [0, 1, others[0], others[1]].into_iter().for_each(|node| world.crash(node, true));
+        others.into_iter().try_for_each(|node| world.wipe(node))?;
+        // Their later term went with their disks.
+        world.group_mut(paused).expect("it is in one").led_since_us.pop_last();
+        // Each reset loses some of what they sent in their later term, and none of it must arrive.
+        others.repeat(20).into_iter().for_each(|node| world.reset_links(paused, node));
+        [0, 1].repeat(20).into_iter().for_each(|peer| world.reset_links(paused, peer));
+        world.heal_all()?;
+        world.send_transfer(paused, &payment);
         stays_open(&mut world)
     });
 }
