@@ -9,6 +9,8 @@ it logs the close on its own disk and steps down. The `Close` then waits for tha
 
 Reading for other sites found one. A node that had won a term, and could not commit its first entry, counted as a leader at its follower. Now the two count as having none.
 
+A second tester cut such a leader off from the ledger, so that it never came to decide. It now steps down, and the two count.
+
 **Not chosen.** Only stepping down, which would have begun the stall limit anew.
 
-**Tests.** `a_leader_closes_although_no_follower_can_sync` and `two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term`, each with a mutant.
+**Tests.** `a_leader_closes_although_no_follower_can_sync`, `a_follower_whose_disk_hangs_closes_although_its_leader_has_no_ledger` and `two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term`, each with a mutant.

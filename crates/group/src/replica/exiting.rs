@@ -1,7 +1,7 @@
 //! What nodes do for each other so that the member can leave with no leader: they share their best
 //! certificate, and two of them close a head that has [long had none](crate::leaderless).
 
-use headwater_head::{CloseHold, GroupLog, NodeRole};
+use headwater_head::{CloseHold, GroupLog, NodeRole, NodeTrouble};
 use headwater_mutants::mutant;
 
 use super::Replica;
@@ -43,6 +43,21 @@ impl Replica {
         {
             self.log.close_uncommitted(&mut self.out);
             consensus.step_down(0, now_us);
+            self.note_deposed();
+        }
+    }
+
+    /// With no blocks it counts no stall, and followers whose disks hang cannot take over. They can
+    /// count once it is gone, and it could commit nothing anyway.
+    pub(super) fn step_down_if_blind(&mut self) {
+        let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        if self.stage.is_leading()
+            && healths().next().is_some()
+            && healths().all(|it| it.is_disk_hung)
+            && self.member.outlook().trouble == Some(NodeTrouble::NoLedger)
+            && !mutant("lead-blind-with-hung-followers")
+        {
+            self.consensus.iter_mut().for_each(|it| it.step_down(0, self.now.mono_us));
             self.note_deposed();
         }
     }

@@ -147,6 +147,7 @@ impl Replica {
         self.feed_member();
         self.promote_if_ready();
         self.close_if_long_uncommitted();
+        self.step_down_if_blind();
         self.close_if_long_leaderless();
         self.send_calls();
         self.open_gate();

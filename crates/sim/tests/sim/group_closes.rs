@@ -226,6 +226,22 @@ fn a_leader_closes_although_no_follower_can_sync() {
 }
 
 #[test]
+fn a_follower_whose_disk_hangs_closes_although_its_leader_has_no_ledger() {
+    assert_script_catches("lead-blind-with-hung-followers", || {
+        let (mut world, leader, [follower, third]) = grouped(impatient())?;
+        world.vanish(third);
+        world.run_blocks(4)?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        world.inject(Fault::HungDisk { node: follower })?;
+        world.inject(Fault::LedgerCut { node: leader })?;
+        world.pay(leader, 1)?;
+        assert!(world.run_until(6 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        Ok(())
+    });
+}
+
+#[test]
 fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
     assert_script_catches("count-a-winner-as-leader", || {
         let (mut world, leader, nodes) = grouped(impatient())?;
