@@ -18,7 +18,7 @@ pub(super) enum Stage {
     Following,
     Leading {
         term: u64,
-        gate: Gate,
+        gate: Box<Gate>,
         rules: Rules,
         /// A term that a peer remembers, and the confirmation that shows it to be no rival's.
         outranked: Option<(u64, u64)>,
