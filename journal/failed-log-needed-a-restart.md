@@ -7,6 +7,7 @@
 **Fix.** The node tests its disk and its configuration, and then runs its program again in the same process. The decisions that the log lacks go along in the environment, and are logged first:
 a postponement, an order to end, the countdown, a doubt, a header that it owes, and a certificate that is ahead.
 A node that is closing, replaced or alarmed will never sign again, so it stays up and guards.
+A model tester then showed that such a restart ousted a replacement on another machine, as the later start wins. It now counts as started 1 ms after the process before it. Only that tester's script shows this.
 
 | Option | Verdict |
 |---|---|

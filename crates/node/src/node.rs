@@ -115,7 +115,8 @@ async fn start(
     let ledger = ledger.expecting(least);
 
     let now = clock::now();
-    let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
+    let incarnation =
+        Incarnation::new(head, restart::started_ms(now.wall_ms), rand::random(), &head_key);
     let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
@@ -204,7 +205,7 @@ async fn start(
         let _links_in_group = links_in_group;
         let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
         tokio::select! {
-            failed = restart::drive(&mut driver, own_db, &path) => failed?,
+            failed = restart::drive(&mut driver, own_db, &path, incarnation.started_ms) => failed?,
             _ = stop => {}
         }
 

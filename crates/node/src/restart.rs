@@ -21,14 +21,27 @@ const FIRST_WAIT: Duration = Duration::from_secs(10);
 const MOST_DOUBLINGS: u32 = 6;
 const ROW_ENDS_AFTER: Duration = Duration::from_secs(3_600);
 
-/// How many restarts in a row led to this process, and what the last could not log.
-pub fn inherited() -> (u32, Vec<Record>) {
+/// How many restarts in a row led to this process, when the last one counts as started, and what
+/// it could not log.
+type Inheritance = (u32, Option<u64>, Vec<Record>);
+
+pub fn inherited() -> Inheritance {
     let bytes = std::env::var(VARIABLE).ok().and_then(|text| hex::decode(text).ok());
     bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default()
 }
 
+/// The later start wins. One that nobody ordered must not win against a replacement on another machine.
+pub fn started_ms(now_ms: u64) -> u64 {
+    inherited().1.map_or(now_ms, |last_ms| last_ms + 1)
+}
+
 /// Drives the member, and returns only its errors. `db` is None if the store never opened.
-pub async fn drive(driver: &mut Driver, db: Option<Database>, path: &Path) -> Result<()> {
+pub async fn drive(
+    driver: &mut Driver,
+    db: Option<Database>,
+    path: &Path,
+    started_ms: u64,
+) -> Result<()> {
     let Some(db) = db else { return driver.run_until(|_| false).await };
     let started = Instant::now();
     loop {
@@ -47,13 +60,13 @@ pub async fn drive(driver: &mut Driver, db: Option<Database>, path: &Path) -> Re
         driver.run_while(test).await?;
         if let Some(records) = driver.for_restart().filter(|_| is_ready) {
             warn!("the disk works again, so the node restarts");
-            warn!(error = %execute(&(row + 1, records)), "the node cannot restart itself");
+            warn!(error = %execute(&(row + 1, Some(started_ms), records)), "the node cannot restart itself");
         }
     }
 }
 
 /// It fails if the program has been replaced, since an upgrade is the operator's to time.
-fn execute(handed_on: &(u32, Vec<Record>)) -> std::io::Error {
+fn execute(handed_on: &Inheritance) -> std::io::Error {
     let mut arguments = std::env::args_os();
     std::env::current_exe().map_or_else(
         |error| error,

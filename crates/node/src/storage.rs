@@ -74,7 +74,7 @@ pub fn open(
             origin::adopt(&config.data);
         }
     }
-    let unlogged = restart::inherited().1;
+    let unlogged = restart::inherited().2;
     unlogged.iter().for_each(|record| summary.apply(record));
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {

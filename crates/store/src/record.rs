@@ -153,7 +153,7 @@ pub struct Summary {
     /// The `pending` chunks that came after the log was last doubted, until it next saves. No lost
     /// disk has had them.
     #[borsh(skip)]
-    pub pending_since_doubt: Vec<Hash>,
+    pub pending_since_doubt: Option<Vec<Hash>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -174,7 +174,7 @@ impl Summary {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
             Record::Holds(holds) => {
                 self.holds.clone_from(holds);
-                self.pending_since_doubt.clear();
+                self.pending_since_doubt = None;
             }
             Record::Pending { replaces, chunks } => {
                 if *replaces {
@@ -182,8 +182,8 @@ impl Summary {
                 }
                 self.pending.extend_from_slice(chunks);
                 self.pending_after = (!replaces).then(|| self.saved());
-                if self.vouched == Vouched::NotYet && !replaces {
-                    self.pending_since_doubt.extend(chunks.iter().map(Chunk::hash));
+                if let Some(since) = self.pending_since_doubt.as_mut().filter(|_| !replaces) {
+                    since.extend(chunks.iter().map(Chunk::hash));
                 }
             }
             Record::Ended(hashes) => {
@@ -222,7 +222,7 @@ impl Summary {
             Record::Postponed(postponed) => self.postponed = *postponed,
             Record::Vouched(doubt @ (Vouched::NotYet | Vouched::NotByPeers)) => {
                 self.vouched = *doubt;
-                self.pending_since_doubt.clear();
+                self.pending_since_doubt = Some(Vec::new());
             }
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,

@@ -32,11 +32,13 @@ impl BorshSerialize for Opening {
         let Summary { word_ms, pending_after, successions, pending_since_doubt, .. } = &self.facts;
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions) == (0, &None, &None)
-            && pending_since_doubt.is_empty()
+            && pending_since_doubt.is_none()
         {
             return Ok(());
         }
-        (word_ms, pending_after, successions, pending_since_doubt).serialize(writer)
+        let since_doubt = pending_since_doubt.as_deref();
+        (word_ms, pending_after, successions, since_doubt.unwrap_or_default()).serialize(writer)?;
+        since_doubt.map_or(Ok(()), |_| true.serialize(writer))
     }
 }
 
@@ -55,7 +57,8 @@ impl BorshDeserialize for Opening {
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
         let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
-        let facts = Summary { pending_since_doubt: added_later(rest)?, ..facts };
+        let (since_doubt, is_doubted): (_, bool) = (added_later(rest)?, added_later(rest)?);
+        let facts = Summary { pending_since_doubt: is_doubted.then_some(since_doubt), ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -156,7 +156,7 @@ impl IntakeStage {
             unsynced: VecDeque::new(),
             synced: 0,
             restored,
-            since_doubt: facts.pending_since_doubt.iter().copied().collect(),
+            since_doubt: facts.pending_since_doubt.iter().flatten().copied().collect(),
             runs: Vec::new(),
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }

@@ -165,7 +165,12 @@ fn nor_does_it_drop_a_resend_of_what_an_earlier_round_has_skipped() -> Verdict {
 
 #[test]
 fn what_became_pending_on_a_restored_disk_outlasts_a_restart_and_a_fetched_checkpoint() -> Verdict {
-    let mut world = World::funded(Setup::default(), 1)?;
+    // A watchtower ends the doubt long before its node has caught up.
+    [0, 3].into_iter().try_for_each(keeps_what_became_pending_on_a_restored_disk)
+}
+
+fn keeps_what_became_pending_on_a_restored_disk(towers: usize) -> Verdict {
+    let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
     let (copy, old) = (world.nodes[2].disk.copy(), world.saved());
     while (0..2).any(|peer| world.nodes[peer].db().is_some_and(|db| db.rounds().start <= old + 1)) {
         world.trade(30)?;
@@ -176,6 +181,7 @@ fn what_became_pending_on_a_restored_disk_outlasts_a_restart_and_a_fetched_check
     world.inject(loss)?;
     world.nodes[2].disk = copy;
     world.heal(loss)?;
+    world.run_blocks(2)?;
     let (payment, _) = parent_and_child(&mut world);
     send_until_pending(&mut world, 2, &payment)?;
     world.restart(2)?;

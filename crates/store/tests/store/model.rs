@@ -119,8 +119,13 @@ impl Model {
             }
             Record::Best(_) => {}
             Record::Holds(holds) => self.facts.holds = holds,
-            Record::Pending { replaces: true, chunks } => self.facts.pending = chunks,
-            Record::Pending { replaces: false, chunks } => self.facts.pending.extend(chunks),
+            Record::Pending { replaces: true, chunks } => {
+                (self.facts.pending, self.facts.pending_after) = (chunks, None);
+            }
+            Record::Pending { replaces: false, chunks } => {
+                self.facts.pending.extend(chunks);
+                self.facts.pending_after = Some(self.facts.saved());
+            }
             Record::Closing => self.facts.closing = true,
             Record::Ending => self.facts.ending = true,
             Record::Rewind(last) => self.rounds.truncate((last - self.base) as usize),
