@@ -12,7 +12,7 @@ A kit that cannot be read is not replaced until it has been read, or has been se
 Reading again only after a start with errors would miss those in segments that were set aside, which are silent. Stopping once peers have vouched would trust those who close.
 Only a higher certificate counts, as the log also has those that liars show one by one.
 
-**Cost.** A scan of the newest segment about once a block, during a close only. Until a close or a restart, the node goes without what the error hid.
+**Cost.** A scan of the newest segment about once a block, during a close only. [Three more sites](more-passing-read-errors.md) showed later.
 
 **Test.** `a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_it_can`.
 

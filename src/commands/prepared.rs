@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Body, Deposit, Entry, HeadId, Operation, SecretKey, Transfer, VERSION, Witness,
+    Address, Body, Deposit, Entry, HeadId, Operation, PublicKey, SecretKey, Transfer, VERSION,
+    Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -23,6 +24,9 @@ pub struct Prepared {
     pub head: HeadId,
     pub from: Address,
     pub transfers: Vec<Transfer>,
+    /// Each former address of a deposit's payer, with the tag that the deposit's id has there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_tags: Vec<(Address, PublicKey)>,
 }
 
 /// What a file does, taken only from what is signed.
@@ -33,7 +37,7 @@ pub enum Purpose<'a> {
 
 impl Prepared {
     pub fn new(head: HeadId, from: Address, transfers: Vec<Transfer>) -> Self {
-        Self { version: VERSION, head, from, transfers }
+        Self { version: VERSION, head, from, transfers, former_tags: Vec::new() }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -50,8 +54,12 @@ impl Prepared {
 
     /// Writes the file, unless it has these transfers already, and says what to do with it.
     pub fn hand_over(&self, path: &Path, out: Output) -> Result<()> {
-        if !Self::read(path).is_ok_and(|earlier| earlier.bodies().eq(self.bodies())) {
-            write_new(path, pretty_json(self), Readers::Anyone)?;
+        match Self::read(path).ok().filter(|earlier| earlier.bodies().eq(self.bodies())) {
+            Some(earlier) if earlier.former_tags == self.former_tags => {}
+            Some(earlier) => {
+                Self { former_tags: self.former_tags.clone(), ..earlier }.replace(path)?
+            }
+            None => write_new(path, pretty_json(self), Readers::Anyone)?,
         }
         let file = path.display().to_string();
         out.result(

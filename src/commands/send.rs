@@ -32,7 +32,7 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let (prepared, name) = (Prepared::read(&args.file)?, args.file.display());
     ensure!(prepared.is_signed(), "{name} is not signed yet: run `headwater sign` on it");
-    let (client, from) = (args.node.client()?, prepared.from);
+    let client = args.node.client()?;
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     out.start_logging();
     super::block_on(naming_stalls(&client.clone(), out, async {
@@ -48,8 +48,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             Purpose::Deposit { entry, transfer, .. } => {
                 let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));
                 let deadline = Instant::now() + patience;
-                deposit::send((from, entry, transfer), (client, manifest), &ledger, deadline, out)
-                    .await
+                deposit::send(
+                    (&prepared, entry, transfer),
+                    (client, manifest),
+                    &ledger,
+                    deadline,
+                    out,
+                )
+                .await
             }
         }
     }))

@@ -27,6 +27,8 @@ pub fn fingerprint(head: HeadId) -> String {
 
 /// Its name in the data folder of a node or a watchtower.
 pub const KIT_FILE: &str = "exit-kit.json";
+/// Where a node sets aside a kit that it cannot read.
+pub const UNREAD_KIT_FILE: &str = "exit-kit.unread.json";
 
 /// With a member's key and some fuel, all that it needs to leave the head. It holds no secret.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

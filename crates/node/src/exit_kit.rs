@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use headwater_files::{ExitKit, KIT_FILE};
+use backon::{BlockingRetryable, ConstantBuilder};
+use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
@@ -22,7 +23,9 @@ const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 /// A kit that cannot be read may be better than the node's. It stays in place for this long, and is
 /// then set aside.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
-pub const UNREAD_KIT_FILE: &str = "exit-kit.unread.json";
+/// A start waits this long for such errors to pass, or peers could talk the node into an older chain.
+const START_TRIES: ConstantBuilder =
+    ConstantBuilder::new().with_delay(Duration::from_millis(250)).with_max_times(40);
 
 /// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes
 /// no lock. A folder that is no node's has nothing.
@@ -41,7 +44,11 @@ impl KitFile {
     /// Also returns the file's certificate, which outlives any damage to the log.
     pub fn open(data: &Path, manifest: Arc<Manifest>) -> Result<(Self, Option<Certificate>)> {
         let path = data.join(KIT_FILE);
-        let kit = read_kit(&path);
+        let is_folder = |error: &anyhow::Error| {
+            error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::NotADirectory)
+        };
+        let kit = (|| read_kit(&path)).retry(START_TRIES).sleep(std::thread::sleep);
+        let kit = kit.when(is_folder).call();
         let unread_since = kit.is_err().then(Instant::now);
         let kit = kit.unwrap_or_default();
         anyhow::ensure!(
@@ -52,6 +59,10 @@ impl KitFile {
         let certificate = kit.map(|kit| kit.certificate);
         let number = certificate.as_ref().map(Certificate::number);
         Ok((Self { path, manifest, number, unread_since }, certificate))
+    }
+
+    pub fn is_unread(&self) -> bool {
+        self.unread_since.is_some()
     }
 
     /// Refreshes the file until `last` brings the certificate on which the node has stopped.

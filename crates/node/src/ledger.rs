@@ -6,7 +6,6 @@ use headwater_ledger_net::{LeaseFile, Polls};
 use tokio::sync::watch;
 
 use crate::driver::Inputs;
-use crate::second_look::Folder;
 
 /// Ends with the driver. Given `saved`, it keeps a lease only once a snapshot is saved, or at the
 /// end. So an idle group writes nothing, and a node that is killed then has mates with leases.
@@ -14,11 +13,9 @@ pub async fn follow(
     mut polls: Polls,
     mut lease_file: LeaseFile,
     mut saved: Option<watch::Receiver<u64>>,
-    folder: Folder,
+    window: watch::Sender<()>,
     inputs: Inputs,
 ) {
-    let window = watch::Sender::new(());
-    tokio::spawn(folder.read_during(window.subscribe(), inputs.clone()));
     loop {
         let is_worth_keeping = async {
             if let Some(saved) = &mut saved {

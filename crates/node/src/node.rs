@@ -103,13 +103,15 @@ async fn start(
     let (manifest, head) = (Arc::new(manifest.clone()), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
-    let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let folder = Folder { data: config.data.clone(), manifest: manifest.clone() };
-    let _early_guard =
-        early_guard::start(folder.clone(), &fuel_key, &ledger, kit_certificate.clone());
+    let _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
     let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
+    // A group's node has its mates, and its log may be ahead of what they have agreed.
+    let had_errors = config.group.is_none()
+        && (kit_file.is_unread() || stored.failure.is_some() || stored.summary.is_damaged);
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
@@ -173,8 +175,10 @@ async fn start(
     let lease_file = LeaseFile::open(&config.data, least);
     let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
     let saves = links_in_group.is_some().then_some(saves);
+    let window = watch::Sender::new(());
+    ledger_thread().spawn(folder.read_during(window.subscribe(), had_errors, inputs.clone()));
     let following =
-        ledger_thread().spawn(ledger::follow(polls, lease_file, saves, folder, inputs.clone()));
+        ledger_thread().spawn(ledger::follow(polls, lease_file, saves, window, inputs.clone()));
     if let Some(tower) = tower {
         tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
     }

@@ -1,21 +1,24 @@
-//! Reads the data folder again while a contest may need it. An error at the start may have hidden
-//! the best certificate, and have passed since.
+//! Reads the data folder again while a contest may need it, and after a start that could not read
+//! it all. An error may have hidden the best certificate, and have passed since.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use headwater_files::{ExitKit, KIT_FILE};
-use headwater_format::{Certificate, Manifest};
+use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
+use headwater_format::Manifest;
 use headwater_head::Event;
+use headwater_tower::Best;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use crate::driver::Inputs;
-use crate::exit_kit::UNREAD_KIT_FILE;
 use crate::read_log;
 
-pub const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_secs(1);
+/// How long after a start with errors a node goes on reading, with no close to ask for it.
+const LOOKING: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub struct Folder {
@@ -24,25 +27,51 @@ pub struct Folder {
 }
 
 impl Folder {
-    /// The best of the log and the kit, as far as they can be read.
-    pub async fn best(&self) -> Option<Arc<Certificate>> {
-        let Self { data, manifest } = self.clone();
-        let read = move || {
-            let kits = [KIT_FILE, UNREAD_KIT_FILE].map(|name| ExitKit::read(&data.join(name)));
-            let kits = kits.into_iter().flatten().filter(|kit| kit.manifest == *manifest);
-            let logged = read_log(&data, &manifest).ok().and_then(|log| log.best);
-            kits.map(|kit| Arc::new(kit.certificate)).chain(logged).max_by_key(|it| it.number())
+    /// Reads the log and each kit again and again `until` then, and later at each change of `window`.
+    /// Any of them may hang, and then takes one thread and holds up no other.
+    pub async fn keep_reading(
+        &self,
+        until: Option<Instant>,
+        window: &watch::Receiver<()>,
+        found: &watch::Sender<Best>,
+    ) {
+        let follow = |kit: Option<&'static str>| {
+            let mut window = window.clone();
+            async move {
+                while until.is_none_or(|end| Instant::now() < end) || window.changed().await.is_ok()
+                {
+                    let folder = self.clone();
+                    let read = spawn_blocking(move || folder.read(kit)).await.ok().flatten();
+                    found.send_modify(|best| {
+                        *best = best.take().into_iter().chain(read).max_by_key(|it| it.number())
+                    });
+                    sleep(PAUSE).await;
+                }
+            }
         };
-        spawn_blocking(read).await.ok().flatten()
+        tokio::join!(follow(None), follow(Some(KIT_FILE)), follow(Some(UNREAD_KIT_FILE)));
     }
 
-    /// `window` changes at each view that shows one running. A hung disk takes one thread.
-    pub async fn read_during(self, mut window: watch::Receiver<()>, inputs: Inputs) {
-        while window.changed().await.is_ok() {
-            if let Some(best) = self.best().await {
+    /// The certificate of this kit, or else the log's best.
+    fn read(&self, kit: Option<&str>) -> Best {
+        let Some(name) = kit else { return read_log(&self.data, &self.manifest).ok()?.best };
+        let kit = ExitKit::read(&self.data.join(name)).ok()?;
+        (kit.manifest == *self.manifest).then(|| kit.certificate.into())
+    }
+
+    /// `window` changes at each view that shows one running.
+    pub async fn read_during(self, window: watch::Receiver<()>, had_errors: bool, inputs: Inputs) {
+        let until = Instant::now() + if had_errors { LOOKING } else { Duration::ZERO };
+        let (found, mut best) = watch::channel(None);
+        let pass_on = async {
+            while best.changed().await.is_ok() {
+                let Some(best) = best.borrow_and_update().clone() else { continue };
                 let _ = inputs.send(Event::FoundOnDisk(best).into()).await;
             }
-            tokio::time::sleep(PAUSE).await;
+        };
+        tokio::select! {
+            () = self.keep_reading(Some(until), &window, &found) => {}
+            () = pass_on => {}
         }
     }
 }

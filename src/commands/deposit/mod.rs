@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
+    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, Operation, SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
@@ -80,8 +80,11 @@ impl Order {
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
         let manifest = args.payer.manifest(&client).await?;
         let client = client.for_head(manifest.head_id());
-        let purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
+        let mut purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
+        if let Some(id) = args.payer.id() {
+            purse.note_formers(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
+        }
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
         Ok(Self { client, manifest, purse, entry: Entry { amount, address } })
@@ -109,8 +112,7 @@ impl Order {
             return Ok(Some(recalled.clone()));
         }
         let head = self.manifest.head_id();
-        let made =
-            self.purse.made_under(id, &payer.formers(head)?, (head, self.entry), view).await?;
+        let made = self.purse.made_under(id, (head, self.entry), view).await?;
         made.iter().try_for_each(|made| journal.record(&made.clone().into()))?;
         Ok(made.or(recalled))
     }
@@ -215,6 +217,11 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     };
     let transfer = match earlier {
         Some(earlier) if !purse.is_dead(&earlier, &view).await? => {
+            ensure!(
+                matches!(earlier.body.operation.as_deref(), Some(Operation::Deposit(it)) if it.refund == from),
+                "a former address has made this deposit, {}: there is nothing to sign or send",
+                earlier.id()
+            );
             out.progress("an earlier run made this deposit: sending it again adds nothing");
             earlier
         }
@@ -227,18 +234,22 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             draft
         }
     };
-    Prepared::new(order.manifest.head_id(), from, vec![transfer]).hand_over(file, out)
+    let mut prepared = Prepared::new(order.manifest.head_id(), from, vec![transfer]);
+    prepared.former_tags.clone_from(&purse.former_tags);
+    prepared.hand_over(file, out)
 }
 
 /// Sends a deposit of `entry` that was signed offline.
 pub async fn send(
-    (from, entry, transfer): (Address, Entry, &Transfer),
+    (file, entry, transfer): (&Prepared, Entry, &Transfer),
     (client, manifest): (Client, Manifest),
     ledger: &LedgerClient,
     deadline: Instant,
     out: Output,
 ) -> Result<()> {
-    let purse = Purse::new(Views::new(ledger, &manifest, from.owner), None, from, None);
+    let mut purse =
+        Purse::new(Views::new(ledger, &manifest, file.from.owner), None, file.from, None);
+    purse.former_tags.clone_from(&file.former_tags);
     let offering = async {
         purse.check_id_unused(transfer).await.context("nothing was deposited")?;
         if let Err(refusal @ Refused(_)) = purse.ledger().offer(transfer).await

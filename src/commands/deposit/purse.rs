@@ -6,7 +6,7 @@ use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
     Address, Body, Certificate, Deposit, DepositId, Entry, HeadId, HeadView, Manifest, Operation,
-    SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
+    PublicKey, SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
 };
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, Offered, Views,
@@ -37,11 +37,28 @@ pub struct Purse {
     key: Option<SecretKey>,
     address: Address,
     fee: Option<u64>,
+    /// Each former address, with the tag that this deposit's id has there.
+    pub former_tags: Vec<(Address, PublicKey)>,
 }
 
 impl Purse {
     pub fn new(views: Views, key: Option<SecretKey>, address: Address, fee: Option<u64>) -> Self {
-        Self { views, key, address, fee }
+        Self { views, key, address, fee, former_tags: Vec::new() }
+    }
+
+    pub fn note_formers(&mut self, head: HeadId, formers: &[Address], id: &str) {
+        self.former_tags =
+            formers.iter().map(|&it| (it, Self::tag(head, it, id).public())).collect();
+    }
+
+    /// The deposits that the ledger has under `tag`, and under the same id from former addresses.
+    async fn tagged(&self, tag: PublicKey) -> Result<Vec<Transfer>> {
+        let mut found = Vec::new();
+        for (payer, tag) in self.former_tags.iter().chain([&(self.address, tag)]) {
+            let tagged = self.ledger().tagged_deposits(payer, *tag).await;
+            found.extend(tagged.context("cannot check whether that id was used before")?);
+        }
+        Ok(found)
     }
 
     pub async fn look(&self) -> Result<HeadView> {
@@ -85,17 +102,10 @@ impl Purse {
     pub async fn made_under(
         &self,
         id: &str,
-        formers: &[Address],
         (head, entry): (HeadId, Entry),
         view: &HeadView,
     ) -> Result<Option<Transfer>> {
-        let mut found = Vec::new();
-        for payer in formers.iter().chain([&self.address]) {
-            let tagged =
-                self.ledger().tagged_deposits(payer, Self::tag(head, *payer, id).public()).await;
-            found.extend(tagged.context("cannot check whether that id was used before")?);
-        }
-        for earlier in found {
+        for earlier in self.tagged(Self::tag(head, self.address, id).public()).await? {
             if !self.is_dead(&earlier, view).await? {
                 let operation = earlier.body.operation.as_deref();
                 ensure!(
@@ -115,8 +125,7 @@ impl Purse {
         let Some(tag) = last.filter(|key| !self.address.is_spendable_by(key)) else {
             return Ok(());
         };
-        let tagged = self.ledger().tagged_deposits(&self.address, tag).await;
-        let tagged = tagged.context("cannot check whether its id was used before")?;
+        let tagged = self.tagged(tag).await?;
         if tagged.iter().all(|other| other.id() != transfer.id()) {
             for other in tagged {
                 let is_dead = self.is_dead(&other, &self.look().await?).await?;

@@ -1,6 +1,7 @@
 //! The newest certificate in kits, and in the folders beside them.
 //!
-//! Any read may hang, so each has a thread of its own. What it finds late still counts.
+//! Any read may hang, so each has a thread of its own. What it finds late still counts, and
+//! what has failed is read again, as the error may pass.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_files::{ExitKit, read_json};
+use headwater_files::{ExitKit, UNREAD_KIT_FILE, read_json};
 use headwater_format::{Certificate, Manifest};
 use headwater_guard::supersedes;
 use headwater_node::read_log;
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 
 /// For the other files, once there is a certificate to go on with.
 const PATIENCE: Duration = Duration::from_secs(3);
+const REREAD_PAUSE: Duration = Duration::from_secs(1);
 const NO_KIT: &str = "no usable exit kit (nodes and watchtowers keep one as exit-kit.json)";
 
 enum Kit {
@@ -41,6 +43,7 @@ impl Found {
         let mut kits = reads.wait(|kit| matches!(kit, Some(Kit::Sound(_))));
         kits.sort_by_key(|(path, _)| paths.iter().position(|given| given == path));
         let answered: Vec<_> = kits.iter().map(|(path, _)| path.clone()).collect();
+        let mut failed = reads.unanswered.clone();
         let (mut sound, mut fallback, mut troubles) = (Vec::new(), None, reads.complaints(""));
         for (path, kit) in kits {
             match kit {
@@ -50,6 +53,7 @@ impl Found {
                 Kit::Damaged(error, manifest) => {
                     troubles.push(format!("a kit is damaged, and is left out: {error:#}"));
                     fallback = fallback.or(manifest);
+                    failed.insert(path);
                 }
             }
         }
@@ -68,6 +72,8 @@ impl Found {
 
         let mut reads = Reads::start(&answered, move |kit| of_folders.read_beside(kit));
         let read = reads.wait(|_| found.best.borrow().is_some());
+        let troubled = read.iter().filter(|(_, trouble)| trouble.is_some()).map(|it| &it.0);
+        found.keep_trying(&failed, troubled.chain(&reads.unanswered));
         troubles.extend(read.into_iter().filter_map(|(_, trouble)| trouble));
         troubles.extend(reads.complaints("the folder of "));
         ensure!(found.best.borrow().is_some(), "{NO_KIT}: {}", troubles.join("; "));
@@ -96,6 +102,33 @@ impl Found {
         }
     }
 
+    /// Reads these kits, their folders and those of `folders` again, each until that works.
+    fn keep_trying<'a>(
+        &self,
+        kits: &BTreeSet<PathBuf>,
+        folders: impl Iterator<Item = &'a PathBuf>,
+    ) {
+        let until_done = |path: &Path, read: fn(&Self, &Path) -> bool| {
+            let (found, path) = (self.clone(), path.to_owned());
+            std::thread::spawn(move || {
+                std::thread::sleep(REREAD_PAUSE);
+                while !read(&found, &path) {
+                    std::thread::sleep(REREAD_PAUSE);
+                }
+            });
+        };
+        for kit in kits {
+            until_done(kit, |found, kit| {
+                // A pipe can be read only once.
+                let read = kit.is_file().then(|| ExitKit::read(kit).ok()).flatten();
+                read.map(|it| (found.consider(it.certificate), found.read_beside(kit))).is_some()
+            });
+        }
+        for kit in BTreeSet::from_iter(folders.cloned().chain(kits.iter().cloned())) {
+            until_done(&kit, |found, kit| kit.is_file() && found.read_beside(kit).is_none());
+        }
+    }
+
     /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
     fn read_beside(&self, kit: &Path) -> Option<String> {
         let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
@@ -103,6 +136,9 @@ impl Found {
             let kit = kit.canonicalize()?;
             let folder = kit.parent().context("it is in no folder")?;
             let of_tower = stored_certificate(folder, &self.manifest).and_then(consider);
+            let aside = folder.join(UNREAD_KIT_FILE);
+            let of_aside = aside.exists().then(|| ExitKit::read(&aside)).transpose();
+            let of_aside = of_aside.and_then(|kit| consider(kit.map(|it| it.certificate)));
             let log = read_log(folder, &self.manifest)?;
             consider(log.best.map(Arc::unwrap_or_clone))?;
             ensure!(
@@ -110,7 +146,7 @@ impl Found {
                 "its log is damaged, or was cut short: {}",
                 log.repairs.join("; ")
             );
-            of_tower.map(drop)
+            of_tower.and(of_aside).map(drop)
         };
         // A kit may come through a pipe.
         let error = kit.is_file().then(read)?.err()?;

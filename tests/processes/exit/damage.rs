@@ -323,3 +323,64 @@ async fn what_a_source_showed_before_its_turn_counts_though_it_is_gone_by_then()
     assert_eq!(left["amount"], "3");
     Ok(())
 }
+
+/// Puts a link that leads to itself in the file's place, which gives errors until `mend` is called.
+fn hide(file: &Path, away: &Path) -> Result<impl FnOnce() + use<>> {
+    let link = away.join(file.file_name().context("it has a name")?);
+    std::fs::copy(file, link.with_added_extension("whole"))?;
+    std::fs::remove_file(file)?;
+    symlink(&link, file)?;
+    symlink(&link, &link)?;
+    Ok(move || std::fs::rename(link.with_added_extension("whole"), link).unwrap())
+}
+
+#[tokio::test]
+async fn a_node_takes_up_a_kit_that_it_could_not_read_at_its_start_with_no_close() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (_, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    let (node, data) = (stage.devnet.member(HONEST), stage.devnet.data_folder(HONEST));
+    node.stop().await?;
+    stage.kill_nodes();
+    let (away, kit) = (tempfile::tempdir()?, ExitKit::read(&data.join("exit-kit.json"))?);
+    std::fs::remove_dir_all(&data)?;
+    std::fs::create_dir(&data)?;
+    kit.write(&data.join("exit-kit.json"))?;
+    let mend = hide(&data.join("exit-kit.json"), away.path())?;
+    node.start()?;
+    stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+    mend();
+    stage.devnet.wait_for_status(HONEST, |it| it.certified >= Some(saved)).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_node_whose_kit_hangs_contests_with_its_log() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    let kit = stage.devnet.data_folder(HONEST).join("exit-kit.json");
+    let _ = std::fs::remove_file(&kit);
+    ensure!(std::process::Command::new("mkfifo").arg(&kit).status()?.success());
+    stage.devnet.member(HONEST).start()?;
+    stage.devnet.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await
+}
+
+#[tokio::test]
+async fn an_exit_reads_a_kit_again_after_an_error() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    stage.save_kit("old.json").await?;
+    let (_, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.save_kit("new.json").await?;
+    stage.kill_nodes();
+    let (folder, away) = (stage.devnet.folder(HONEST), tempfile::tempdir()?);
+    let mend = hide(&folder.join("new.json"), away.path())?;
+    let (at, url) = (folder.display(), stage.devnet.plan().ledger_url());
+    let exit = format!(
+        "exit {at}/old.json {at}/new.json --key {at}/funds.key --fuel-key {at}/fuel.key --yes --ledger {url}"
+    );
+    let exit = background(&exit.split(' ').collect::<Vec<_>>(), &folder.join("exit.log"));
+    wait_for_log(&exit, "a kit is damaged").await;
+    mend();
+    stage.see_dispute_through(saved).await
+}

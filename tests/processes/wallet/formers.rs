@@ -152,3 +152,23 @@ async fn a_deposits_id_is_found_from_a_dead_draft_and_under_a_new_key() {
     desk.account("new", 0).await;
     assert_eq!(deposit(&format!("--key new.key --former {funds}"))["id"], made["id"]);
 }
+
+#[tokio::test]
+async fn a_prepared_deposit_is_not_sent_once_a_former_address_has_used_its_id() {
+    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
+    let (desk, old) = (Desk::new(&net, folder.path()), net.address(member(0)));
+    let key = |index| net.folder(member(index)).join("funds.key").display().to_string();
+    let (new, ledger) = (net.address(member(1)), net.plan().ledger_url());
+    let deposit =
+        |rest: &str| desk.run(&format!("deposit 5000 --to {new} --id a --ledger {ledger} {rest}"));
+    let prepare = format!("--from {new} --former {old} --journal drafts --prepare 1.json");
+    deposit(&prepare).unwrap();
+    deposit(&format!("--key {} --journal other", key(0))).unwrap();
+    crate::support::run(folder.path(), &format!("sign 1.json --yes --key {}", key(1)));
+    let (url, token) =
+        (net.plan().member(member(0)).api_url(), net.folder(member(0)).join("token"));
+    let send =
+        format!("send 1.json --url {url} --token-file {} --ledger {ledger}", token.display());
+    crate::support::assert_fails(folder.path(), &send, "its id has been used");
+    assert!(deposit(&prepare).unwrap_err().contains("nothing to sign"));
+}
