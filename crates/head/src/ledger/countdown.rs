@@ -61,13 +61,14 @@ pub(crate) struct Countdown {
     spared_blocks: u64,
     /// Until then its view may be a stuck URL's, and a jump from there is no stall.
     has_had_lease: bool,
+    was_leased: bool,
 }
 
 impl Countdown {
     pub fn new(limit_blocks: u64, facts: &Summary, ledger: &LedgerView, now_us: u64) -> Self {
         let spared_until_us = if facts.stall.is_some() { now_us + ABSENT_US } else { 0 };
         let spared_blocks = if facts.stall.is_some() { LEASE_BLOCKS } else { 0 };
-        let (postponed, count, logged, last_tip, has_had_lease) = Default::default();
+        let (postponed, count, logged, last_tip, has_had_lease, was_leased) = Default::default();
         let mut countdown = Self {
             limit_blocks,
             postponed,
@@ -77,6 +78,7 @@ impl Countdown {
             spared_until_us,
             spared_blocks,
             has_had_lease,
+            was_leased,
         };
         countdown.copy(facts, ledger, now_us);
         countdown
@@ -156,8 +158,14 @@ impl Countdown {
 
     pub fn advance(&mut self, work: Work, ledger: &LedgerView, out: &mut Outbox) {
         let now_us = out.now_us();
-        let has_new_block = std::mem::replace(&mut self.last_tip, ledger.tip()) != ledger.tip();
+        let last_tip = std::mem::replace(&mut self.last_tip, ledger.tip());
+        let has_new_block = last_tip != ledger.tip();
         self.spared_blocks -= u64::from(has_new_block && work.is_loaded).min(self.spared_blocks);
+        // Peers may have been without the ledger too, and can save as soon as they are back.
+        let was_leased = std::mem::replace(&mut self.was_leased, ledger.is_leased(out));
+        if self.has_had_lease && !was_leased && last_tip + LEASE_BLOCKS < ledger.tip() {
+            self.spared_blocks = LEASE_BLOCKS;
+        }
         let most_blocks = if self.has_had_lease { u64::MAX } else { 1 };
         self.has_had_lease |= ledger.is_leased(out);
         if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {

@@ -315,3 +315,31 @@ mod known_issues {
         assert!(script().unwrap(), "known issue: it closes on the backup's snapshot");
     }
 }
+
+#[test]
+fn members_that_all_lost_the_ledger_for_long_save_what_waits_and_do_not_close() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    // One is first to lose it, so the others have begun to count.
+    world.inject(Fault::LedgerCut { node: 2 })?;
+    world.run_blocks(8)?;
+    assert_eq!(world.pay(0, 2)?, None);
+    (0..2).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+    world.run_blocks(2 * LIMIT_BLOCKS)?;
+    for node in 0..3 {
+        world.heal(Fault::LedgerCut { node })?;
+        world.run_blocks(1)?;
+    }
+    assert!(stays_open_for(&mut world, LIMIT_BLOCKS)?);
+    world.trade(3)
+}
+
+#[test]
+fn a_member_that_is_back_on_the_ledger_soon_closes_if_the_stall_goes_on() -> Verdict {
+    let mut world = traded(Setup::default())?;
+    stall(&mut world, 0)?;
+    world.inject(Fault::LedgerCut { node: 0 })?;
+    world.run_blocks(2 * LIMIT_BLOCKS)?;
+    world.heal(Fault::LedgerCut { node: 0 })?;
+    assert!(!stays_open_for(&mut world, 10)?);
+    Ok(())
+}
