@@ -12,8 +12,14 @@
 |---|---|
 | Asking the ledger before each hold | Safe, but every payment then waits for the ledger, which a head exists to avoid |
 | Having the ledger wait out old leases before it hurries | Safe, but it ends `mine` and the block time of one hour, on which the tests and the driver rest. A real ledger has neither |
-| Having a watchtower that sees the window end tell its member | It helps only where the watchtower is not cut off too. Not built |
+| Having a watchtower that sees the window end tell its member | Built. It helps only where the watchtower is not cut off too |
 
 It takes the ledger's operator, whom members already trust with all money. The manual now says what a ledger must not do.
 
-**Test.** `a_lease_ends_before_a_window_that_the_ledgers_operator_hurries` is expected to fail.
+**The watchtower's word.** One that sees a close says so in every reply, and its member's lease is void until it sees a block that was made later. That goes for groups too, whose holds wait for no watchtower: they ask each second.
+A watchtower on a stuck URL so costs a block or two, once. The word is in the reply's `obstacle`, as a new field would break a node of 0.6.0, which shows it as a watchtower that is not ready.
+
+**A replayed block time.** A model tester read that a lapsed lease was measured by the newest view's block time, so that a replay of the same tip from before the blocks were shortened revived it. A test showed that.
+The lease now keeps its own block time, which only a view that answers this very query can lengthen.
+
+**Tests.** `a_member_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close`, the same for a group, and `a_replay_with_a_longer_block_time_revives_no_lease`. `a_lease_ends_before_a_window_that_the_ledgers_operator_hurries` is expected to fail.

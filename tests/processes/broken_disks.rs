@@ -60,6 +60,18 @@ async fn a_node_whose_folder_does_not_open_has_the_certificate_of_its_log() {
     assert!(certified(&net, net.member(member(0))).await >= Some(saved));
 }
 
+#[tokio::test]
+async fn a_node_with_a_sync_delay_file_does_not_meet_its_own_lock() {
+    let (net, saved) = stopped_pair().await;
+    let skipped = net.data_folder(member(0)).join("skipped");
+    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
+    let file = net.folder(member(0)).join("node.toml");
+    let testing = "\n[testing]\nsync_delay_file = \"delay\"\n";
+    fs::write(&file, fs::read_to_string(&file).unwrap() + testing).unwrap();
+    net.member(member(0)).start().unwrap();
+    assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+}
+
 /// The newest segment that has these bytes, all of its own, and where they are.
 fn logged(data: &Path, wanted: &[u8]) -> (PathBuf, Vec<u8>, usize) {
     let mut paths: Vec<_> = fs::read_dir(data).unwrap().map(|it| it.unwrap().path()).collect();

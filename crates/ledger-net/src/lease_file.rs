@@ -91,7 +91,8 @@ mod tests {
             std::fs::write(folder.path().join(FILE), bytes).unwrap();
             LeaseFile::open(folder.path(), Stamp { ledger: LEDGER_ID, final_height: 0 }).inherited
         };
-        let renewal = Renewal { since: Now { mono_us: 1, wall_ms: 2 }, final_height: 3 };
+        let renewal =
+            Renewal { since: Now { mono_us: 1, wall_ms: 2 }, final_height: 3, block_ms: 4 };
         let of = |boot: String| borsh::to_vec(&(boot, renewal)).unwrap();
         let whole = of(headwater_files::boot_id().unwrap());
         assert_eq!(inherited_from(&whole), Some(renewal));

@@ -45,6 +45,8 @@ pub struct Renewal {
     /// The tip was made no earlier.
     pub since: Now,
     pub final_height: u64,
+    /// The ledger's, as it last said in a view that cannot have been a replay.
+    pub block_ms: u64,
 }
 
 /// Why there is no lease.
@@ -54,6 +56,8 @@ pub enum Lapse {
     NoNewBlock,
     OldBlocks,
     NoOffers,
+    /// No lookout says this by itself.
+    ClosedElsewhere,
 }
 
 impl Lapse {
@@ -63,6 +67,7 @@ impl Lapse {
             Self::NoNewBlock => "the main ledger answers, but has shown no new block",
             Self::OldBlocks => "the main ledger's URL shows old blocks, or does not say their age",
             Self::NoOffers => "offers do not get through to the main ledger",
+            Self::ClosedElsewhere => "the watchtower has seen a close on the main ledger",
         }
     }
 }
@@ -152,13 +157,22 @@ impl Lookout {
         let &Sighting { sent, tip_age_ms, inherited, ref view, .. } = sighting;
         let is_credulous = mutant("lease-without-new-block")
             || (self.newest.is_none() && mutant("lease-from-first-view"));
-        let final_height = view.last_final.height;
-        let shown = (if is_credulous { Some(0) } else { tip_age_ms })
-            .map(|age_ms| Renewal { since: sent.earlier_by(age_ms), final_height });
+        let (final_height, block_ms) = (view.last_final.height, view.block_ms);
+        let shown = (if is_credulous { Some(0) } else { tip_age_ms }).map(|age_ms| Renewal {
+            since: sent.earlier_by(age_ms),
+            final_height,
+            block_ms,
+        });
         let inherited = inherited.filter(|it| it.final_height <= final_height);
         let offered = [inherited, shown].into_iter().flatten();
         let offered = offered.filter(|it| lasts(it.since, sent, view.block_ms));
         self.renewal = offered.chain(self.renewal).max_by_key(|it| it.since.mono_us);
+        // A URL that is late may show a former block time.
+        let is_newest = self.newest.as_ref().is_none_or(|it| it.tip.height <= view.tip.height);
+        if let Some(renewal) = self.renewal.as_mut().filter(|_| is_newest) {
+            renewal.block_ms =
+                if shown.is_some() { block_ms } else { block_ms.min(renewal.block_ms) };
+        }
     }
 
     /// Only for a view that is not behind: below its final height, another block is no mere fork.
@@ -183,7 +197,7 @@ impl Lookout {
     pub fn lease(&self, now: Now) -> Result<(), Lapse> {
         let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
         let is_recent = |then| lasts(then, now, newest.block_ms);
-        if self.renewal.is_some_and(|it| is_recent(it.since)) {
+        if self.renewal.is_some_and(|it| lasts(it.since, now, it.block_ms.min(newest.block_ms))) {
             let is_answered = self.is_recent_for_probe(self.offer_answered, now);
             if is_answered { Ok(()) } else { Err(Lapse::NoOffers) }
         } else if !is_recent(newest.sent) {

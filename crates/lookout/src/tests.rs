@@ -264,6 +264,24 @@ fn a_reply_to_an_old_query_cannot_hide_a_broken_finality() {
     assert!(lookout.is_finality_broken());
 }
 
+#[test]
+fn a_replay_with_a_longer_block_time_revives_no_lease() {
+    let replay = |lookout: &mut Lookout, inherited| {
+        let mut old = Sighting { tip_age_ms: None, inherited, ..ask(lookout, 0, &chain(30), 10) };
+        old.view.block_ms = 20 * BLOCK_MS;
+        lookout.take(&old).unwrap();
+        lookout.lease(at(10))
+    };
+    let mut lapsed = following(30);
+    assert!(replay(&mut lookout(), lapsed.renewal()).is_err());
+    assert!(replay(&mut lapsed, None).is_err());
+    // The ledger's own word still counts.
+    let mut slowed = Sighting { tip_age_ms: Some(9 * BLOCK_MS), ..ask(&lapsed, 0, &chain(30), 10) };
+    slowed.view.block_ms = 20 * BLOCK_MS;
+    lapsed.take(&slowed).unwrap();
+    assert_eq!(lapsed.lease(at(10)), Ok(()));
+}
+
 mod known_issues {
     use super::*;
 

@@ -2,8 +2,8 @@
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Weak};
 use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
@@ -18,7 +18,7 @@ use headwater_store::{
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
-use crate::{Config, history, origin, restart};
+use crate::{Config, history, origin, restart, tower};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -80,6 +80,9 @@ pub fn open(
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
+    if failure.is_none() {
+        tower::outdate_former(config, &mut log, &mut summary);
+    }
     let history = history::spawn(&db, &config.history)?;
     Ok(Stored {
         log: LogWriter::spawn(log, config.data.clone(), history, inputs)?,
@@ -134,18 +137,22 @@ fn disk(config: &Config) -> io::Result<Arc<dyn Disk>> {
     let real = Arc::new(RealDisk::open(&config.data)?);
     let Some(testing) = &config.testing else { return Ok(real) };
     tracing::warn!("[testing] is set: a kill loses unsynced writes, and syncs may be slowed");
-    let slow = SlowDisk::new(real);
+    let slow = Arc::new(SlowDisk::new(real));
     if let Some(path) = testing.sync_delay_file.clone() {
-        let slow = slow.clone();
+        // It must not keep the folder locked after an opening has failed.
+        let slow = Arc::downgrade(&slow);
         std::thread::Builder::new().spawn(move || follow_sync_delay(&path, &slow))?;
     }
-    Ok(Arc::new(slow))
+    Ok(slow)
 }
 
-fn follow_sync_delay(path: &Path, disk: &SlowDisk) {
+fn follow_sync_delay(path: &Path, disk: &Weak<SlowDisk>) {
     loop {
         let delay_ms = std::fs::read_to_string(path).ok().and_then(|text| text.trim().parse().ok());
-        disk.set_sync_delay(Duration::from_millis(delay_ms.unwrap_or(0)));
+        match disk.upgrade() {
+            Some(disk) => disk.set_sync_delay(Duration::from_millis(delay_ms.unwrap_or(0))),
+            None => return,
+        }
         std::thread::sleep(SYNC_DELAY_POLL);
     }
 }

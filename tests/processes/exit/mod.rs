@@ -2,6 +2,7 @@
 
 mod damage;
 mod fuel;
+mod towers_word;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -214,7 +214,7 @@ impl Replica {
                 self.on_sign_of_life(seat);
             }
             event => {
-                if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
+                if matches!(&event, head::Event::Tower(reply) if reply.fault().is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
                 }
                 self.has_log_failed |= matches!(event, head::Event::LogFailed(_));

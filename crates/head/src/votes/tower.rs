@@ -85,7 +85,7 @@ impl Tower {
         if !self.is_listed {
             return;
         }
-        let mut kept = reply.memory;
+        let (is_ready, mut kept) = (reply.fault().is_none(), reply.memory);
         kept.end_doubt(self.final_number);
         self.has_news |= best.is_some_and(|best| self.wanted.raise(best));
         let before = self.wanted.clone();
@@ -97,7 +97,7 @@ impl Tower {
             }
         }
         let heard = self.heard.get_or_insert_default();
-        heard.is_ready = reply.obstacle.is_none();
+        heard.is_ready = is_ready;
         let number = kept.number().unwrap_or(0);
         heard.vouched = if heard.is_ready { number } else { number.min(heard.vouched) };
         heard.kept = kept;

@@ -1,0 +1,20 @@
+# A watchtower that had been bypassed vouched for a new disk
+
+**Found by** a model tester, reading the code.
+
+**How it showed.** A lone node saved payments without its watchtower, lost its disk, and was started from a file that listed it again. It took the old certificate for its newest, and so would close with it while its peers were away.
+
+**Cause.** A watchtower sees no difference between a member that is down and one that goes on without it. The only disk that knew was lost.
+
+**Fix.** The ledger is the witness. A lone node notes its watchtower's URL in its folder. If a start finds another or none, it owes the ledger a header above every mark that the old one can have, as after a loss.
+A new disk then sees more on the ledger than at the watchtower, whose word no longer counts.
+
+| Weighed | Verdict |
+|---|---|
+| No watchtower vouches | A member with a new disk could never leave vanished peers by itself |
+| Only one that has run since its last contact | It misses a bypass for a cut link or lack of fuel |
+| Holding nothing until that header is on the ledger | The bypass exists to end a stall, also one for lack of fuel |
+
+**What stays:** a disk that is lost in the block or two before that `Sync` lands. The manual says to empty the watchtower's folder then. **Cost:** 65 rounds and one `Sync` for each bypass or new URL.
+
+**Test.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk`.

@@ -1,0 +1,97 @@
+//! When a member goes by what its watchtower says, and when it must not.
+
+use headwater_client::api::CloseHold;
+use headwater_ledger_net::BY_HAND_BLOCK_MS;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use super::*;
+
+async fn holds_nothing_after_a_hurried_window(spec: Spec) -> Result<()> {
+    let mut plan = Stage::plan_with(spec)?;
+    let tower = Watchtower::start(&mut plan).await?;
+    let (net, listener) = (Net::lay_out(plan), TcpListener::bind("127.0.0.1:0").await?);
+    let (direct, way) = (net.plan().ledger_url(), format!("http://{}", listener.local_addr()?));
+    for machine in net.plan().all_machines() {
+        let path = net.machine_folder(machine.id.machine(machine.machine)).join("node.toml");
+        std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &way))?;
+    }
+    let gateway = tokio::spawn(async move {
+        let mut links = JoinSet::new();
+        while let Ok((mut near, _)) = listener.accept().await {
+            let Ok(mut far) = TcpStream::connect(direct.replace("http://", "")).await else {
+                continue;
+            };
+            links.spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    net.start_ledger().await?;
+    net.start_members()?;
+    net.fund().await;
+    let stage = Stage { devnet: net };
+    let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    admin.mine(1).await?;
+    let height = net.ledger_client().info().await?.height;
+    for id in [CHEAT, HONEST] {
+        net.wait_for_status(id, |it| it.ledger.as_ref().is_some_and(|it| it.height >= height))
+            .await;
+    }
+    let (_, saved) = stage.pay(net.address(HONEST)).await?;
+    let last = net.client(CHEAT)?.latest_snapshot().await?;
+    let payment = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
+    gateway.abort();
+    let _ = gateway.await;
+
+    net.close_with(CHEAT, last).await?;
+    admin.mine(WINDOW_BLOCKS + 1).await?;
+    wait_for_log(&tower.process, "the head is closed").await;
+    let has_heard =
+        |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("seen a close"));
+    net.wait_for_status(HONEST, has_heard).await;
+    tokio::select! {
+        answer = net.save(CHEAT, &payment) => panic!("it was answered: {answer:?}"),
+        status = net.wait_for_status(HONEST, |it| it.condition == Condition::Stalled && it.certified > Some(saved)) => {
+            assert!(status.saved < status.certified.unwrap());
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_member_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
+    holds_nothing_after_a_hurried_window(spec(2)).await
+}
+
+#[tokio::test]
+async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
+    holds_nothing_after_a_hurried_window(Spec { groups: [HONEST].into(), ..spec(2) }).await
+}
+
+#[tokio::test]
+async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Result<()> {
+    let (stage, _tower) = Stage::with_watchtower().await?;
+    let (net, file) = (&stage.devnet, stage.devnet.folder(HONEST).join("node.toml"));
+    stage.pay(net.address(HONEST)).await?;
+    let (node, listed) = (net.member(HONEST), std::fs::read_to_string(&file)?);
+    node.stop().await?;
+    let mut bypassed: toml::Table = listed.parse()?;
+    bypassed.remove("tower");
+    std::fs::write(&file, bypassed.to_string())?;
+    node.start()?;
+    net.wait_until_all_saving().await?;
+    stage.pay(net.address(HONEST)).await?;
+    let (url, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
+    let kept = TowerClient::new(url, token, None)?.best().await?.context("it has one")?.number();
+    stage.wait_for_head(|head| head.certificate.number() > kept).await?;
+
+    stage.kill_nodes();
+    std::fs::remove_dir_all(net.data_folder(HONEST))?;
+    std::fs::write(&file, listed)?;
+    node.start()?;
+    let later = net.ledger_client().info().await?.height + 15;
+    let status =
+        net.wait_for_status(HONEST, |it| it.ledger.as_ref().is_some_and(|it| it.height > later));
+    assert_eq!(status.await.close_held_by, Some(CloseHold::Unvouched));
+    Ok(())
+}
