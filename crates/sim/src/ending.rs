@@ -4,7 +4,8 @@
 use std::mem::take;
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Answer, Entry, Phase};
+use headwater_format::{Address, Answer, Entry, Phase};
+use headwater_guard::reserve_amount;
 use headwater_head::{Condition, Request, Status};
 use headwater_ledger::Flood;
 
@@ -203,9 +204,11 @@ impl World {
                     })
             };
             // A liar pays its debt as any member does, and gives no status.
-            let asks = self.status(node)?.map_or(self.nodes[node].lies && has_owed, asks);
+            let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
+            let fuel = self.ledger.balance(&Address::owner_only(key.public()));
+            let is_short = has_owed && fuel < reserve_amount(&self.setup.terms);
+            let asks = self.status(node)?.map_or(self.nodes[node].lies && is_short, asks);
             if asks && self.setup.fuel == Fuel::Meagre {
-                let key = self.heads[head].cast.firms[self.nodes[node].member].fuel.clone();
                 self.grant(&key, &[self.setup.terms.dispute_fee * 25]);
                 has_paid = true;
             }

@@ -104,13 +104,19 @@ impl Pair {
         let (net, (transfer, snapshot)) = (&self.net, &self.first);
         let client = net.client(member(0)).unwrap();
         let is_served = || async {
-            let answer = client.lookup(transfer.id()).await?;
-            assert!(!matches!(answer, Answer::Rejected(_)), "{answer:?}");
-            ensure!(answer == Answer::Saved { snapshot: *snapshot }, "{answer:?}");
+            for answer in [
+                client.lookup(transfer.id()).await?,
+                client.submit(&encode(transfer), Duration::from_secs(10)).await?,
+            ] {
+                assert!(!matches!(answer, Answer::Rejected(_)), "{answer:?}");
+                ensure!(answer == Answer::Saved { snapshot: *snapshot }, "{answer:?}");
+            }
             Ok(client.receipt(transfer.id()).await?)
         };
         let receipt = wait_for(Some(net.member(member(0))), is_served).await.unwrap();
         assert_eq!(receipt.verify(&net.plan().manifests[0], None), Ok(*snapshot));
+        let feed = client.payments(&net.address(member(1)), &Default::default()).await;
+        assert_eq!(feed.unwrap_err().code(), Some(ErrorCode::Pruned), "it skips no gap");
     }
 }
 

@@ -219,6 +219,7 @@ async fn a_node_with_a_limit_deletes_nothing_that_its_mates_have_stored() {
     pair.until(has_first).await;
     std::os::unix::fs::symlink("store", at.with_file_name("late")).unwrap();
     pair.until(|| pair.has_first(0, ".stored")).await;
+    assert!(has_first(), "its own copy must expire only after a mate has stored that part");
     pair.trade_until(|pair| pair.left().len() >= 4).await;
     pair.until(|| !has_first()).await;
     assert!(pair.left().iter().all(|name| shared.join(name).exists()));

@@ -1,6 +1,6 @@
 //! Two live processes with one head key. The head must go on saving through one of them.
 
-use headwater_format::Answer;
+use headwater_format::{Answer, Rejection};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
 use crate::groups;
@@ -63,10 +63,14 @@ fn a_running_process_takes_back_what_its_twin_sealed_while_it_was_away() {
         world.heal(Fault::Pause { node: 0 })?;
         world.run_blocks(2)?;
         world.heal(Fault::Pause { node: 2 })?;
-        // Until that round is saved, the next payment could be of the same coin.
-        let before = world.saved();
-        assert!(world.run_until(1, |world| world.saved() > before)?);
-        assert!(matches!(world.pay(1, 7)?, Some(Answer::Saved { .. })));
+        let before = world.now_us();
+        // It may pick the coin of the payment in that round, which must then be saved.
+        let mut answer = world.pay(1, 8)?;
+        if matches!(answer, Some(Answer::Rejected(Rejection::Spent { .. }))) {
+            let blocks = (world.now_us() - before).div_ceil(world.setup.block_us());
+            answer = world.pay(1, 8 - blocks)?;
+        }
+        assert!(matches!(answer, Some(Answer::Saved { .. })));
         Ok(())
     });
 }
@@ -230,6 +234,16 @@ fn a_peer_that_never_met_the_old_process_is_given_the_proof_too() {
         restore_peer(&mut world)?;
         assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
     });
+}
+
+#[test]
+fn so_is_one_with_an_empty_disk() -> Verdict {
+    let mut world = funded()?;
+    world.inject(Fault::Pause { node: 0 })?;
+    world.start_twin(0, true)?;
+    world.run_blocks(2)?;
+    world.wipe(1)?;
+    assert_saves_after_the_old_one_wakes(&mut world, SILENT_BLOCKS)
 }
 
 /// Whether the head saves on, if the old process is the first to reach a peer that was made to `forget`.
