@@ -107,10 +107,9 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         later.extend(self.present_after(run).await?.map(|present| (run.end, present)));
         let known = self.block_ms.map(|block_ms| 1.0 / block_ms as f64);
         for (at, [start, end]) in later.array_windows().enumerate() {
-            // A pause only ever lowers a stretch's pace.
             let others =
                 [&earlier[..], &later[..=at], &later[at + 1..]].into_iter().flat_map(paces);
-            let pace = others.chain(known).fold(0.0, f64::max);
+            let Some(pace) = full_pace(others.collect(), known) else { continue };
             let lead = before.lead_to(after, pace);
             let least = TELLING_BLOCKS.max(lead / 2.0);
             if !(lead >= TELLING_BLOCKS / 2.0 && -start.1.lead_to(end.1, pace) >= least) {
@@ -331,4 +330,12 @@ fn paces(probes: &[Probe]) -> impl Iterator<Item = f64> {
         let blocks = a.height.abs_diff(b.height) as f64;
         (blocks >= TELLING_BLOCKS).then(|| blocks / a.ms_to(*b))
     })
+}
+
+/// A pause only ever lowers a stretch's pace, so this is the fastest. That one may have had a pause
+/// too, unless a second keeps up with it or the ledger's own pace is `known`.
+fn full_pace(paces: Vec<f64>, known: Option<f64>) -> Option<f64> {
+    let fastest = paces.iter().copied().chain(known).fold(0.0, f64::max);
+    let as_fast = paces.iter().filter(|pace| *pace * PACE_MARGIN >= fastest);
+    (known.is_some() || as_fast.count() >= 2).then_some(fastest)
 }

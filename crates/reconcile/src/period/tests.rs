@@ -95,12 +95,16 @@ fn at(time_ms: u64, height: u64) -> Stamp {
 
 /// Of snapshots whose time and height each move on by so many hours, for before and after `cut`.
 async fn both_sides(steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
+    both_sides_in_version(2, steps, cut).await
+}
+
+async fn both_sides_in_version(version: u8, steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
     let mut stamps = vec![at(START * HOUR_MS, 0)];
     for (time, height) in steps {
         let last = stamps[stamps.len() - 1];
         stamps.push(at(last.time_ms + time * HOUR_MS, last.height + height * BLOCKS_PER_HOUR));
     }
-    let stamp = async |number: u64| Ok(stamps[number as usize]);
+    let stamp = async |number: u64| Ok(Stamp { may_fall: version > 1, ..stamps[number as usize] });
     let timeline = Timeline::new(1..stamps.len() as u64, 2 * START * HOUR_MS, stamp).await.unwrap();
     let cut_ms = (START + cut) * HOUR_MS;
     [timeline.cover(0..cut_ms).await.unwrap(), timeline.cover(cut_ms..u64::MAX).await.unwrap()]
@@ -174,6 +178,36 @@ async fn periods_join_across_any_two_faults_that_leave_the_clocks_right() {
 }
 
 #[tokio::test]
+async fn periods_of_a_quiet_head_join_although_only_one_stretch_has_no_pause() {
+    let (pause, idle, burst) = ((14, 1), (60, 60), (0, 0));
+    for paused in [&[(12, 6)][..], &[(12, 6), (30, 5)], &[(12, 3), burst, (12, 8)]] {
+        let steps = [&[burst], paused, &[pause, burst, idle, burst]].concat();
+        for cut in 1..steps.iter().map(|(time, _)| time).sum() {
+            let [before, after] = both_sides(&steps, cut).await;
+            assert_eq!(before.snapshots.end, after.snapshots.start, "{steps:?} at {cut}");
+            assert_eq!((before.doubtful, after.doubtful), (None, None));
+        }
+    }
+}
+
+fn one_stall() -> Vec<(u64, u64)> {
+    [&PLAIN[..], &[(0, 9), (0, 0), (0, 0), (10, 1)], &PLAIN].concat()
+}
+
+#[tokio::test]
+async fn periods_share_only_named_snapshots_at_a_stall_under_version_1() {
+    for cut in 2..26 {
+        let [before, after] = both_sides_in_version(1, &one_stall(), cut).await;
+        assert!(after.snapshots.start <= before.snapshots.end, "a gap at {cut}");
+        for shared in after.snapshots.start..before.snapshots.end {
+            let is_named =
+                before.doubtful.iter().chain(&after.doubtful).any(|it| it.contains(&shared));
+            assert!(is_named, "{shared} at {cut}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn clocks_that_were_put_right_since_the_last_snapshot_are_named() {
     let stamps = stamps(12, 10..13, 6, 1);
     let ms = |hour| (START + hour) * HOUR_MS;
@@ -208,5 +242,14 @@ mod known_issues {
     async fn a_first_stamp_that_is_a_day_behind_is_doubted() {
         let stamps = stamps(20, 1..2, -24, 1);
         assert_none_is_missed(&stamps, "known issue: an error that looks like a pause").await;
+    }
+
+    /// Version 1 clocks that are behind for a while leave the very same headers.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a stall that looks like an error")]
+    async fn periods_join_across_a_stall_under_version_1() {
+        let [before, after] = both_sides_in_version(1, &one_stall(), 12).await;
+        let do_join = before.snapshots.end == after.snapshots.start;
+        assert!(do_join, "known issue: a stall that looks like an error");
     }
 }
