@@ -13,3 +13,11 @@ The log is kept from the checkpoint before the certified one, as a way back if t
 
 That lap now peaks at 80,634. Of 60 seeds, 58 keep 5/4, with 1.22 at worst. In one of the others a single burst took over 100,000 bytes, and the log held nothing else.
 The other was over at one sample, just after a burst. A third seed was 2% over the bound on all files, spares included.
+
+## The peaks that are left
+
+A few more bytes in a segment's opening once made the soak fail, so a model developer traced 24 seeds, file by file. Five had a lap that peaked at 112,000 to 151,000 bytes, against the usual 80,000.
+In each of them a single parcel took 54,000 to 67,000 bytes: the soak's clients now and then send a chain of up to 300 transfers. In the three that were followed step by step,
+the log then began within a segment of its certified checkpoint or the one before, and was back under 50,000 bytes at the next checkpoint.
+
+Nothing is kept too long. The largest log was 145,833 bytes, of a limit of 262,144. Seed 1 draws no such chain today. A change that shifts its draws may give it one, and the soak then fails with no fault in the product.

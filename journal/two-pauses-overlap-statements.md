@@ -18,3 +18,15 @@ snapshots in a row. That step does not count if time catches up right after it, 
 **Cost.** Wrong clocks go unseen in more cases: if they stamped only one height, or were put right in an idle time over eight times as long as their error.
 
 **Test.** `periods_join_across_any_two_faults_that_leave_the_clocks_right`, in `crates/reconcile`.
+
+## Again, from a quiet head's archive
+
+A model tester then paused the ledger in every long stretch but one. An archive has no block time, so the fastest other stretch gave half the true pace,
+and the one plain stretch seemed to make up for the leap. Three payments were in two statements.
+
+Now a pace that is taken from headers alone counts only if a second stretch is within an eighth of it. Taking it from stretches of under 20 blocks was rejected:
+a block more or less moves those too much, and each short stall would hide wrong clocks.
+
+**Cost.** In an archive with no two such stretches, wrong clocks that never fell go unseen. Pauses that slow all other stretches alike still look like wrong clocks, as the headers are the same.
+
+**Test.** `periods_of_a_quiet_head_join_although_only_one_stretch_has_no_pause`, which failed first.
