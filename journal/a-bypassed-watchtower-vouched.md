@@ -15,6 +15,6 @@ A new disk then sees more on the ledger than at the watchtower, whose word no lo
 | Only one that has run since its last contact | It misses a bypass for a cut link or lack of fuel |
 | Holding nothing until that header is on the ledger | The bypass exists to end a stall, also one for lack of fuel |
 
-**What stays:** a disk that is lost in the block or two before that `Sync` lands. The manual says to empty the watchtower's folder then. **Cost:** 65 rounds and one `Sync` for each bypass or new URL.
+**What stays:** a disk that is lost before that `Sync` lands: a block or two, or longer in a flood or with no fuel. The manual says to empty the watchtower's folder then. **Cost:** 65 rounds and one `Sync` for each bypass or new URL.
 
-**Test.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk`.
+**Test.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk`. `a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows` is expected to fail.

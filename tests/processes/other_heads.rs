@@ -60,3 +60,48 @@ async fn resuming_a_payment_that_the_journal_does_not_have_pays_nothing() {
     assert_fails(&net.folder(member(0)), &pay, "no unfinished like payment");
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_url_that_moves_to_another_head_gets_no_sweep_and_no_deposit_there() {
+    let (net, heads) = (two_heads().await, [member(0), NEXT]);
+    let [old, new] =
+        heads.map(|id| net.plan().member(id)).map(|it| (it.api_url(), it.token.clone()));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let moving = format!("http://{}", listener.local_addr().unwrap());
+    // It moves as soon as a command has learnt the head.
+    let pass_on = async move |request: axum::extract::Request| {
+        let (mut parts, body) = request.into_parts();
+        let (url, token) = if parts.uri.path() == "/v1/manifest" { &old } else { &new };
+        parts.headers.remove("authorization");
+        let http = headwater_http::client_builder(url, None).unwrap().build().unwrap();
+        let asked =
+            http.request(parts.method, format!("{url}{}", parts.uri)).headers(parts.headers);
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let reply = asked.bearer_auth(token).body(body).send().await.unwrap();
+        (reply.status(), reply.headers().clone(), reply.bytes().await.unwrap())
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+    let (folder, ledger) = (net.folder(member(0)), net.plan().ledger_url());
+    let (from, to) = (net.address(member(0)), net.address(member(1)));
+    let at = |url: &str| format!("--url {url} --token-file token");
+    let (moving, first) = (at(&moving), at(&net.plan().member(member(0)).api_url()));
+    // The same address has money in both.
+    net.pay(NEXT, Output::new(700, from)).await.unwrap();
+
+    let sweep = format!("sweep --from {from} --to {to} --to-used --timeout 20");
+    assert_fails(&folder, &format!("{sweep} --key funds.key {moving}"), "head");
+    run(&folder, &format!("{sweep} --prepare sweep.json {first}"));
+    run(&folder, "sign sweep.json --key funds.key --yes");
+    assert_fails(&folder, &format!("send sweep.json --to-used {moving}"), "head");
+
+    let deposit = format!("deposit 5000 --id a --key funds.key --ledger {ledger}");
+    let entry = headwater_format::Entry { amount: 20_000, address: from };
+    net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap();
+    assert_fails(&folder, &format!("{deposit} --timeout 1 {moving}"), "still under way");
+    let (url, token) = (net.plan().member(NEXT).api_url(), net.folder(NEXT).join("token"));
+    let moved = format!("{deposit} --url {url} --token-file {}", token.display());
+    assert_fails(&folder, &moved, "another payment");
+    run(&folder, &format!("{deposit} {first}"));
+    let balance = async |id| net.client(id).unwrap().balance(&from).await.unwrap().amount;
+    assert_eq!([balance(member(0)).await, balance(NEXT).await], [DEPOSIT + 5000, 700]);
+}

@@ -68,13 +68,16 @@ async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close(
     holds_nothing_after_a_hurried_window(Spec { groups: [HONEST].into(), ..spec(2) }).await
 }
 
-#[tokio::test]
-async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Result<()> {
+/// Saves a payment without the watchtower, and lists it again on a new disk, with the peers away.
+async fn hold_after_a_bypass(lets_the_sync_land: bool) -> Result<Option<CloseHold>> {
     let (stage, _tower) = Stage::with_watchtower().await?;
     let (net, file) = (&stage.devnet, stage.devnet.folder(HONEST).join("node.toml"));
     stage.pay(net.address(HONEST)).await?;
     let (node, listed) = (net.member(HONEST), std::fs::read_to_string(&file)?);
     node.stop().await?;
+    if !lets_the_sync_land {
+        net.ledger_admin()?.flood(Flood { fee: 1 << 40, blocks: 100_000 }).await?;
+    }
     let mut bypassed: toml::Table = listed.parse()?;
     bypassed.remove("tower");
     std::fs::write(&file, bypassed.to_string())?;
@@ -83,15 +86,33 @@ async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Resul
     stage.pay(net.address(HONEST)).await?;
     let (url, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
     let kept = TowerClient::new(url, token, None)?.best().await?.context("it has one")?.number();
-    stage.wait_for_head(|head| head.certificate.number() > kept).await?;
+    stage.wait_for_head(|head| head.certificate.number() > kept || !lets_the_sync_land).await?;
 
     stage.kill_nodes();
     std::fs::remove_dir_all(net.data_folder(HONEST))?;
     std::fs::write(&file, listed)?;
     node.start()?;
+    let has_heard_tower = |it: &Status| it.certified >= Some(kept) && it.ledger.is_some();
+    net.wait_for_status(HONEST, has_heard_tower).await;
     let later = net.ledger_client().info().await?.height + 15;
     let status =
         net.wait_for_status(HONEST, |it| it.ledger.as_ref().is_some_and(|it| it.height > later));
-    assert_eq!(status.await.close_held_by, Some(CloseHold::Unvouched));
+    Ok(status.await.close_held_by)
+}
+
+#[tokio::test]
+async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Result<()> {
+    assert_eq!(hold_after_a_bypass(true).await?, Some(CloseHold::Unvouched));
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a bypassed watchtower vouches")]
+    async fn a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows() {
+        let hold = hold_after_a_bypass(false).await.unwrap();
+        assert!(hold.is_some(), "known issue: a bypassed watchtower vouches");
+    }
 }

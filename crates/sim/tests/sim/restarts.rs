@@ -3,7 +3,7 @@
 use headwater_format::{Answer, Body, Entry, EntryId, Output, Phase, encode};
 use headwater_head::{Condition, Reply, Request};
 use headwater_sim::{Damage, Errand, Fault, Lie, Setup, Verdict, World};
-use headwater_store::{Disk, FakeDisk, StoreConfig};
+use headwater_store::{Disk, FakeDisk, Horizon, StoreConfig};
 
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded, with_liar};
@@ -160,12 +160,17 @@ fn come_back_with_a_rival_of_the_checkpoint(seed: u64) -> Verdict {
     world.wait_for("the checkpoint", |world| {
         world.nodes[0].db().is_some_and(|it| it.rounds().start > round)
     })?;
+    let id = unsaved.id();
+    // It answers no client before that cut, so its store is asked.
+    let (db, at) =
+        (world.nodes[0].db().expect("it is up"), Horizon { saved: round, settled: false });
+    let verdict = db.verdict(id, None, None, at);
+    assert!(!matches!(verdict, Ok(Answer::Saved { .. }) | Err(_)), "{verdict:?}");
     assert_eq!(log_start(&world, 0), round + 1);
     world.run_blocks(2)?;
     world.trade(2)?;
     assert_eq!(world.paths.count("checkpoint fetched"), 2);
 
-    let id = unsaved.id();
     assert!(!world.heads[0].model.saved_in.contains_key(&id));
     let reply = world.reply_to(0, Request::Receipt { id })?;
     assert!(matches!(reply, Some(Reply::Receipt(Err(Answer::Unknown)))), "{reply:?}");
