@@ -11,9 +11,15 @@ A thief with two former keys can make such a sweep too. That only ends ids unpai
 
 Another model tester found two holes in that. A sweep back was noted only if its sender was listed then; now all are, and the list is asked later. And a change of key that was undone and made again lost the feed in between.
 
+That tester also upgraded a journal of 0.6.0, which had read past the sweep back without a note. If such a journal shows one, the feeds of its swept addresses are now read again.
+Working the reuse out from the journal alone was dropped: it has only the first sweep to each address, so a thief's time could pass for the owner's. If that history is gone, sweep 1 back.
+
 Refusing to serve from such an address was dropped. It would force the very change of key that loses the endings.
 
 **Cost.** While only swept addresses have money, cancellations and failures stay `pending`. The same tester showed that for a wallet with a second, empty account, and it is a known issue.
 Lending that account a unit for each ending would mend it there, and was not built. The feed of an address that is used again with no sweep back still ends at its first sweep.
+
+**Still open.** If another former address is swept to the next key first, the reused one's feed ends there. Going on to its own sweep was dropped. A thief with both old keys can write the same history,
+and could then have payments credited that he takes back, long after the change of key. It is a known issue.
 
 **Tests.** `crates/sim/src/wallets/tests/reuses.rs`.

@@ -47,6 +47,8 @@ pub(crate) struct Notes {
     pub added: BTreeMap<Address, u64>,
     /// For an address that was replaced: each snapshot with a sweep back to it, with its sender and the next sweep away.
     pub reuses: BTreeMap<Address, BTreeMap<u64, (Address, Option<u64>)>>,
+    /// The accounts that the partner was seen to pay from, and that the wallet did not list then.
+    pub partners: BTreeSet<Address>,
     pub skimmed: BTreeMap<Address, Skimmed>,
     /// History that is gone may have been stepped over, and a withdrawal's number with it.
     pub has_skipped: bool,
@@ -64,7 +66,7 @@ pub(crate) struct Skimmed {
 impl Notes {
     /// That release read on any member's word, and took the first sweep that it saw from a former
     /// address for the first.
-    pub fn of_older_release(
+    fn of_older_release(
         bookmarks: &BTreeMap<Address, Bookmark>,
         lineages: &BTreeMap<Address, Lineage>,
     ) -> Self {
@@ -104,10 +106,36 @@ impl Memory {
         Self { head, bookmarks, gone_until_ms, payouts, lineages, told_early, rechecked, notes }
     }
 
+    /// The accounts that the partner was seen to pay from, and that were not listed then.
+    pub fn partners_accounts(&self) -> impl Iterator<Item = &Address> {
+        self.notes.partners.iter()
+    }
+
     /// Whether it is known as the former of another address, or was swept to one.
     pub fn is_linked(&self, address: &Address) -> bool {
         let formers = self.lineages.values().map(|it| &it.formers);
         formers.chain(self.notes.swept_in.values()).any(|all| all.contains(address))
+    }
+
+    /// Release 0.6.0 noted no sweep back to an address that was swept away. If its memory shows one,
+    /// the feeds of all swept addresses are read again, as it has only the first sweep between any two.
+    pub(crate) fn of_older_release(mut self) -> Self {
+        let is_reused = |address: &Address, lineage: &Lineage| {
+            let mut sweeps_in = self.lineages.values().filter_map(|it| it.moved_to.get(address));
+            lineage.moved_to.values().min().is_some_and(|left| sweeps_in.any(|back| back >= left))
+        };
+        let shows_reuse = self.lineages.iter().any(|it| is_reused(it.0, it.1));
+        for (address, lineage) in &mut self.lineages {
+            if let Some(bookmark) = self.bookmarks.get_mut(address)
+                && shows_reuse
+                && !lineage.moved_to.is_empty()
+            {
+                let read = bookmark.cursor.take().as_deref().and_then(read_through);
+                bookmark.known_through = bookmark.known_through.max(read.unwrap_or(0));
+                (lineage.was_swept, lineage.lenders, lineage.tally) = Default::default();
+            }
+        }
+        Self { notes: Notes::of_older_release(&self.bookmarks, &self.lineages), ..self }
     }
 
     /// Makes an older release's memory that of a new cache. Every feed is read again, and what the
@@ -253,5 +281,26 @@ impl Payouts {
             || record.snapshot.unwrap_or(1) <= self.final_through
             || mutant("wallet-calls-withdrawals-final");
         record.is_withdrawn().then_some(Payout { number: record.withdrawal, is_final })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn the_last_releases_feeds_are_read_again_only_after_a_sweep_back() {
+        let [a, b] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let mut memory = Memory::new(HeadId([1; 32]));
+        for (from, to, snapshot) in [(a, b, 10), (b, a, 20)] {
+            assert_eq!(memory.clone().of_older_release().bookmarks, memory.bookmarks);
+            memory.bookmarks.entry(from).or_default().cursor = Some("31".into());
+            memory.lineages.entry(from).or_default().moved_to.insert(to, snapshot);
+        }
+        for bookmark in memory.of_older_release().bookmarks.into_values() {
+            assert_eq!((bookmark.cursor, bookmark.known_through), (None, 30));
+        }
     }
 }

@@ -1,10 +1,8 @@
 //! Callers store cursors, and may come back with one in the next head, where it would skip much. So
 //! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
 
-use std::collections::BTreeSet;
-
 use headwater_client::api::{ApiError, ErrorCode, HeadMark};
-use headwater_format::{Address, HeadId, hash_of};
+use headwater_format::HeadId;
 use headwater_store::Cursor;
 use headwater_wallet_engine::{IdHash, Place};
 
@@ -15,7 +13,7 @@ pub fn of_other_head() -> ApiError {
     )
 }
 
-fn unreadable() -> ApiError {
+pub fn unreadable() -> ApiError {
     ApiError::new(ErrorCode::BadRequest, "`from`: give a snapshot number, or an earlier `next`")
 }
 
@@ -32,44 +30,6 @@ pub fn read_incoming(text: &str, head: HeadId) -> Result<Cursor, ApiError> {
     let (mark, plain) = HeadMark::take_off_cursor(text);
     let cursor = plain.parse().map_err(|_| unreadable())?;
     check_mark(mark, head).map(|()| cursor)
-}
-
-/// What a reader has gone past while former addresses were left out of the feed. Its cursors carry
-/// this, as a late sweep brings those addresses' payments in behind them.
-pub struct Lack {
-    since: u64,
-    addresses: String,
-}
-
-impl Lack {
-    /// Splits a cursor into its place and this.
-    pub fn take_off(text: &str) -> Result<(&str, Option<Self>), ApiError> {
-        let Some((place, lack)) = text.split_once('-') else { return Ok((text, None)) };
-        let (since, addresses) = lack.split_once('-').ok_or_else(unreadable)?;
-        let since = since.parse().map_err(|_| unreadable())?;
-        Ok((place, Some(Self { since, addresses: addresses.into() })))
-    }
-
-    /// The ending for the cursors of a page that starts at `from`.
-    pub fn carry_on(
-        had: Option<Self>,
-        from: Cursor,
-        left_out: &[Address],
-    ) -> Result<String, ApiError> {
-        let set: BTreeSet<_> = left_out.iter().collect();
-        let addresses = &hash_of("left out", &set).to_string()[..16];
-        match had {
-            Some(Self { since, addresses: other }) if other != addresses => {
-                let message = format!(
-                    "that cursor went past a former address that was left out of the feed: read \
-                     again with from={since}, and credit each `entry` only once"
-                );
-                Err(ApiError::new(ErrorCode::Conflict, message))
-            }
-            _ if left_out.is_empty() => Ok(String::new()),
-            had => Ok(format!("-{}-{addresses}", had.map_or(from.snapshot, |it| it.since))),
-        }
-    }
 }
 
 /// A snapshot, the first hash in it, and the mark.

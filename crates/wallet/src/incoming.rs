@@ -1,10 +1,14 @@
 //! An account's one feed of new money, for both the route and the webhook. It is made from proven
 //! rounds alone, and the wallet stores none of it.
 
+mod coverage;
 mod item;
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Relaxed, SeqCst},
+};
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Node;
 use crate::cursors::of_other_head;
 use crate::state::ServiceState;
+pub use coverage::Coverage;
 pub use item::Incoming;
 
 /// A member that hides a payment from a waiting reader delays it by this much.
@@ -39,6 +44,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Account {
     pub address: Address,
     pub formers: Vec<Address>,
+    /// The partner's address for this account, if this wallet does not list it. The sweep to it may be
+    /// in history that is gone.
+    pub at_partner: OnceLock<Address>,
     since: u64,
     former_since: u64,
     /// Through this snapshot, the engine knows of every sweep from `address`.
@@ -51,7 +59,8 @@ impl Account {
     pub fn new(&Signer { address, ref formers, since, former_since, .. }: &Signer) -> Self {
         let (formers, second_opinions) =
             (formers.clone().unwrap_or_default(), (Instant::now(), 0).into());
-        Self { address, formers, since, former_since, checked_through: 0.into(), second_opinions }
+        let (at_partner, checked_through) = Default::default();
+        Self { address, formers, at_partner, since, former_since, checked_through, second_opinions }
     }
 }
 
@@ -143,7 +152,12 @@ impl<'a> Feed<'a> {
                 (!is_read).then(|| it.want_all_read());
                 (it.move_of(index), is_read)
             });
-            match look.await.context("stopping")? {
+            let (moved, is_read) = look.await.context("stopping")?;
+            let has_asked = !self.service.awaits_partner.load(SeqCst);
+            if let (None, Some(other)) = (&moved, self.account.at_partner.get()) {
+                bail!("the partner has {other} for this account: give this wallet the new key");
+            }
+            match (moved, is_read && has_asked) {
                 (Some(Move { from, to }), _) => {
                     bail!("{from} was swept to {to}: give this wallet the new key")
                 }

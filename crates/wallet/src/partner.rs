@@ -2,6 +2,7 @@
 //! costs only a sweep.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -85,7 +86,7 @@ async fn status_of(partner: &RemoteWallet, head: HeadId) -> Result<Status> {
 /// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
 pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> {
     let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
-    let (mut complaint, mut unlisted, mut idle) = (String::new(), None, Idle::default());
+    let (mut complaint, mut unlisted, mut idle) = (String::new(), BTreeSet::new(), Idle::default());
     loop {
         sleep(INTERVAL).await;
         let (standing, is_settled) =
@@ -97,10 +98,15 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
         };
         let partner = service.partner()?;
         let status = status_of(&partner, service.core.members.head).await;
-        for Account { address, webhook_cursor, former_cursors } in
-            status.iter().filter(|it| it.has_turn()).flat_map(|it| it.accounts.values())
+        for (name, Account { address, webhook_cursor, former_cursors }) in
+            status.iter().filter(|it| it.has_turn()).flat_map(|it| &it.accounts)
         {
-            if !listed.contains(address) && unlisted.replace(*address).is_none() {
+            if !listed.contains(address) && unlisted.insert(*address) {
+                let address = *address;
+                service.accounts.get(name).inspect(|it| _ = it.at_partner.set(address));
+                service.core.inspect(move |it| it.note_partners_account(address)).await?;
+                // It is answered after the next poll, so no restart that the log leads to forgets this.
+                service.core.inspect(|_| ()).await?;
                 error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
             }
             webhook_cursor.iter().for_each(|it| service.delivered.set(*address, it.clone()));
@@ -108,6 +114,7 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
                 .iter()
                 .for_each(|(former, it)| service.delivered.set(*former, it.clone()));
         }
+        service.awaits_partner.store(false, SeqCst);
         let paying = status.and_then(|status| {
             // No memo tells of the ids that fail then, so each wallet ends its own.
             ensure!(!is_settled, "the head has settled");
@@ -123,7 +130,7 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
                 }
                 (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
             }
-            Err(why) if Instant::now() >= due && unlisted.is_none() => {
+            Err(why) if Instant::now() >= due && unlisted.is_empty() => {
                 warn!(why = format!("{why:#}"), "taking over, as the partner is not paying");
                 service.core.tell(Event::TakeOver).await;
                 // Two that reach the head but not each other would take turns for ever.

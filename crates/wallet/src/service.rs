@@ -62,6 +62,14 @@ impl Service {
                  under [accounts], or into the `former` of the account that takes its place"
             );
         }
+        if let Some(account) =
+            contents.memory.partners_accounts().find(|it| !addresses.contains(it))
+        {
+            bail!(
+                "the partner has paid from {account}, whose ids could be paid again: list it as the \
+                 partner does. If that was not this wallet's partner, start with a new journal"
+            );
+        }
         let keeper = Box::new(move |wallet: &mut Wallet, effects: &Effects| {
             journal.append(&effects.tasks)?;
             if journal.is_full() {
@@ -88,7 +96,9 @@ impl Service {
         let (has_partner, has_webhook) =
             (remotes.borrow().partner.is_some(), remotes.borrow().webhook.is_some());
         let serving = async |core| {
-            let service = Arc::new(ServiceState { core, accounts, damage, delivered });
+            let awaits_partner = has_partner.into();
+            let service =
+                Arc::new(ServiceState { core, accounts, damage, delivered, awaits_partner });
             let router = router(server.access(), service.clone());
             let background = async {
                 let standing_by =

@@ -1,6 +1,7 @@
 //! What the service's routes and background tasks share.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 
 use headwater_format::Address;
 
@@ -16,6 +17,8 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
+    /// Until the partner has been asked once, which may know of a newer key.
+    pub awaits_partner: AtomicBool,
 }
 
 impl ServiceState {

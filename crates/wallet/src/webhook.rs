@@ -22,7 +22,7 @@ use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use crate::incoming::{Feed, Incoming};
+use crate::incoming::{Coverage, Feed, Incoming};
 use crate::questions::api_error;
 use crate::report::LONG_READ;
 use crate::state::ServiceState;
@@ -60,7 +60,6 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             continue;
         }
         let Some(feed) = reading.check(Feed::of(service, name).await).await else { continue };
-        let addresses = || feed.sources.iter().map(|it| it.0);
         let open = feed.sources.iter().map(|&(address, last)| (delivered.place(address), last));
         let from = open.filter(|(place, last)| place.snapshot <= *last).map(|it| it.0).min()?;
         let page = feed.read(from, MAX_LIMIT, FEED_WAIT).await;
@@ -75,7 +74,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             let Some(until_ms) = reading.check(members.ask(date).await).await else { continue };
             let (present, kept) = (service.accounts[name].address, Cursor::start_of(first));
             if delivered.place(present) < kept && feed.is_newer_than(first).await? {
-                delivered.advance([present].into_iter(), kept);
+                delivered.advance(&[(present, u64::MAX)], kept);
                 continue;
             }
             error!(
@@ -85,7 +84,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             let account = (name, present);
             post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
                 .await?;
-            delivered.advance(addresses(), kept);
+            delivered.advance(&feed.sources, kept);
             continue;
         }
         let Some(page) = reading.check(page).await else { continue };
@@ -102,13 +101,17 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         if !is_paying().await? {
             continue;
         }
-        for payment in page.payments {
+        // As for a reader from the start, since each address has a place of its own here.
+        let coverage = Coverage::carry_on(None, Cursor::default(), &feed.sources, &feed.left_out);
+        let ending = coverage.expect("nothing is behind the start").to_string();
+        for mut payment in page.payments {
+            payment.cursor += &ending;
             if payment.at >= delivered.place(payment.address) {
                 post(service, &payment).await?;
             }
-            delivered.advance(addresses(), payment.at.after());
+            delivered.advance(&feed.sources, payment.at.after());
         }
-        delivered.advance(addresses(), page.next);
+        delivered.advance(&feed.sources, page.next);
     }
 }
 

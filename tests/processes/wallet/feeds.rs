@@ -21,10 +21,10 @@ use super::lies::{firm_with_liar, newest, pay};
 use crate::support::*;
 
 /// Receives the firm's webhook.
-struct Shop(Arc<Mutex<Vec<Value>>>);
+pub struct Shop(Arc<Mutex<Vec<Value>>>);
 
 impl Shop {
-    async fn of(firm: &mut Firm) -> Self {
+    pub async fn of(firm: &mut Firm) -> Self {
         let posts = Arc::new(Mutex::new(Vec::new()));
         let seen = posts.clone();
         let receive = async move |Json(body): Json<Value>| seen.lock().unwrap().push(body);
@@ -37,7 +37,7 @@ impl Shop {
     }
 
     /// The posts so far, once one has this reference.
-    async fn until(&self, reference: &str) -> Vec<Value> {
+    pub async fn until(&self, reference: &str) -> Vec<Value> {
         let probe = || async {
             let posts = self.0.lock().unwrap().clone();
             ensure!(posts.iter().any(|it| it["data"]["reference"] == reference), "{posts:?}");
@@ -47,18 +47,18 @@ impl Shop {
     }
 }
 
-async fn pay_in(firm: &Firm, to: Address, reference: &str) -> u64 {
+pub async fn pay_in(firm: &Firm, to: Address, reference: &str) -> u64 {
     let output = Output { reference: reference.into(), ..Output::new(7, to) };
     firm.net.pay(member(1), output).await.unwrap()
 }
 
 /// Each item's reference, or else its kind.
-fn names<'a>(items: impl IntoIterator<Item = &'a Value>) -> Vec<&'a str> {
+pub fn names<'a>(items: impl IntoIterator<Item = &'a Value>) -> Vec<&'a str> {
     items.into_iter().map(|it| it["reference"].as_str().unwrap_or(text(&it["kind"]))).collect()
 }
 
 /// In small pages. It moves the cursor on.
-async fn listed(wallet: &Service, cursor: &mut String) -> Vec<Value> {
+pub async fn listed(wallet: &Service, cursor: &mut String) -> Vec<Value> {
     let mut all = Vec::new();
     loop {
         let path = format!("/v1/incoming?limit=2&from={cursor}");

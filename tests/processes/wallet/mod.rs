@@ -11,6 +11,7 @@ mod incoming;
 mod journals;
 mod keys;
 mod known_issues;
+mod late_keys;
 mod liar;
 mod lies;
 mod partners;

@@ -16,7 +16,6 @@ use headwater_format::{Address, Output, TransferId, decode, encode};
 use headwater_mutants::mutant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use crate::memory::Notes;
 use crate::{Ending, IdHash, Memory, Record, short_hash};
 use sums::{Bucket, Sums};
 
@@ -279,8 +278,11 @@ impl<R: Rows> Cache<R> {
         let notes = self.get(NOTES_KEY)?.as_deref().map(parse).transpose()?;
         let newer = self.get(LINEAGES_KEY)?.as_deref().map(parse).transpose()?;
         let (lineages, told_early, rechecked) = newer.unwrap_or_default();
-        let notes = notes.unwrap_or_else(|| Notes::of_older_release(&memory.bookmarks, &lineages));
-        Ok(Some(Memory { lineages, told_early, rechecked, notes, ..memory }))
+        let memory = Memory { lineages, told_early, rechecked, ..memory };
+        Ok(Some(match notes {
+            Some(notes) => Memory { notes, ..memory },
+            None => memory.of_older_release(),
+        }))
     }
 
     /// Whether no release after 0.6.0 has written it.

@@ -69,6 +69,12 @@ impl<R: Rows> Engine<R> {
         for (index, (_, coins)) in listings.iter().enumerate().filter(|_| is_intact) {
             self.tally(index).awaited.extend(coins.iter().map(|coin| (coin.id, coin.amount)));
         }
+        // The journal is now as good as one that had read that far before those keys were added.
+        for (address, read) in &mut self.memory.notes.added {
+            if self.memory.bookmarks.get(address).is_some_and(|it| it.cursor.is_none()) {
+                *read = snapshot.max(*read);
+            }
+        }
         for bookmark in self.memory.bookmarks.values_mut() {
             if bookmark.held.take().is_some() {
                 bookmark.known_through = bookmark.known_through.max(snapshot);

@@ -218,6 +218,14 @@ impl<R: Rows> Engine<R> {
         })
     }
 
+    /// For one that the wallet does not list. The next poll makes it durable.
+    pub fn note_partners_account(&mut self, address: Address) {
+        if self.memory.notes.partners.len() < MAX_FORMERS {
+            self.memory.notes.partners.insert(address);
+            self.save_due_ms = 0;
+        }
+    }
+
     /// A sweep from a signer's address to one that the wallet does not list, as far as it has read.
     pub fn move_of(&self, signer: usize) -> Option<Move> {
         let from = self.signers[signer].address;

@@ -14,8 +14,7 @@ use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, unreadable};
-use crate::cursors::Lack;
-use crate::incoming::{Feed, Incoming};
+use crate::incoming::{Coverage, Feed, Incoming};
 use crate::questions::api_error;
 use crate::report::{LONG_READ, PaymentJson};
 use crate::state::ServiceState;
@@ -117,7 +116,7 @@ async fn list_incoming(
     let (name, _) = service.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
-    let (from, lack) = query.from.as_deref().map(Lack::take_off).transpose()?.unzip();
+    let (from, had) = query.from.as_deref().map(Coverage::take_off).transpose()?.unzip();
     let from = match from {
         None => Default::default(),
         Some(FROM_NOW) => {
@@ -127,8 +126,11 @@ async fn list_incoming(
         Some(cursor) => cursors::read_incoming(cursor, members.head)?,
     };
     let feed = Feed::of(&service, name).await.map_err(no_feed)?;
-    let ending = Lack::carry_on(lack.flatten(), from, &feed.left_out)?;
+    let coverage = Coverage::carry_on(had.flatten(), from, &feed.sources, &feed.left_out);
+    // It reads first, as a wallet that has a replaced key must send no reader back.
+    let wait = if coverage.is_ok() { wait } else { Duration::ZERO };
     let mut page = feed.read(from, limit, wait).await.map_err(no_feed)?;
+    let ending = coverage?.to_string();
     if page.is_far_behind && page.payments.is_empty() {
         return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
     }

@@ -95,8 +95,14 @@ impl Delivered {
         plain.and_then(|it| it.parse().ok()).unwrap_or_default()
     }
 
-    pub(super) fn advance(&self, addresses: impl Iterator<Item = Address>, to: Cursor) {
-        addresses.filter(|it| self.place(*it) < to).for_each(|it| self.set(it, to.to_string()));
+    /// No address goes past its last snapshot in the feed, which a later sweep may move.
+    pub(super) fn advance(&self, sources: &[(Address, u64)], to: Cursor) {
+        for &(address, last) in sources {
+            let to = to.min(Cursor::start_of(last.saturating_add(1)));
+            if self.place(address) < to {
+                self.set(address, to.to_string());
+            }
+        }
     }
 
     fn all(&self) -> MutexGuard<'_, Cursors> {

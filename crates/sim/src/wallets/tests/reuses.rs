@@ -117,6 +117,27 @@ fn no_ending_is_told_that_the_next_key_would_not_believe() {
 }
 
 mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a reused address's feed ends at another's sweep")]
+    fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() {
+        let story = || -> Verdict<bool> {
+            let mut world = World::with_balances([0, 100])?;
+            world.move_side_to(2)?;
+            let second = world.move_side_to(SIDE)?;
+            world.deposit(Entry { amount: 1, address: second.address });
+            world.wait(1)?;
+            let first = world.replace_side_key(3);
+            world.sweep_to_side(&second)?;
+            world.sweep_to_side(&first)?;
+            let moved_on = world.head.saved();
+            world.serve_side_anew(&[&first, &second])?;
+            Ok(world.former_ends()[0] == Some(moved_on))
+        };
+        assert!(story().unwrap(), "known issue: a reused address's feed ends at another's sweep");
+    }
+
     #[test]
     #[should_panic(expected = "known issue: no ending is written at a swept address")]
     fn an_order_fails_although_only_a_swept_address_has_money() {

@@ -1,0 +1,17 @@
+# A wallet kept an old key, and the sweep's history was gone
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A standby was down during a change of key, and for longer than `keep_days`. It then served the old address's feed, with a thief's payment and without the customers'. After a restart with its partner down, it took over, and paid an id again.
+
+**Cause.** Only the sweep stopped the feed. The wallet had seen its partner's new address, but kept that only in memory, and used it only to stay a standby.
+
+**Fix.** The journal keeps that address, and the wallet does not start until it lists it. The account's feed is refused, and after a start every feed waits until the partner has been asked once.
+
+**Still open.** A wallet that never sees its partner pay cannot know. Its entries were spent in the gap, but so are they when a partner pays with the same key. Refusing every feed after a gap would stop those wallets for good. It is a known issue.
+
+**Cost.** A wallet that was pointed at the wrong partner, in the same head, needs a new journal. The first read of a feed waits for up to 1.25 s more.
+
+**A key that is added after a long stop.** The same tester found that its `since` counted only as far as the journal had read. It now counts as far as the wallet's unspent entries vouch for.
+
+**Tests.** `tests/processes/wallet/late_keys.rs`, with the known issue.
