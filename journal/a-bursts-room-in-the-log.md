@@ -21,3 +21,6 @@ In each of them a single parcel took 54,000 to 67,000 bytes: the soak's clients 
 the log then began within a segment of its certified checkpoint or the one before, and was back under 50,000 bytes at the next checkpoint.
 
 Nothing is kept too long. The largest log was 145,833 bytes, of a limit of 262,144. Seed 1 draws no such chain today. A change that shifts its draws may give it one, and the soak then fails with no fault in the product.
+
+The store's `recycling` test fails too if a segment has 8 bytes less room. The checkpoint's last round then lies in the segment that is being written, which is cut alone a little later.
+The log keeps as many free segments as its last cut freed, so it deletes the others and reuses few. That costs speed, and neither data nor room, so it was left.
