@@ -1,20 +1,26 @@
-# A member stayed halted after its disk worked again
+# A member stays halted after its disk works again
 
 **Found by** a model tester, reading the docs, which admitted it.
 
-**Cause.** After a failed write or sync nobody knows what the log holds. Only a start finds that out, and only an operator made one.
+**Cause.** After a failed write or sync nobody knows what the log holds. Only a start finds that out, and only an operator makes one.
 
-**Fix.** The node tests its disk and its configuration, and then runs its program again in the same process. The decisions that the log lacks go along in the environment, and are logged first:
-a postponement, an order to end, the countdown, a doubt, a header that it owes, and a certificate that is ahead.
-A node that is closing, replaced or alarmed will never sign again, so it stays up and guards.
-A model tester then showed that such a restart ousted a replacement on another machine, as the later start wins. It now counts as started 1 ms after the process before it. Only that tester's script shows this.
+**Tried, and undone.** The node tested its disk and its configuration, and then ran its program again in the same process, handing on the decisions that its log lacked.
+A model tester then showed five new bugs on real processes. A halted node still guards, so each is worse than the restart that it saved.
 
-| Option | Verdict |
+| What the restart did | Why |
+|---|---|
+| It ousted a replacement on another machine. | The later start wins. This one alone was mended. |
+| It forgot the best certificate, and did not contest. Or it set a sound log aside, with a `pending` transfer. | The test passed on a bare mount point, and on a disk that took writes and failed reads. |
+| The node died at the next broken connection. | A failed `exec` leaves SIGPIPE fatal. |
+| The node exited. | Its configuration had an edit that was waiting for a planned restart. |
+| A group forgot its postponement, and closed. | All three logs had failed, and a group handed on nothing. |
+
+No test of the disk can promise that the start which follows it will find what the running process knows.
+
+| Other option | Verdict |
 |---|---|
 | Write the waiting records again, to a new segment | With a failed log the member reloads its state without them, so they may no longer follow on. |
 | Exit, and leave it to a supervisor | With none, nobody would contest. |
-| Open the store again inside the process | Every thread that has the old one must first be ended, also those that wait for the disk. |
+| Open the store again inside the process | It would keep what the process knows. Every thread that has the old store must first be ended, also those that wait for the disk. Not built. |
 
-**Cost.** Clients' connections drop, as at any restart. A disk that passes the test and still fails the log causes restarts, at waits that double up to about 10 minutes.
-
-**Test.** `a_member_whose_log_has_failed_signs_again_once_the_disk_works`, in `tests/processes`. It replaces the simulator's, which was expected to fail, as the simulator has no such shell.
+**Test.** `a_member_whose_log_has_failed_signs_again_once_the_disk_works`, in the simulator, expected to fail.

@@ -5,11 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use headwater_client::api::{CloseHold, Condition, Status};
+use headwater_client::api::Condition;
 use headwater_devnet::{Process, wait_for};
 use headwater_files::KIT_FILE;
 use headwater_format::encode;
-use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
 use crate::support::*;
 
@@ -123,41 +122,4 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
         net.send(0, 1, 2).await;
         wait_for_history(&net, 0, |history| !history.may_have_lost_records).await;
     }
-}
-
-#[tokio::test]
-async fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() {
-    let (net, _) = stopped_pair().await;
-    // A limit on the size of files then fails the node's writes, but kills nothing and spares its output.
-    let script = r#"trap '' XFSZ; exec "$0" node "$1" > >(cat) 2>&1"#;
-    let config = net.folder(member(0)).join("node.toml");
-    let arguments = vec!["-c".into(), script.into(), BINARY.into(), config.into()];
-    let node = Process::new(Path::new("bash"), arguments, net.root().join("log"));
-    node.start().unwrap();
-    net.member(member(1)).start().unwrap();
-    let client = net.client(member(0)).unwrap();
-    let await_status = async |is_wanted: fn(&Status) -> bool| {
-        let probe = || async {
-            let status = client.status().await?.member;
-            anyhow::ensure!(is_wanted(&status), "its status is {status:?}");
-            Ok(())
-        };
-        wait_for(Some(&node), probe).await.unwrap();
-    };
-    let limit_files = |current| {
-        let pid = Pid::from_raw(node.pid().unwrap() as i32);
-        prlimit(pid, Resource::Fsize, Rlimit { current, ..getrlimit(Resource::Fsize) }).unwrap();
-    };
-    await_status(|it| it.condition == Condition::Saving).await;
-
-    limit_files(Some(0));
-    client.postpone(1_000_000).await.unwrap();
-    await_status(|it| it.halted.is_some()).await;
-    limit_files(getrlimit(Resource::Fsize).current);
-    await_status(|it| it.condition == Condition::Saving).await;
-    net.send(0, 1, 5).await;
-    // The order has outlasted that restart, and is now in the log.
-    node.kill();
-    node.start().unwrap();
-    await_status(|it| it.close_held_by == Some(CloseHold::Postponed)).await;
 }

@@ -41,14 +41,6 @@ impl Core {
         }
     }
 
-    /// As [`Member::for_restart`]. A group's decisions are in its other nodes' logs.
-    pub fn for_restart(&self) -> Option<Vec<headwater_store::Record>> {
-        match self {
-            Self::Lone(member) => member.for_restart(),
-            Self::Grouped(replica) => replica.wants_restart().then(Vec::new),
-        }
-    }
-
     /// Whether stopping now would cost its group an election.
     pub fn is_needed(&self) -> bool {
         matches!(self, Self::Grouped(replica) if replica.is_needed())

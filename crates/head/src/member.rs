@@ -3,7 +3,7 @@
 //! This module routes events, runs the stages in order, and makes the changes that touch both.
 //! Every decision of substance is some module's.
 
-use headwater_store::{Record, Summary};
+use headwater_store::Summary;
 
 use self::follower::Follower;
 pub use self::grouped::{GroupLog, GroupNews, Logged, Outlook, Tip};
@@ -109,19 +109,6 @@ impl Member {
     /// Another process has taken this member's place, so this one must make no more links.
     pub fn is_fenced(&self) -> bool {
         self.keeper.life.is_fenced()
-    }
-
-    /// If only a restart keeps this member from signing once its disk works: what the next process
-    /// must know, and the log lacks. One that is closing never signs again, and is left to guard.
-    pub fn for_restart(&self) -> Option<Vec<Record>> {
-        let Keeper { life, out, .. } = &self.keeper;
-        let is_for_good = || life.is_closing() || life.is_fenced() || life.alarm().is_some();
-        (out.has_log_failed() && !is_for_good()).then(|| out.unlogged_decisions())
-    }
-
-    /// For the process that follows, whose summary has taken in these records.
-    pub fn log_again(&mut self, records: Vec<Record>) {
-        records.into_iter().for_each(|record| _ = self.keeper.out.append(record));
     }
 
     fn report(&self) -> Report<'_> {

@@ -2,10 +2,8 @@
 //!
 //! Invariant: no more records are durable than were appended.
 
-use std::mem::discriminant;
-
 use headwater_format::Answer;
-use headwater_store::{Record, Vouched};
+use headwater_store::Record;
 
 use crate::config::Now;
 use crate::interface::Effect;
@@ -27,8 +25,6 @@ pub(crate) struct Outbox {
     appended: LogPosition,
     durable: LogPosition,
     has_log_failed: bool,
-    /// Those that are not durable, and only the newest of each kind.
-    decisions: Vec<(LogPosition, Record)>,
     /// While records wait for this node's disk: the looks that found none synced, and the last one.
     unsynced_looks: Option<(u32, u64)>,
     /// Counts changes of role. Each job carries it.
@@ -46,7 +42,6 @@ impl Outbox {
             appended,
             durable,
             has_log_failed: false,
-            decisions: Vec::new(),
             unsynced_looks: None,
             era: 0,
             rules: Rules::default(),
@@ -100,10 +95,6 @@ impl Outbox {
     pub fn append(&mut self, record: Record) -> LogPosition {
         self.appended.0 += 1;
         self.rules.on_append(self.appended, &record);
-        if is_decision(&record) {
-            self.decisions.retain(|(_, it)| discriminant(it) != discriminant(&record));
-            self.decisions.push((self.appended, record.clone()));
-        }
         if !self.has_log_failed {
             self.effects.push(Effect::Append(record));
         }
@@ -114,12 +105,7 @@ impl Outbox {
         if self.durable < LogPosition(records) {
             (self.durable, self.unsynced_looks) = (LogPosition(records), None);
         }
-        self.decisions.retain(|(at, _)| *at > self.durable);
         self.rules.on_durable(self.durable);
-    }
-
-    pub fn unlogged_decisions(&self) -> Vec<Record> {
-        self.decisions.iter().map(|(_, record)| record.clone()).collect()
     }
 
     pub fn on_log_failed(&mut self) {
@@ -211,11 +197,4 @@ impl Outbox {
     pub fn check_invariants(&self) {
         assert!(self.durable <= self.appended, "only appended records become durable");
     }
-}
-
-/// Whether it bears on a close, and holds whatever else the log has lost.
-fn is_decision(record: &Record) -> bool {
-    use Record::{Best, Ending, Postponed, Publish, Stall};
-    matches!(record, Best(_) | Ending | Postponed(_) | Publish(_) | Stall(_))
-        || matches!(record, Record::Vouched(Vouched::NotYet | Vouched::NotByPeers))
 }

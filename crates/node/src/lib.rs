@@ -14,7 +14,6 @@ mod link;
 mod node;
 mod origin;
 mod payout;
-mod restart;
 mod second_look;
 mod storage;
 mod threads;

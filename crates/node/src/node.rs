@@ -27,7 +27,7 @@ use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::second_look::Folder;
 use crate::threads::{Pools, Threads};
-use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, restart, storage, tower};
+use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
@@ -117,8 +117,7 @@ async fn start(
     let ledger = ledger.expecting(least);
 
     let now = clock::now();
-    let incarnation =
-        Incarnation::new(head, restart::started_ms(now.wall_ms), rand::random(), &head_key);
+    let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
     let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
@@ -138,9 +137,7 @@ async fn start(
     let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
-            let mut member = Member::new(core_config, stored.summary, now);
-            member.log_again(stored.unlogged);
-            (Core::Lone(Box::new(member)), None)
+            (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
         }
         Some((group, listener)) => {
             let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
@@ -153,7 +150,6 @@ async fn start(
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
-    let own_db = stored.failure.is_none().then(|| stored.db.clone());
     if let Some(why) = stored.failure {
         core.handle(now, headwater_group::Event::Member(Event::LogFailed(why)));
     }
@@ -208,10 +204,7 @@ async fn start(
     Ok(async move {
         let _links_in_group = links_in_group;
         let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-        tokio::select! {
-            failed = restart::drive(&mut driver, own_db, &path, incarnation.started_ms) => failed?,
-            _ = stop => {}
-        }
+        driver.run_while(stop).await?;
 
         info!("stopping");
         driver.begin_stopping();

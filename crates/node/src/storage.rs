@@ -18,7 +18,7 @@ use headwater_store::{
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
-use crate::{Config, history, origin, restart, tower};
+use crate::{Config, history, origin, tower};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -36,8 +36,6 @@ pub struct Stored {
     pub summary: Summary,
     /// Why the store is an empty stand-in.
     pub failure: Option<String>,
-    /// What an earlier process could not log. The summary has it already.
-    pub unlogged: Vec<Record>,
 }
 
 /// A broken disk is no error: the member must still guard its money, with the best certificate of
@@ -74,8 +72,6 @@ pub fn open(
             origin::adopt(&config.data);
         }
     }
-    let unlogged = restart::inherited().2;
-    unlogged.iter().for_each(|record| summary.apply(record));
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
@@ -89,7 +85,6 @@ pub fn open(
         db,
         summary,
         failure,
-        unlogged,
     })
 }
 

@@ -16,7 +16,6 @@ mod layout;
 mod log;
 mod movement;
 mod payments;
-mod probe;
 mod record;
 mod recover;
 mod rest;
@@ -76,8 +75,10 @@ impl StoreConfig {
         if free_bytes >= self.reserved_bytes() {
             return Ok(());
         }
-        let text =
-            format!("the disk is nearly full, with {} MiB left: make room", free_bytes >> 20);
+        let text = format!(
+            "the disk is nearly full, with {} MiB left: make room, and start the node again",
+            free_bytes >> 20
+        );
         Err(std::io::Error::new(std::io::ErrorKind::StorageFull, text))
     }
 

@@ -175,10 +175,6 @@ impl Replica {
         self.member.is_fenced()
     }
 
-    pub fn wants_restart(&self) -> bool {
-        self.member.for_restart().is_some()
-    }
-
     fn poll_member(&mut self) {
         self.tell(GroupNews::HandingOver(self.is_handing_over()));
         let effects = self.member.poll(self.now);

@@ -94,3 +94,22 @@ fn a_member_signs_again_once_its_upkeep_or_its_checkpoint_can_be_written() -> Ve
     }
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() {
+        let script = || {
+            let mut world = funded()?;
+            world.run_blocks(2)?;
+            world.nodes[0].disk.fail_next_sync();
+            world.reply_to(0, headwater_head::Request::Postpone { blocks: 1 })?;
+            assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("its log")));
+            world.run_us(60_000_000)?;
+            Verdict::Ok(world.status_of(0)?.halted)
+        };
+        assert!(script().unwrap().is_none(), "known issue: it needs a restart");
+    }
+}
