@@ -4,7 +4,7 @@
 
 **Cause.** A round in which only some seals have version 1 got a version 1 header under 0.5.0, and a version 2 one under 0.6.0.
 
-**Fix.** The round itself cannot show which release its peers signed it under, but their signatures can. A member that has all of them first runs such a round in version 1.
+**Partial fix.** The round itself cannot show which release its peers signed it under, but their signatures can. A member that has all of them first runs such a round in version 1.
 It logs that only if every signature fits, and otherwise loads its state again and takes version 2. A process tries this once, and only in a head that is still in version 1.
 
 | Option | Verdict |
@@ -16,4 +16,8 @@ It logs that only if every signature fits, and otherwise loads its state again a
 
 **Test.** `a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5`. It replaces one of that name which was expected to fail, and which gave the member no signatures.
 
-**Still open.** Two members have yet to run the round, and a third ran it under 0.5.0. The head closes, and nothing saved is lost.
+**Still open.** A second model tester showed that the first one's case still closes the head. Our test had put the signatures in the peers' greetings.
+But an upgrade restarts the peers, and a new process signs again only once it has caught up, so the member has run the round by then.
+Waiting for them was not built. Members that all have yet to run the round would wait for each other, so it needs a time limit, which a slow peer would miss.
+It also stays open if two members have yet to run the round, and a third ran it under 0.5.0. Nothing saved is lost in either case.
+`a_member_agrees_with_restarted_peers_that_ran_such_a_round_under_0_5` and `a_member_agrees_with_the_only_peer_that_ran_such_a_round_under_0_5` are expected to fail.

@@ -200,7 +200,7 @@ impl Content {
             word_ms,
             successions,
             pending_after: _,
-            pending_since_doubt: _,
+            pending_since_doubt,
             group: _,
             is_damaged: _,
             repairs: _,
@@ -216,6 +216,8 @@ impl Content {
         records.extend(owed.map(Record::Publish));
         records.extend(marks.map(Record::Marks));
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
+        // After the holds and the doubt, which both change it.
+        records.push(Record::PendingSinceDoubt(pending_since_doubt));
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
@@ -254,6 +256,7 @@ impl Content {
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
+            Record::PendingSinceDoubt(all) => new_if(*all != facts.pending_since_doubt),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
@@ -381,6 +384,19 @@ mod tests {
         assert_eq!(reached, [4, 8, 12]);
         leader.image(follower.reach()).unwrap().iter_mut().for_each(|it| _ = follower.admit(it));
         assert_eq!((follower.reach(), follower.facts()), (leader.reach(), leader.facts()));
+    }
+
+    #[test]
+    fn an_image_says_what_has_become_pending_since_a_doubt() {
+        let pending = |byte| {
+            let chunks = headwater_format::Chunk::pack_up_to(usize::MAX, [&[byte][..]]);
+            Record::Pending { replaces: false, chunks }
+        };
+        let doubt = Record::Vouched(headwater_store::Vouched::NotYet);
+        let [mut old, mut new] = [(); 2].map(|()| Content::new(Summary::default(), 0));
+        [pending(1), doubt, pending(2)].iter_mut().for_each(|record| _ = old.admit(record));
+        old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
+        assert_eq!(new.facts().pending_since_doubt, Some(vec![old.facts().pending[1].hash()]));
     }
 
     #[test]

@@ -67,8 +67,9 @@ pub fn open(
     };
     let (mut log, db, mut summary) = opened.context("`data`")?;
     if failure.is_none() && may_be_copy {
-        summary.vouched = Vouched::NotYet;
-        if log.append(&[Record::Vouched(summary.vouched)]).is_ok() {
+        let doubt = Record::of_a_copy();
+        doubt.iter().for_each(|record| summary.apply(record));
+        if log.append(&doubt).is_ok() {
             origin::adopt(&config.data);
         }
     }

@@ -62,6 +62,15 @@ pub enum Record {
     Word(u64),
     /// The proofs that peers' processes have been replaced. Replaces the last.
     Successions(Vec<u8>),
+    /// Replaces [`Summary::pending_since_doubt`].
+    PendingSinceDoubt(Option<Vec<Hash>>),
+}
+
+impl Record {
+    /// What a folder that may be a copy logs first. Its original may have answered all that it has.
+    pub fn of_a_copy() -> [Self; 2] {
+        [Self::PendingSinceDoubt(Some(Vec::new())), Self::Vouched(Vouched::NotYet)]
+    }
 }
 
 /// An operator's order that the member start no close.
@@ -150,8 +159,8 @@ pub struct Summary {
     /// What the holds showed to be saved when the newest `pending` chunk was logged, if that is known.
     #[borsh(skip)]
     pub pending_after: Option<u64>,
-    /// The `pending` chunks that came after the log was last doubted, until it next saves. No lost
-    /// disk has had them.
+    /// The `pending` chunks that came after the log was doubted, until it next saves or is found to
+    /// be a copy. No lost disk has had them.
     #[borsh(skip)]
     pub pending_since_doubt: Option<Vec<Hash>>,
     /// This start found that records which had been synced are gone.
@@ -222,8 +231,9 @@ impl Summary {
             Record::Postponed(postponed) => self.postponed = *postponed,
             Record::Vouched(doubt @ (Vouched::NotYet | Vouched::NotByPeers)) => {
                 self.vouched = *doubt;
-                self.pending_since_doubt = Some(Vec::new());
+                self.pending_since_doubt.get_or_insert_default();
             }
+            Record::PendingSinceDoubt(hashes) => self.pending_since_doubt.clone_from(hashes),
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

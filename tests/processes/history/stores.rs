@@ -89,8 +89,8 @@ async fn a_stored_transfer_is_found_with_no_peer() {
     assert_eq!(wait_for(None, ask).await.unwrap(), Answer::Saved { snapshot: *snapshot });
 }
 
-#[tokio::test]
-async fn a_head_that_settled_before_the_log_is_rebuilt_from_the_store() {
+/// Returns the number of the snapshot that it settled on, with both nodes stopped.
+async fn settled_before_the_log() -> (Pair, u64) {
     let mut pair = Pair::start(store_in).await;
     let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
     pair.outgrow_the_logs().await;
@@ -105,9 +105,36 @@ async fn a_head_that_settled_before_the_log_is_rebuilt_from_the_store() {
     std::fs::write(at.join("old.json"), serde_json::to_vec(&kit).unwrap()).unwrap();
     let ledger = net.plan().ledger_url();
     run(&at, &format!("exit old.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes"));
-    net.member(member(0)).start().unwrap();
-    let status = net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    assert_eq!(status.saved, old.number());
+    (pair, old.number())
+}
+
+#[tokio::test]
+async fn a_head_that_settled_before_the_log_is_rebuilt_from_the_store() {
+    let (pair, old) = settled_before_the_log().await;
+    pair.net.member(member(0)).start().unwrap();
+    let status = pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_eq!(status.saved, old);
+}
+
+mod known_issues {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: ")]
+    async fn a_node_settles_once_the_store_that_its_final_state_needs_is_back() {
+        let (pair, _) = settled_before_the_log().await;
+        let (net, mount) = (&pair.net, unmount(&pair.net));
+        net.member(member(0)).start().unwrap();
+        net.wait_for_status(member(0), |it| it.halted.is_some()).await;
+        mount();
+        let settled = || net.wait_for_status(member(0), |it| it.condition == Condition::Settled);
+        let needs_restart = tokio::time::timeout(Duration::from_secs(15), settled()).await.is_err();
+        pair.restart();
+        settled().await;
+        assert!(!needs_restart, "known issue: it needs a restart");
+    }
 }
 
 #[tokio::test]

@@ -67,6 +67,15 @@ fn key(member: usize) -> SecretKey {
 /// The member is on an empty disk. Its peers hand back a round in which only its own seal has
 /// version 1, and the `signers` have signed that. Returns whether its first header has version 1.
 fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> bool {
+    runs_in_version_1_if_signed_at(0, signers, is_signed_in_version_1)
+}
+
+/// The signatures come with the greetings if `signed_at` is 0, and otherwise at that poll.
+fn runs_in_version_1_if_signed_at(
+    signed_at: usize,
+    signers: Range<usize>,
+    is_signed_in_version_1: bool,
+) -> bool {
     let manifest = stored().0;
     let (head, members) = (manifest.head_id(), manifest.members.len());
     let parcel = |member| {
@@ -86,6 +95,10 @@ fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> boo
         true => state.execute_in_version_1(parcels, Vec::new(), &[]),
         false => state.execute(parcels, Vec::new(), &[]),
     };
+    let signature = |peer: usize| {
+        let signature = key(peer).sign(Domain::Header, &signed.header.hash());
+        signers.contains(&peer).then_some(Message::Signature { number: 1, signature })
+    };
     let greeting = |peer: usize| {
         let sealed = [ME, peer].map(|member| Message::Parcel {
             member: member as u8,
@@ -93,9 +106,7 @@ fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> boo
             is_bulk: false,
             best: None,
         });
-        let signature = key(peer).sign(Domain::Header, &signed.header.hash());
-        let signature =
-            signers.contains(&peer).then_some(Message::Signature { number: 1, signature });
+        let signature = signature(peer).filter(|_| signed_at == 0);
         let start = [Message::Certificates(vec![first.clone()])].into_iter().chain(sealed);
         start.chain(signature).chain([Message::Synced { in_bulk: 0 }])
     };
@@ -103,12 +114,19 @@ fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> boo
     let ((mut member, db), mut link) = (started_on(manifest, &[]), 0);
     // The first is of the doubt that an empty disk is in.
     let mut records = 1;
-    for _ in 0..20 {
+    let mut links = vec![0; members];
+    for poll in 1..=20 {
         for peer in member.keeper.links.unreachable().collect::<Vec<_>>() {
             link += 1;
+            links[peer] = link;
             let incarnation = Incarnation::new(head, 0, 0, &key(peer));
             member.handle(NOW, Event::LinkUp { link, peer, incarnation });
             greeting(peer).for_each(|message| member.handle(NOW, Event::Message { link, message }));
+        }
+        for peer in (0..members).filter(|&peer| peer != ME && poll == signed_at) {
+            let event =
+                signature(peer).map(|message| Event::Message { link: links[peer], message });
+            event.into_iter().for_each(|event| member.handle(NOW, event));
         }
         for effect in member.poll(NOW) {
             match effect {
@@ -135,6 +153,14 @@ fn and_with_peers_that_ran_it_under_a_later_release() {
 
 mod known_issues {
     use super::*;
+
+    /// An upgrade restarts the peers, and a new process signs again only once it has caught up.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_member_agrees_with_restarted_peers_that_ran_such_a_round_under_0_5() {
+        let agrees = runs_in_version_1_if_signed_at(10, 0..3, true);
+        assert!(agrees, "known issue: the round gets another version");
+    }
 
     /// On fewer signatures, a liar could give two members different versions.
     #[test]

@@ -133,10 +133,12 @@ impl Member {
         }
     }
 
-    /// The rounds up to a fetched checkpoint are never seen. A blank log has been through none.
+    /// The rounds up to a fetched checkpoint are never seen.
     pub(super) fn on_checkpoint_fetched(&mut self) {
-        let is_blank = self.keeper.executor.executed() == 0;
-        self.drop_outdated_pending(|_| !is_blank);
+        // A log that has saved, and whose state cannot be loaded, is damaged rather than outdated.
+        let Keeper { executor, intake, .. } = &self.keeper;
+        let has_lost_state = executor.executed() == 0 && intake.restored().after > 0;
+        self.drop_outdated_pending(|_| !has_lost_state);
         self.load_again();
     }
 

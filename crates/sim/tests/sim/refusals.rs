@@ -5,7 +5,7 @@ use std::sync::Arc;
 use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
 use headwater_head::{Reply, Request, Ticket};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
-use headwater_store::{FakeDisk, Record, Vouched};
+use headwater_store::{FakeDisk, Record};
 
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
@@ -76,9 +76,7 @@ fn nor_does_a_backup_from_when_it_was_pending() -> Verdict {
 fn doubt(world: &World, disk: &FakeDisk) {
     let opened =
         headwater_store::open(Arc::new(disk.clone()), world.heads[0].id, world.setup.store);
-    opened
-        .and_then(|(mut log, ..)| log.append(&[Record::Vouched(Vouched::NotYet)]))
-        .expect("it opens");
+    opened.and_then(|(mut log, ..)| log.append(&Record::of_a_copy())).expect("it opens");
 }
 
 /// Returns the child and its ticket, once a round that is certified and not saved has skipped it.
@@ -171,23 +169,105 @@ fn what_became_pending_on_a_restored_disk_outlasts_a_restart_and_a_fetched_check
 
 fn keeps_what_became_pending_on_a_restored_disk(towers: usize) -> Verdict {
     let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
-    let (copy, old) = (world.nodes[2].disk.copy(), world.saved());
-    while (0..2).any(|peer| world.nodes[peer].db().is_some_and(|db| db.rounds().start <= old + 1)) {
-        world.trade(30)?;
-    }
-    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    let copy = world.nodes[2].disk.copy();
     doubt(&world, &copy);
+    assert!(keeps_what_becomes_pending_on(&mut world, copy, 1)?);
+    Ok(())
+}
+
+fn outgrow_the_peers_logs(world: &mut World, pay: fn(&mut World) -> Verdict) -> Verdict {
+    let old = world.saved();
+    while (0..2).any(|peer| world.nodes[peer].db().is_some_and(|db| db.rounds().start <= old + 1)) {
+        pay(world)?;
+    }
+    Ok(())
+}
+
+/// Node 2 gets that disk while its peers are down, and they no longer have the rounds that it lacks.
+fn start_alone_on(world: &mut World, disk: FakeDisk) -> Verdict {
+    outgrow_the_peers_logs(world, |world| world.trade(30))?;
+    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    put_back(world, disk)?;
+    world.run_blocks(2)
+}
+
+fn put_back(world: &mut World, disk: FakeDisk) -> Verdict {
     let loss = Fault::LoseData { node: 2, damage: Damage::Wipe };
     world.inject(loss)?;
-    world.nodes[2].disk = copy;
-    world.heal(loss)?;
-    world.run_blocks(2)?;
-    let (payment, _) = parent_and_child(&mut world);
-    send_until_pending(&mut world, 2, &payment)?;
+    world.nodes[2].disk = disk;
+    world.heal(loss)
+}
+
+fn keeps_what_becomes_pending_on(world: &mut World, disk: FakeDisk, restarts: u8) -> Verdict<bool> {
+    start_alone_on(world, disk)?;
+    let (payment, _) = parent_and_child(world);
+    send_until_pending(world, 2, &payment)?;
     world.restart(2)?;
+    for _ in 1..restarts {
+        world.run_blocks(2)?;
+        world.restart(2)?;
+    }
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     world.run_blocks(8)?;
     assert!(world.paths.count("checkpoint fetched") > 0);
-    assert!(world.heads[0].model.saved_in.contains_key(&payment.id()));
+    Ok(world.heads[0].model.saved_in.contains_key(&payment.id()))
+}
+
+#[test]
+fn what_became_pending_on_an_empty_disk_outlasts_restarts_too() -> Verdict {
+    for towers in [0, 3] {
+        let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
+        assert!(keeps_what_becomes_pending_on(&mut world, FakeDisk::new(0), 3)?);
+    }
     Ok(())
+}
+
+/// The backup is of an empty disk's first minutes, and a fetched checkpoint hides the refusal.
+fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool) -> Verdict<bool> {
+    let mut world = World::funded(Setup::default(), 1)?;
+    start_alone_on(&mut world, FakeDisk::new(0))?;
+    let (parent, child) = parent_and_child(&mut world);
+    let ticket = send_until_pending(&mut world, 2, &child)?;
+    let copy = world.nodes[2].disk.copy();
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
+    assert!(matches!(world.answer_to(2, &parent)?, Answer::Saved { .. }));
+    // These spend only the largest entry, and so leave the child's.
+    outgrow_the_peers_logs(&mut world, |world| {
+        let payment = world.payment();
+        world.answer_to(0, &payment).map(drop)
+    })?;
+    if is_seen_as_copy {
+        doubt(&world, &copy);
+    }
+    put_back(&mut world, copy)?;
+    let ran = world.run_blocks(8);
+    let is_paid = world.heads[0].model.saved_in.contains_key(&child.id());
+    if is_paid { Ok(true) } else { ran.map(|()| false) }
+}
+
+#[test]
+fn a_backup_from_before_its_first_round_pays_no_refused_transfer() -> Verdict {
+    assert!(!early_backup_pays_a_refused_transfer(true)?);
+    Ok(())
+}
+
+/// Nothing shows a volume's snapshot to be a copy.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn what_became_pending_on_a_volumes_snapshot_outlasts_a_restart() {
+        let mut world = World::funded(Setup::default(), 1).unwrap();
+        let copy = world.nodes[2].disk.copy();
+        let is_kept = keeps_what_becomes_pending_on(&mut world, copy, 1).unwrap();
+        assert!(is_kept, "known issue: it is dropped");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer() {
+        assert!(!early_backup_pays_a_refused_transfer(false).unwrap(), "known issue: it is paid");
+    }
 }
