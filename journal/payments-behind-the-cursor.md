@@ -14,6 +14,7 @@
 | One hash of all addresses and their ends | It cannot tell more from less, so dropping an old address would send readers back to their start. |
 
 The first try had two faults. Posts lacked the new ending, and a wallet with a replaced key sent readers back before it refused them.
+The second gave an item a different cursor for each reader. Now only `next` knows where its reader began, so an item's cursor may send a reader back to snapshot 0.
 
 **Cost.** A cursor grows by up to 30 characters for each address. One of 0.6.0, or a snapshot number, says nothing, and is taken as it is.
 

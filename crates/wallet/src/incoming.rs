@@ -126,6 +126,11 @@ impl<'a> Feed<'a> {
             }
             let left = deadline.saturating_duration_since(Instant::now());
             if !page.payments.is_empty() || page.is_far_behind || left.is_zero() {
+                // As for a reader from the start, so that an item is the same for all who get it.
+                let all =
+                    Coverage::carry_on(None, Cursor::default(), &self.sources, &self.left_out);
+                let ending = all.expect("nothing is behind the start").to_string();
+                page.payments.iter_mut().for_each(|item| item.cursor += &ending);
                 return Ok(page);
             }
             if page.caught_up || page.next == from {

@@ -22,7 +22,7 @@ use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use crate::incoming::{Coverage, Feed, Incoming};
+use crate::incoming::{Feed, Incoming};
 use crate::questions::api_error;
 use crate::report::LONG_READ;
 use crate::state::ServiceState;
@@ -101,11 +101,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
         if !is_paying().await? {
             continue;
         }
-        // As for a reader from the start, since each address has a place of its own here.
-        let coverage = Coverage::carry_on(None, Cursor::default(), &feed.sources, &feed.left_out);
-        let ending = coverage.expect("nothing is behind the start").to_string();
-        for mut payment in page.payments {
-            payment.cursor += &ending;
+        for payment in page.payments {
             if payment.at >= delivered.place(payment.address) {
                 post(service, &payment).await?;
             }

@@ -129,12 +129,11 @@ async fn list_incoming(
     let coverage = Coverage::carry_on(had.flatten(), from, &feed.sources, &feed.left_out);
     // It reads first, as a wallet that has a replaced key must send no reader back.
     let wait = if coverage.is_ok() { wait } else { Duration::ZERO };
-    let mut page = feed.read(from, limit, wait).await.map_err(no_feed)?;
+    let page = feed.read(from, limit, wait).await.map_err(no_feed)?;
     let ending = coverage?.to_string();
     if page.is_far_behind && page.payments.is_empty() {
         return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
     }
-    page.payments.iter_mut().for_each(|item| item.cursor += &ending);
     let next = cursors::write_incoming(page.next, members.head) + &ending;
     let caught_up = page.caught_up;
     Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out: feed.left_out }))
