@@ -6,10 +6,10 @@
 a start that found its folder to be a copy logged that, but went on with the copy's list of chunks that [came after a doubt](pending-dropped-from-a-sound-folder.md), which are never dropped.
 
 **Fix.** A blank log goes by that list like any other. A copy empties it with a record of its own, on disk and in memory. A later doubt no longer does, or an empty disk would lose its list at each restart.
-A log that has saved, and has lost its state, keeps its chunks as before.
+A log that has saved, and has lost its state, keeps its chunks as before: `a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone`.
 
 **Cost.** A new kind of record. A folder that is moved or upgraded looks like a copy. If that happens between the start on an empty or restored disk and the fetch of a checkpoint, what became `pending` in that time is dropped, and looks up as `unknown`.
-The folder is the same in both cases, so one of them must go wrong, and we chose the one that a resend mends.
+The folder is the same in both cases, so one of them must go wrong, and we chose the one that a resend mends. `what_became_pending_on_an_empty_disk_outlasts_a_move` is expected to fail.
 
 **Test.** `a_backup_from_before_its_first_round_pays_no_refused_transfer`, which failed before, and `what_became_pending_on_an_empty_disk_outlasts_restarts_too`.
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
 use headwater_head::{Reply, Request, Ticket};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
-use headwater_store::{FakeDisk, Record};
+use headwater_store::{Disk, FakeDisk, Record};
 
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
@@ -222,6 +222,25 @@ fn what_became_pending_on_an_empty_disk_outlasts_restarts_too() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    outgrow_the_peers_logs(&mut world, |world| world.trade(30))?;
+    world.trade(90)?;
+    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    let (payment, _) = parent_and_child(&mut world);
+    send_until_pending(&mut world, 2, &payment)?;
+    let copy = world.nodes[2].disk.copy();
+    let names = copy.list().unwrap().into_iter();
+    names.filter(|it| it.starts_with("checkpoint-")).for_each(|it| copy.remove(&it).unwrap());
+    put_back(&mut world, copy)?;
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(8)?;
+    assert!(world.paths.count("checkpoint fetched") > 0);
+    assert!(world.heads[0].model.saved_in.contains_key(&payment.id()));
+    Ok(())
+}
+
 /// The backup is of an empty disk's first minutes, and a fetched checkpoint hides the refusal.
 fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool) -> Verdict<bool> {
     let mut world = World::funded(Setup::default(), 1)?;
@@ -252,7 +271,7 @@ fn a_backup_from_before_its_first_round_pays_no_refused_transfer() -> Verdict {
     Ok(())
 }
 
-/// Nothing shows a volume's snapshot to be a copy.
+/// Nothing shows a volume's snapshot to be a copy, or a moved folder to be none.
 mod known_issues {
     use super::*;
 
@@ -263,6 +282,22 @@ mod known_issues {
         let copy = world.nodes[2].disk.copy();
         let is_kept = keeps_what_becomes_pending_on(&mut world, copy, 1).unwrap();
         assert!(is_kept, "known issue: it is dropped");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn what_became_pending_on_an_empty_disk_outlasts_a_move() {
+        let script = || {
+            let mut world = World::funded(Setup::default(), 1)?;
+            start_alone_on(&mut world, FakeDisk::new(0))?;
+            let (payment, _) = parent_and_child(&mut world);
+            send_until_pending(&mut world, 2, &payment)?;
+            restart_in_doubt(&mut world)?;
+            [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+            world.run_blocks(8)?;
+            Verdict::Ok(world.heads[0].model.saved_in.contains_key(&payment.id()))
+        };
+        assert!(script().unwrap(), "known issue: it is dropped");
     }
 
     #[test]
