@@ -23,3 +23,10 @@ Lending that account a unit for each ending would mend it there, and was not bui
 and could then have payments credited that he takes back, long after the change of key. It is a known issue.
 
 **Tests.** `crates/sim/src/wallets/tests/reuses.rs`.
+
+## Still open: a sweep back that is gone
+
+A model developer saw this in the code, and two scripted stories confirm it. A journal reads the sweep from A to B and is stopped. The sweep back expires before it starts again, so it still takes A for a thief's.
+It writes no cancellation there. After the next change of key it does not believe one that another wallet wrote there either, and pays that id. No fix was tried.
+
+`a_cancellation_ends_although_the_sweep_back_is_gone` and `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone` are expected to fail. Both stories end well if that history is kept.

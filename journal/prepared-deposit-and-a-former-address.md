@@ -11,3 +11,5 @@
 **Cost.** An earlier release cannot sign such a file. The ledger does not know that two addresses are one payer's, so the old key must not be in use at the very moment of the send.
 
 **Test.** `a_prepared_deposit_is_not_sent_once_a_former_address_has_used_its_id`.
+
+**Still open.** `an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send` holds up the new key's offer while the old key deposits, and both are credited. It is expected to fail.

@@ -30,3 +30,5 @@ a block more or less moves those too much, and each short stall would hide wrong
 **Cost.** In an archive with no two such stretches, wrong clocks that never fell go unseen. Pauses that slow all other stretches alike still look like wrong clocks, as the headers are the same.
 
 **Test.** `periods_of_a_quiet_head_join_although_only_one_stretch_has_no_pause`, which failed first.
+
+`periods_of_an_archive_join_although_pauses_slow_all_other_stretches_alike` shows what is left, and is expected to fail.

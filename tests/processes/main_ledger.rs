@@ -165,29 +165,37 @@ async fn a_frozen_ledger_is_held_to_a_deposits_timeout() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
+/// A URL for the ledger that holds up offers. The first sets the flag, and clearing it lets them pass.
+async fn gate_to(direct: &str) -> Result<(String, tokio::sync::watch::Sender<Option<bool>>)> {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    let net = Net::funded(spec(2)).await;
-    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let (slow, far) = (format!("http://{}", listener.local_addr()?), direct.replace("http://", ""));
     let is_held = tokio::sync::watch::Sender::new(None);
     let gate = is_held.clone();
-    // It holds up the first offer.
-    let pass_on = async move |near: tokio::net::TcpStream| -> Result<()> {
-        let (mut down, mut to_far) = tokio::net::TcpStream::connect(&far).await?.into_split();
-        let ((mut up, mut to_near), mut bytes) = (near.into_split(), [0; 4096]);
-        tokio::spawn(async move { tokio::io::copy(&mut down, &mut to_near).await });
-        while let len @ 1.. = up.read(&mut bytes).await? {
-            if bytes.starts_with(b"POST /v1/offer") {
-                gate.send_modify(|it| _ = it.get_or_insert(true));
-                gate.subscribe().wait_for(|it| *it == Some(false)).await?;
+    let pass_on = async move |mut near: tokio::net::TcpStream| -> Result<()> {
+        let mut ledger = tokio::net::TcpStream::connect(&far).await?;
+        let (mut up, mut down) = ([0; 4096], [0; 4096]);
+        loop {
+            tokio::select! {
+                len = near.read(&mut up) => {
+                    let Ok(len @ 1..) = len else { break };
+                    if up.starts_with(b"POST /v1/offer") {
+                        gate.send_modify(|it| _ = it.get_or_insert(true));
+                        gate.subscribe().wait_for(|it| *it == Some(false)).await?;
+                        // The ledger hangs up on a connection that is idle for long.
+                        ledger = tokio::net::TcpStream::connect(&far).await?;
+                    }
+                    ledger.write_all(&up[..len]).await?;
+                }
+                len = ledger.read(&mut down) => {
+                    let len @ 1.. = len? else { return Ok(()) };
+                    near.write_all(&down[..len]).await?;
+                }
             }
-            to_far.write_all(&bytes[..len]).await?;
         }
-        Ok(())
+        // So what was held is carried out, even if its sender has given up.
+        std::future::pending().await
     };
     tokio::spawn(async move {
         while let Ok((near, _)) = listener.accept().await {
@@ -195,6 +203,14 @@ async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
             tokio::spawn(async move { pass_on(near).await });
         }
     });
+    Ok((slow, is_held))
+}
+
+#[tokio::test]
+async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
+    let net = Net::funded(spec(2)).await;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await?;
     let (admin, address) = (net.ledger_admin()?, net.address(member(0)));
     let order = deposit(&net, "5000 --id march", &node);
 
@@ -212,4 +228,46 @@ async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
     assert_eq!(net.balance(member(0)).await?, DEPOSIT + 5000);
     assert_eq!(late.unwrap(), early.unwrap());
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    /// Member 0's key stands for the old one, and member 1's for the new.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: an old and a new key deposit one id")]
+    async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
+        let net = with_money().await.unwrap();
+        let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+        let (slow, is_held) = gate_to(&direct).await.unwrap();
+        let (old, new) = (net.address(member(0)), net.address(member(1)));
+        let (order, at) =
+            (format!("5000 --id march --to {new}"), format!("--url {node} --token-file token"));
+        let prepare = format!(
+            "deposit {order} --from {new} --former {old} --journal drafts --prepare 1.json \
+             --valid-blocks 5000 {} {at} --ledger {direct}",
+            net.naming()
+        );
+        result_of(&net, prepare).await.unwrap();
+        let key = net.folder(member(1)).join("funds.key");
+        result_of(&net, format!("sign 1.json --yes --key {}", key.display())).await.unwrap();
+
+        let sending = start(
+            &net,
+            &format!(
+                "send {0}/1.json --url {node} --token-file {0}/token --ledger {slow}",
+                net.folder(member(0)).display()
+            ),
+        );
+        let has_offered = || async { is_held.borrow().context("it has offered nothing") };
+        wait_for(Some(&sending), has_offered).await.unwrap();
+        result_of(&net, deposit(&net, &order, &node)).await.unwrap();
+        is_held.send_replace(Some(false));
+        let has_both = || async {
+            ensure!(net.balance(member(1)).await? == DEPOSIT + 10_000, "it has one");
+            Ok(())
+        };
+        let is_one = wait_for(None, has_both).await.is_err();
+        assert!(is_one, "known issue: an old and a new key deposit one id");
+    }
 }

@@ -384,3 +384,46 @@ async fn an_exit_reads_a_kit_again_after_an_error() -> Result<()> {
     mend();
     stage.see_dispute_through(saved).await
 }
+
+mod known_issues {
+    use super::*;
+
+    /// What is left of a saved payment, once its payer has come back on an older backup.
+    async fn balance_after_a_start_with_no_reads() -> Result<u64> {
+        let stage = Stage::start(Stage::plan_with(spec(2))?).await?;
+        let (net, away) = (&stage.devnet, tempfile::tempdir()?);
+        let (payers, backup) = (net.data_folder(CHEAT), net.root().join("backup"));
+        net.member(CHEAT).stop().await?;
+        let mut copy = std::process::Command::new("cp");
+        ensure!(copy.arg("-a").args([&payers, &backup]).status()?.success());
+        net.member(CHEAT).start()?;
+        net.wait_until_all_saving().await?;
+        let (_, saved) = stage.pay(net.address(HONEST)).await?;
+        wait_for_kit(&net.data_folder(HONEST), saved).await?;
+        net.member(HONEST).stop().await?;
+        stage.kill_nodes();
+
+        for file in files_in(&net.data_folder(HONEST))?.into_keys() {
+            let name = file.file_name().context("it has a name")?.to_string_lossy();
+            if name.starts_with("log-") {
+                // No link can give EIO, for which a start sets the segments aside.
+                std::fs::remove_file(&file)?;
+            } else if name == "exit-kit.json" {
+                drop(hide(&file, away.path())?);
+            }
+        }
+        std::fs::remove_dir_all(&payers)?;
+        std::fs::rename(backup, payers)?;
+        net.start_members()?;
+        net.wait_until_all_saving().await?;
+        net.send(0, 0, 1).await;
+        net.balance(HONEST).await
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a disk that cannot be read counts as lost")]
+    async fn a_payment_outlasts_a_start_with_no_log_and_a_kit_that_gives_errors() {
+        let balance = balance_after_a_start_with_no_reads().await.unwrap();
+        assert!(balance == PAYMENT, "known issue: a disk that cannot be read counts as lost");
+    }
+}

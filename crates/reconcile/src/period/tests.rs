@@ -252,4 +252,16 @@ mod known_issues {
         let do_join = before.snapshots.end == after.snapshots.start;
         assert!(do_join, "known issue: a stall that looks like an error");
     }
+
+    /// On a ledger of half the pace, clocks that leap and are put right leave the very same headers.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: like pauses look like an error")]
+    async fn periods_of_an_archive_join_although_pauses_slow_all_other_stretches_alike() {
+        let (slowed, pause, idle, burst) = ((12, 6), (14, 1), (60, 60), (0, 0));
+        let steps = [burst, slowed, slowed, pause, burst, idle, burst];
+        let [before, after] = both_sides(&steps, 30).await;
+        assert!(after.snapshots.start <= before.snapshots.end, "there is a gap");
+        let do_join = before.snapshots.end == after.snapshots.start;
+        assert!(do_join, "known issue: like pauses look like an error");
+    }
 }

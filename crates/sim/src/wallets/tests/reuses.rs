@@ -13,11 +13,8 @@ impl World {
     }
 
     fn serve_side_anew(&mut self, formers: &[&Signer]) -> Verdict {
-        let formers = Some(formers.iter().map(|it| it.address).collect());
         self.replace_journal(SERVICE, Disk::default());
-        let side = Signer { formers, ..self.signers[SIDE].clone() };
-        self.start_with(SERVICE, Role::Service, vec![side]);
-        self.wait(5)
+        self.serve_side_on(SERVICE, formers)
     }
 
     fn former_ends(&self) -> Vec<Option<u64>> {
@@ -116,6 +113,79 @@ fn no_ending_is_told_that_the_next_key_would_not_believe() {
     fails_at_an_address_that_was_never_swept_back().unwrap();
 }
 
+impl World {
+    /// The service reads a change of key, and is stopped while that is undone. Gives the second key.
+    fn sweep_back_unread(&mut self) -> Verdict<Signer> {
+        let first = self.move_side_to(2)?;
+        self.serve_side_anew(&[&first])?;
+        self.stop_service();
+        self.move_side_to(SIDE)
+    }
+
+    /// With the journal that it has.
+    fn serve_side_on(&mut self, wallet: usize, formers: &[&Signer]) -> Verdict {
+        let formers = Some(formers.iter().map(|it| it.address).collect());
+        let side = Signer { formers, ..self.signers[SIDE].clone() };
+        self.start_with(wallet, Role::Service, vec![side]);
+        self.wait(5)
+    }
+
+    /// Opens an order that is newer than all history that is gone. Gives it, and its cancellation.
+    fn open_rent(&mut self) -> [Request; 2] {
+        let payee = account(&self.owner, 9).address;
+        let output = Output { reference: "rent".into(), ..Output::new(5, payee) };
+        let order = Order { from: self.books.origin(self.signers[SIDE].address), output };
+        let created_at_ms = Some(self.wall_ms());
+        self.books.open("rent".into(), order.clone(), created_at_ms);
+        [Action::Pay(order), Action::Cancel(None)].map(|action| Request {
+            id: "rent".into(),
+            action,
+            created_at_ms,
+        })
+    }
+
+    fn ends(&mut self, wallet: usize, request: Request) -> Verdict<bool> {
+        assert!(self.request(wallet, request.clone())?.expect("it runs").is_ok());
+        self.wait(60)?;
+        Ok(has_ended(self.request(wallet, request)?.expect("it runs")))
+    }
+}
+
+fn cancels_after_a_sweep_back(is_gone: bool) -> Verdict<bool> {
+    let mut world = World::with_balances([0, 100])?;
+    let second = world.sweep_back_unread()?;
+    if is_gone {
+        world.forget_all();
+    }
+    world.serve_side_on(SERVICE, &[&second])?;
+    let [_, cancellation] = world.open_rent();
+    world.ends(SERVICE, cancellation)
+}
+
+/// Another wallet cancels an id, whose memo stays in history. The service gets it under a third key.
+fn resend_what_was_cancelled_after_a_sweep_back(is_gone: bool) -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    let second = world.sweep_back_unread()?;
+    let swept_back = world.head.saved();
+    world.serve_side_on(COMMAND, &[&second])?;
+    let [order, cancellation] = world.open_rent();
+    assert!(world.ends(COMMAND, cancellation)?);
+    world.wallets[COMMAND].engine = None;
+    let first = world.move_side_to(3)?;
+    if is_gone {
+        world.head.forget_through(swept_back);
+    }
+    world.serve_side_on(SERVICE, &[&first, &second])?;
+    assert!(world.ends(SERVICE, order)?);
+    Ok(())
+}
+
+#[test]
+fn a_journal_that_was_stopped_over_a_sweep_back_reads_it_later() -> Verdict {
+    assert!(cancels_after_a_sweep_back(false)?);
+    resend_what_was_cancelled_after_a_sweep_back(false)
+}
+
 mod known_issues {
     use super::*;
 
@@ -143,5 +213,22 @@ mod known_issues {
     fn an_order_fails_although_only_a_swept_address_has_money() {
         let has_failed = super::fails_at_an_address_that_was_never_swept_back().unwrap();
         assert!(has_failed, "known issue: no ending is written at a swept address");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: no ending is written after a sweep back that is gone")]
+    fn a_cancellation_ends_although_the_sweep_back_is_gone() {
+        let has_ended = cancels_after_a_sweep_back(true).unwrap();
+        assert!(has_ended, "known issue: no ending is written after a sweep back that is gone");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a cancelled id is paid")]
+    fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() {
+        if let Err(broken) = resend_what_was_cancelled_after_a_sweep_back(true) {
+            let broken = format!("{broken:?}");
+            assert!(broken.contains("rent is paid after Some(Unpaid(Cancelled"), "{broken}");
+            panic!("known issue: a cancelled id is paid");
+        }
     }
 }
