@@ -6,7 +6,7 @@
 
 **Cause.** A cursor noted only the listed addresses that had no sweep yet. The webhook moved a former address's place past that address's end in the feed, and the end can move.
 
-**Fix.** Each cursor says how far its reader has had each address. If the feed now has more behind the cursor, the reader gets 409 and the snapshot to read again from. The webhook's place stops at each address's end.
+**Fix.** Each cursor says how far its reader has had each address. If the feed now has more behind the cursor, the reader gets 409 and a cursor to read again from. The webhook's place stops at each address's end.
 
 | Option | Verdict |
 |---|---|
@@ -19,3 +19,17 @@ The second gave an item a different cursor for each reader. Now only `next` know
 **Cost.** A cursor grows by up to 30 characters for each address. One of 0.6.0, or a snapshot number, says nothing, and is taken as it is.
 
 **Tests.** `tests/processes/wallet/late_keys.rs`, and `crates/wallet/src/incoming/coverage.rs`.
+
+## The 409 forgot an older hole
+
+A model tester found this on real processes, after the fix above. With two addresses left out, the first 409 named a bare snapshot number. That dropped the other address's older mark, so its payments were never polled.
+The 409 now names a whole cursor, with all the marks. Naming the least mark of any address would read more again, perhaps into history that is gone, and would still forget where the reader began.
+It costs a longer message. The test is `a_reader_that_is_sent_back_keeps_its_older_holes`, which failed first.
+
+## Still open: an address that the cursor has not met
+
+The same tester found that such an address counts as a newer key if it goes on past the cursor, and nothing checks that it got nothing before. So a reader skips payments to a new address from before the change of key, as in 0.6.0.
+It also skips those to a former address that is listed late, while its sweep is ahead of the cursor.
+
+Sending back every such reader would make each change of key a reread. A fix needs the snapshot of each address's first payment, from proven history. We did not try that, for lack of time before the release.
+`known_issues::a_reader_is_sent_back_for_an_unmet_address_that_goes_on` shows both cases, on cursors alone. A fix must also give it that snapshot.

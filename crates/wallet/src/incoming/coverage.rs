@@ -58,17 +58,21 @@ impl Coverage {
         for (address, last) in sources {
             let (end, is_ahead) = (last.saturating_add(1), *last >= from.snapshot);
             // One that the reader has not met, and that goes on, is a newer key.
-            let lacked = had.remove(&tag(address)).unwrap_or(if is_ahead { OPEN } else { start });
+            let lacked =
+                had.get(&tag(address)).copied().unwrap_or(if is_ahead { OPEN } else { start });
             holes.extend(Some(lacked).filter(|it| *it < end.min(reached)));
             lacks_from.insert(tag(address), if is_ahead { end } else { lacked.min(from.snapshot) });
         }
         if let Some(first) = holes.into_iter().min() {
+            // A bare number would forget what the reader lacks of other addresses.
+            let kept = Self { start, lacks_from: had };
             let message = format!(
                 "that cursor went past payments to an address that was not in the feed then: read \
-                 again with from={first}, and credit each `entry` only once"
+                 again with from={first}{kept}, and credit each `entry` only once"
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
+        had.retain(|tag, _| !lacks_from.contains_key(tag));
         for tag in left_out.iter().map(tag) {
             lacks_from.insert(tag, had.remove(&tag).unwrap_or(start).min(from.snapshot));
         }
@@ -101,7 +105,7 @@ mod tests {
             let had = Coverage::take_off(&cursor).unwrap().1;
             match Coverage::carry_on(had, Cursor::start_of(*snapshot), sources, &[]) {
                 Ok(coverage) => cursor = coverage.to_string(),
-                Err(error) => return error.message.split(['=', ',']).nth(1)?.parse().ok(),
+                Err(error) => return error.message.split(['=', '-', ',']).nth(1)?.parse().ok(),
             }
         }
         None
@@ -122,5 +126,43 @@ mod tests {
         let later = &[(a, 50), (b, OPEN)];
         assert_eq!(sent_back(&[(25, old), (30, both), (40, later)]), Some(30));
         assert_eq!(sent_back(&[(1, both), (30, both), (60, later)]), Some(21));
+    }
+
+    #[test]
+    fn a_reader_that_is_sent_back_keeps_its_older_holes() {
+        let [a, b, c] = [(); 3].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let read = |cursor: &str, at, sources: &[_], left_out: &[_]| {
+            let had = Coverage::take_off(cursor).unwrap().1;
+            Coverage::carry_on(had, Cursor::start_of(at), sources, left_out)
+                .map(|it| it.to_string())
+                .map_err(|it| it.message.split(['=', ',']).nth(1).unwrap().to_owned())
+        };
+        let cursor = read("", 1, &[(a, OPEN)], &[]).unwrap();
+        let cursor = read(&cursor, 7, &[(b, OPEN)], &[a]).unwrap();
+        let cursor = read(&cursor, 12, &[(c, OPEN)], &[a, b]).unwrap();
+        let again = read(&cursor, 20, &[(b, 25), (c, OPEN)], &[a]).unwrap_err();
+        assert_eq!(Coverage::take_off(&again).unwrap().0, "12");
+        let cursor = read(&again, 12, &[(b, 25), (c, OPEN)], &[a]).unwrap();
+        let all = &[(a, 35), (b, 25), (c, OPEN)];
+        let again = read(&cursor, 30, all, &[]).unwrap_err();
+        assert_eq!(Coverage::take_off(&again).unwrap().0, "7");
+        assert!(read(&again, 7, all, &[]).is_ok());
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "known issue: ")]
+        fn a_reader_is_sent_back_for_an_unmet_address_that_goes_on() {
+            let [a, b] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+            // The unmet address is paid at snapshot 5. Nothing tells `carry_on` of that: a fix must.
+            let both = &[(a, 20), (b, OPEN)];
+            let back = [a, b].map(|met| sent_back(&[(1, &[(met, OPEN)]), (10, both)]));
+            assert!(
+                back.iter().all(|it| it.is_some_and(|it| it <= 5)),
+                "known issue: a cursor skips earlier payments to an address that it has not met"
+            );
+        }
     }
 }
