@@ -33,3 +33,8 @@ It also skips those to a former address that is listed late, while its sweep is 
 
 Sending back every such reader would make each change of key a reread. A fix needs the snapshot of each address's first payment, from proven history. We did not try that, for lack of time before the release.
 `known_issues::a_reader_is_sent_back_for_an_unmet_address_that_goes_on` shows both cases, on cursors alone. A fix must also give it that snapshot.
+
+## Still open: an item's cursor goes back to snapshot 0
+
+The same tester found that this gets 410 where old history is gone, although the reader lacks none of it. An item is the same for all readers, so its cursor cannot say where one began.
+We tried no fix. `known_issues::an_items_cursor_is_not_sent_back_to_before_its_reader_began` shows the 0, on cursors alone.

@@ -154,6 +154,17 @@ mod tests {
 
         #[test]
         #[should_panic(expected = "known issue: ")]
+        fn an_items_cursor_is_not_sent_back_to_before_its_reader_began() {
+            let [a, b] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+            // As `Feed::read` ends an item's cursor, here for a reader that began at snapshot 50.
+            let item = Coverage::carry_on(None, Cursor::default(), &[(b, OPEN)], &[a]).ok();
+            let read = Coverage::carry_on(item, Cursor::start_of(60), &[(a, 70), (b, OPEN)], &[]);
+            let message = read.err().unwrap().message;
+            assert!(!message.contains("from=0-"), "known issue: an item's cursor goes back to 0");
+        }
+
+        #[test]
+        #[should_panic(expected = "known issue: ")]
         fn a_reader_is_sent_back_for_an_unmet_address_that_goes_on() {
             let [a, b] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
             // The unmet address is paid at snapshot 5. Nothing tells `carry_on` of that: a fix must.
