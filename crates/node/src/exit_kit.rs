@@ -24,7 +24,7 @@ const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 /// then set aside.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
 /// A start waits this long for such errors to pass, or peers could talk the node into an older chain.
-const START_TRIES: ConstantBuilder =
+pub(crate) const START_TRIES: ConstantBuilder =
     ConstantBuilder::new().with_delay(Duration::from_millis(250)).with_max_times(40);
 
 /// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes

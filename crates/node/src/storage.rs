@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
-use backon::{BlockingRetryable, ConstantBuilder};
+use backon::{BackoffBuilder, BlockingRetryable, ConstantBuilder};
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
@@ -18,6 +18,7 @@ use headwater_store::{
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
+use crate::exit_kit::START_TRIES;
 use crate::{Config, history, origin, tower};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
@@ -49,12 +50,14 @@ pub fn open(
     let mut limits = StoreConfig::default();
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
     let (mut failure, may_be_copy) = (None, origin::may_be_copy(&config.data));
+    let mut pauses = START_TRIES.build();
     let try_to_open = || {
         let disk = disk(config)?;
         if may_be_copy {
             origin::disown(&config.data);
         }
-        headwater_store::open(disk, head, limits)
+        let wait = || pauses.next().map(std::thread::sleep).is_some();
+        headwater_store::open_patiently(disk, head, limits, wait)
     };
     let opened = try_to_open.retry(OPENING_TRIES).sleep(std::thread::sleep);
     let opened = opened.when(|error| !is_a_mistake(error)).call();

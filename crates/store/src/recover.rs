@@ -26,12 +26,28 @@ pub fn open(
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Database, Summary)> {
+    open_patiently(disk, head, config, || false)
+}
+
+/// Like [`open`], but calls `wait` when a segment gives errors, and reads again if that returns true.
+/// The errors may pass, and a segment that is set aside takes its certificates out of the log.
+pub fn open_patiently(
+    disk: Arc<dyn Disk>,
+    head: HeadId,
+    config: StoreConfig,
+    mut wait: impl FnMut() -> bool,
+) -> io::Result<(Log, Database, Summary)> {
     let version = files::check_identity(&*disk, head)?;
     let names = disk.list()?;
     let ids = segment_ids(&names);
 
-    let mut recovery = Recovery::default();
-    let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
+    let (mut recovery, tails) = loop {
+        let mut recovery = Recovery::default();
+        let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
+        if recovery.unreadable.is_empty() || !wait() {
+            break (recovery, tails);
+        }
+    };
     recovery.look_beyond(&*disk, head, &names);
     let unreadable = std::mem::take(&mut recovery.unreadable);
     let written = tails.iter().map(|tail| tail.id).chain(unreadable.iter().map(|(id, _)| *id));

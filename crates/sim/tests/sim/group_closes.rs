@@ -413,6 +413,38 @@ mod known_issues {
         Ok(is_closed && world.number_on_ledger(0) < world.saved())
     }
 
+    /// All lose the ledger for long while a payment waits. The leader is back first, its peers 3 blocks later.
+    fn closes_on_reconnecting() -> Verdict<bool> {
+        let mut setup = setup();
+        // Under this limit, 5 blocks are few enough for the turns before a close.
+        setup.terms.stall_limit_blocks = 40;
+        let (mut world, leader, [second, third]) = grouped(setup)?;
+        let cuts = |nodes: &[usize]| -> Vec<_> {
+            nodes.iter().map(|&node| Fault::LedgerCut { node }).collect()
+        };
+        let (peers, group) = (cuts(&[0, 1]), cuts(&[leader, second, third]));
+        peers.iter().try_for_each(|&cut| world.inject(cut))?;
+        world.run_blocks(8)?;
+        assert_eq!(world.pay(leader, 2)?, None);
+        group.iter().try_for_each(|&cut| world.inject(cut))?;
+        world.run_blocks(45)?;
+        assert_eq!(world.phase(0), Some(Phase::Open));
+        for cut in group {
+            world.heal(cut)?;
+            world.run_blocks(1)?;
+        }
+        peers.iter().try_for_each(|&cut| world.heal(cut))?;
+        let is_closed = world.run_until(10, |it| it.phase(0) != Some(Phase::Open))?;
+        Ok(is_closed && world.leader_of(GROUP) != Some(leader))
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a new leader is spared no blocks")]
+    fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() {
+        let is_closed = closes_on_reconnecting().expect("no other promise breaks");
+        assert!(!is_closed, "known issue: a new leader is spared no blocks after an outage");
+    }
+
     #[test]
     #[should_panic(expected = "known issue: a volume that is put back")]
     fn two_nodes_start_no_close_if_one_was_put_back_to_a_snapshot_of_its_volume() {

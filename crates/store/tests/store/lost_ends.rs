@@ -1,6 +1,8 @@
 //! The newest segment cannot be read, or has lost its end with no trace in itself.
 
-use headwater_store::{Disk, FakeDisk, Record, StoreConfig, read_log_alone};
+use std::sync::Arc;
+
+use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open_patiently, read_log_alone};
 
 use crate::model::*;
 
@@ -33,6 +35,22 @@ fn a_segment_that_one_start_cannot_read_gives_its_certificate_to_a_later_one() {
     }
     disk.fail_to_read(None);
     assert_eq!(open_fake(&disk, StoreConfig::default()).2.best.unwrap().number(), 2);
+}
+
+#[test]
+fn a_start_that_waits_out_read_errors_loses_nothing() {
+    for (failing_reads, best, is_damaged) in [(3, 2, false), (9, 1, true)] {
+        let ((disk, newest), mut waits) = (rested(), 0);
+        disk.fail_to_read(Some(&newest));
+        let wait = || {
+            waits += 1;
+            disk.fail_to_read(Some(newest.as_str()).filter(|_| waits < failing_reads));
+            waits <= 3
+        };
+        let (shared, config) = (Arc::new(disk.clone()), StoreConfig::default());
+        let (.., facts) = open_patiently(shared, MANIFEST.head_id(), config, wait).unwrap();
+        assert_eq!((facts.best.unwrap().number(), facts.is_damaged), (best, is_damaged));
+    }
 }
 
 #[test]
