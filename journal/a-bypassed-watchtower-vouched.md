@@ -6,7 +6,7 @@
 
 **Cause.** A watchtower sees no difference between a member that is down and one that goes on without it. The only disk that knew was lost.
 
-**Fix.** The ledger is the witness. A lone node notes its watchtower's URL in its folder. If a start finds another or none, it owes the ledger a header above every mark that the old one can have, as after a loss.
+**Fix.** The ledger is the witness. A lone node notes its watchtower's URL in its folder. If a start finds another or none, it owes the ledger a header above every mark that the old one can have.
 A new disk then sees more on the ledger than at the watchtower, whose word no longer counts.
 
 | Weighed | Verdict |
@@ -18,3 +18,13 @@ A new disk then sees more on the ledger than at the watchtower, whose word no lo
 **What stays:** a disk that is lost before that `Sync` lands: a block or two, or longer in a flood or with no fuel. The manual says to empty the watchtower's folder then. **Cost:** 65 rounds and one `Sync` for each bypass or new URL.
 
 **Test.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk`. `a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows` is expected to fail.
+
+## The first fix spent the reserve
+
+A model tester found, on real processes, that a bypass or a new URL closed the head of a member with no working fuel. The duty was logged as a loss of data, whose header the reserve pays for, and the member then signed nothing.
+The number is now in a file of its own, and its `Sync` waits for working fuel. No log format changed. **Test:** `a_bypass_leaves_the_reserve_whole_and_its_sync_waits_for_fuel`.
+
+## Open: a bypass under 0.6.0, or with the upgrade
+
+The same tester lost a saved payment this way. 0.6.0 noted no URL, so no header is owed. A likely fix is to owe one for every folder that has a certificate and no note.
+That adds 65 rounds and a `Sync` to each lone node's upgrade. It was not tried, as there was no time left to test upgrades with it. `a_watchtower_that_was_bypassed_at_the_upgrade_does_not_vouch` is expected to fail.

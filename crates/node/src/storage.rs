@@ -81,7 +81,7 @@ pub fn open(
         summary.best = Some(Arc::new(certificate));
     }
     if failure.is_none() {
-        tower::outdate_former(config, &mut log, &mut summary);
+        tower::outdate_former(config, &mut summary);
     }
     let history = history::spawn(&db, &config.history)?;
     Ok(Stored {

@@ -9,7 +9,7 @@ use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
 use headwater_http::{AddressOrder, Token};
-use headwater_store::{Log, Record, Summary};
+use headwater_store::Summary;
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -20,6 +20,8 @@ use crate::{Config, TowerConfig};
 
 /// Has the URL of the watchtower that the last process listed.
 const LISTED_FILE: &str = "watchtower";
+/// Has the number of a header that outdates the watchtowers that were listed before.
+const FORMER_FILE: &str = "watchtower-former";
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// An idle member must still find out that its watchtower is gone, or has stopped being ready.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,16 +36,22 @@ pub fn client(config: &TowerConfig, addresses: AddressOrder) -> Result<TowerClie
 
 /// A watchtower that a lone node goes on without cannot tell. If it is listed again after a lost disk,
 /// it would vouch for its old certificate. So the ledger must get a header above all that it has.
-pub fn outdate_former(config: &Config, log: &mut Log, summary: &mut Summary) {
+pub fn outdate_former(config: &Config, summary: &mut Summary) {
+    if config.group.is_some() {
+        return;
+    }
+    let former = config.data.join(FORMER_FILE);
+    summary.above_former_tower =
+        std::fs::read_to_string(&former).ok().and_then(|it| it.parse().ok());
     let path = config.data.join(LISTED_FILE);
     let (was, is) = (std::fs::read_to_string(&path).ok(), config.tower.as_ref().map(|it| &it.url));
-    if config.group.is_some() || was.as_ref() == is {
+    if was.as_ref() == is {
         return;
     }
     if let Some(best) = summary.best.as_ref().filter(|_| was.is_some()) {
-        let owed = Record::Publish(best.number() + MAX_OPEN_ROUNDS + 1);
-        summary.apply(&owed);
-        if log.append(&[owed]).is_err() {
+        let owed = summary.above_former_tower.unwrap_or(0).max(best.number() + MAX_OPEN_ROUNDS + 1);
+        summary.above_former_tower = Some(owed);
+        if replace(&former, owed.to_string(), Readers::OwnerOnly).is_err() {
             return;
         }
     }

@@ -68,14 +68,25 @@ async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close(
     holds_nothing_after_a_hurried_window(Spec { groups: [HONEST].into(), ..spec(2) }).await
 }
 
+#[derive(PartialEq)]
+enum Bypass {
+    Plain,
+    InAFlood,
+    AtTheUpgrade,
+}
+
 /// Saves a payment without the watchtower, and lists it again on a new disk, with the peers away.
-async fn hold_after_a_bypass(lets_the_sync_land: bool) -> Result<Option<CloseHold>> {
+async fn hold_after_a_bypass(bypass: Bypass) -> Result<Option<CloseHold>> {
     let (stage, _tower) = Stage::with_watchtower().await?;
     let (net, file) = (&stage.devnet, stage.devnet.folder(HONEST).join("node.toml"));
     stage.pay(net.address(HONEST)).await?;
     let (node, listed) = (net.member(HONEST), std::fs::read_to_string(&file)?);
     node.stop().await?;
-    if !lets_the_sync_land {
+    if bypass == Bypass::AtTheUpgrade {
+        // Release 0.6.0 kept no such note.
+        std::fs::remove_file(net.data_folder(HONEST).join("watchtower"))?;
+    }
+    if bypass == Bypass::InAFlood {
         net.ledger_admin()?.flood(Flood { fee: 1 << 40, blocks: 100_000 }).await?;
     }
     let mut bypassed: toml::Table = listed.parse()?;
@@ -86,7 +97,10 @@ async fn hold_after_a_bypass(lets_the_sync_land: bool) -> Result<Option<CloseHol
     stage.pay(net.address(HONEST)).await?;
     let (url, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
     let kept = TowerClient::new(url, token, None)?.best().await?.context("it has one")?.number();
-    stage.wait_for_head(|head| head.certificate.number() > kept || !lets_the_sync_land).await?;
+    if bypass == Bypass::AtTheUpgrade {
+        wait_for_blocks(net, 30).await?;
+    }
+    stage.wait_for_head(|head| head.certificate.number() > kept || bypass != Bypass::Plain).await?;
 
     stage.kill_nodes();
     std::fs::remove_dir_all(net.data_folder(HONEST))?;
@@ -94,15 +108,55 @@ async fn hold_after_a_bypass(lets_the_sync_land: bool) -> Result<Option<CloseHol
     node.start()?;
     let has_heard_tower = |it: &Status| it.certified >= Some(kept) && it.ledger.is_some();
     net.wait_for_status(HONEST, has_heard_tower).await;
-    let later = net.ledger_client().info().await?.height + 15;
-    let status =
-        net.wait_for_status(HONEST, |it| it.ledger.as_ref().is_some_and(|it| it.height > later));
-    Ok(status.await.close_held_by)
+    Ok(wait_for_blocks(net, 15).await?.close_held_by)
+}
+
+async fn wait_for_blocks(net: &Net, blocks: u64) -> Result<Status> {
+    let later = net.ledger_client().info().await?.height + blocks;
+    Ok(net
+        .wait_for_status(HONEST, |it| it.ledger.as_ref().is_some_and(|it| it.height > later))
+        .await)
+}
+
+#[tokio::test]
+async fn a_bypass_leaves_the_reserve_whole_and_its_sync_waits_for_fuel() -> Result<()> {
+    let (stage, _tower) = Stage::with_watchtower().await?;
+    let (net, ledger) = (&stage.devnet, stage.devnet.ledger_client());
+    let (_, saved) = stage.pay(net.address(HONEST)).await?;
+    let (node, file) = (net.member(HONEST), net.folder(HONEST).join("node.toml"));
+    node.stop().await?;
+    let fuel = read_key(&net.folder(HONEST).join("fuel.key"))?;
+    let address = Address::owner_only(fuel.public());
+    let amount = headwater_guard::reserve_amount(&net.plan().spec.terms);
+    let entries = ledger.all_entries(&address).await?;
+    let fee = entries.iter().map(|it| it.entry.amount).sum::<u64>() - amount;
+    let reserve = vec![Output::new(amount / 3, address); 3];
+    let body = Body::new(entries.iter().map(|it| it.id).collect(), reserve);
+    ledger.offer(&Body { fee, ..body }.sign([&fuel])).await?;
+    let mut bypassed: toml::Table = std::fs::read_to_string(&file)?.parse()?;
+    bypassed.remove("tower");
+    std::fs::write(&file, bypassed.to_string())?;
+    let is_spent = || async {
+        ensure!(ledger.all_entries(&address).await?.len() == 3, "it still has working fuel");
+        Ok(())
+    };
+    wait_for(net.ledger(), is_spent).await?;
+    node.start()?;
+    let above = saved + headwater_format::limits::MAX_OPEN_ROUNDS;
+    net.wait_for_status(HONEST, |it| it.certified > Some(above)).await;
+    let status = wait_for_blocks(net, 10).await?;
+    assert_eq!(status.ledger.unwrap().fuel, amount, "the reserve was spent");
+    stage.pay(net.address(HONEST)).await?;
+
+    node.stop().await?;
+    node.start()?;
+    net.ledger_admin()?.faucet(&[Entry { amount, address }]).await?;
+    stage.wait_for_head(|head| head.certificate.number() > above).await
 }
 
 #[tokio::test]
 async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Result<()> {
-    assert_eq!(hold_after_a_bypass(true).await?, Some(CloseHold::Unvouched));
+    assert_eq!(hold_after_a_bypass(Bypass::Plain).await?, Some(CloseHold::Unvouched));
     Ok(())
 }
 
@@ -112,7 +166,14 @@ mod known_issues {
     #[tokio::test]
     #[should_panic(expected = "known issue: a bypassed watchtower vouches")]
     async fn a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows() {
-        let hold = hold_after_a_bypass(false).await.unwrap();
+        let hold = hold_after_a_bypass(Bypass::InAFlood).await.unwrap();
         assert!(hold.is_some(), "known issue: a bypassed watchtower vouches");
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known issue: a watchtower bypassed at the upgrade vouches")]
+    async fn a_watchtower_that_was_bypassed_at_the_upgrade_does_not_vouch() {
+        let hold = hold_after_a_bypass(Bypass::AtTheUpgrade).await.unwrap();
+        assert!(hold.is_some(), "known issue: a watchtower bypassed at the upgrade vouches");
     }
 }

@@ -105,12 +105,17 @@ impl Votes {
         self.tower.doubt().map(|doubt| doubt.through).or(self.loss.least_to_publish())
     }
 
+    pub fn above_former_tower(&self) -> Option<u64> {
+        self.loss.above_former_tower
+    }
+
     /// Whether to seal `round` at once, with or without transfers, to get such a header.
     pub fn needs_round(&self, round: u64) -> bool {
         // Marked rounds were open before, though this process may not know what was saved then.
         let marked = self.tower.doubt().map(|doubt| doubt.through).max(self.tower.highest_mark());
         let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS;
-        Some(round) <= marked || (is_open && Some(round) <= self.loss.least_to_publish())
+        let owed = self.loss.least_to_publish().max(self.above_former_tower());
+        Some(round) <= marked || (is_open && Some(round) <= owed)
     }
 
     pub fn on_view(&mut self, view: &HeadView, life: &Lifecycle, links: &Links, out: &mut Outbox) {
