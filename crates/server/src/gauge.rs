@@ -4,16 +4,35 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
-use headwater_api::{DiskSpace, HistoryStatus};
+use headwater_api::{DiskSpace, HistoryStatus, Status};
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_store::Database;
 use tokio::{task::spawn_blocking, time::timeout};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
+#[derive(Clone, Default)]
+pub struct Kept {
+    history: HistoryStatus,
+    /// The newest snapshot on the disk.
+    newest: u64,
+}
+
+impl Kept {
+    /// A member that has fetched a state says so before its log has it, and so before history has a hole.
+    pub fn beside(mut self, member: &Status) -> HistoryStatus {
+        let certified = member.certified.unwrap_or(0);
+        if self.newest == 0 || certified > self.newest.max(member.saved) + MAX_OPEN_ROUNDS {
+            self.history.missing_snapshots += certified - self.newest;
+        }
+        self.history
+    }
+}
+
 pub struct Gauge {
     /// Held until a measurement ends, so that a hung disk takes only one thread.
     source: Arc<tokio::sync::Mutex<(Database, PathBuf)>>,
-    last_history: Mutex<HistoryStatus>,
+    last_history: Mutex<Kept>,
 }
 
 impl Gauge {
@@ -21,7 +40,7 @@ impl Gauge {
         Self { source: Arc::new((db, folder).into()), last_history: Mutex::default() }
     }
 
-    pub async fn read(&self) -> (Option<DiskSpace>, HistoryStatus) {
+    pub async fn read(&self) -> (Option<DiskSpace>, Kept) {
         let measuring = async {
             let source = self.source.clone().lock_owned().await;
             spawn_blocking(move || measure(&source.0, &source.1)).await.ok()
@@ -36,17 +55,20 @@ impl Gauge {
             Some((disk, Err(error))) => (disk, error.to_string()),
             None => (None, "the disk does not answer".to_owned()),
         };
-        let mut history = last.clone();
-        history.troubles.push(format!("these figures are old, as {why}"));
-        (disk, history)
+        let mut kept = last.clone();
+        kept.history.troubles.push(format!("these figures are old, as {why}"));
+        (disk, kept)
     }
 }
 
-fn measure(db: &Database, folder: &Path) -> (Option<DiskSpace>, std::io::Result<HistoryStatus>) {
+fn measure(db: &Database, folder: &Path) -> (Option<DiskSpace>, std::io::Result<Kept>) {
     let disk = rustix::fs::statvfs(folder).ok().map(|disk| DiskSpace {
         free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
         total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
     });
     let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    (disk, db.history_status(now_ms))
+    let logged = db.certified().unwrap_or(0);
+    let kept =
+        |history: HistoryStatus| Kept { newest: logged.max(history.written_through), history };
+    (disk, db.history_status(now_ms).map(kept))
 }

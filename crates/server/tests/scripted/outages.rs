@@ -55,6 +55,23 @@ async fn a_hung_disk_takes_one_thread_however_often_the_status_is_asked() {
     }
 }
 
+#[tokio::test]
+async fn history_is_not_called_whole_before_a_fetched_state_is_in_the_log() {
+    let mut rig = Rig::start(|_| {}).await;
+    let client = rig.client(Scope::Read);
+    for (logged, certified, missing) in [(0, 0, 0), (0, 40, 40), (1, 2, 0), (0, 7001, 7000)] {
+        (0..logged).for_each(|_| rig.log_round(true));
+        let mut status = new_member(&rig.head).status();
+        status.certified = Some(certified);
+        let member = async {
+            let Some(Call::Request { reply, .. }) = rig.calls.recv().await else { panic!() };
+            let _ = reply.send(Reply::Status(status.into()));
+        };
+        let (status, ()) = tokio::join!(client.status(), member);
+        assert_eq!(status.unwrap().history.missing_snapshots, missing, "{certified}");
+    }
+}
+
 fn new_member(head: &TestHead) -> Member {
     let (head_key, fuel_key) = (head.members[0].head.clone(), head.members[0].fuel.clone());
     let incarnation = Incarnation::new(head.id, 1, 1, &head_key);
