@@ -17,6 +17,7 @@ pub struct Search<'a> {
     /// Newest first.
     readers: Vec<Reader<'a>>,
     whole_from: Cell<u64>,
+    awaits_part: Cell<bool>,
 }
 
 /// One appearance of a transfer in a round.
@@ -45,7 +46,8 @@ impl Database {
             let spans: Vec<_> = spans.cloned().collect();
             let readers = spans.into_iter().map(|span| self.reader(&mut catalog, span)).collect();
             drop(catalog);
-            let result = ask(&Search { db: self, end, logged, readers, whole_from: 1.into() });
+            let (whole_from, awaits_part) = (1.into(), false.into());
+            let result = ask(&Search { db: self, end, logged, readers, whole_from, awaits_part });
             // Another reader may have met the damage, and left this one an index with a hole.
             match result {
                 Err(error) if !is_damage(&error) => return Err(error),
@@ -60,6 +62,11 @@ impl Search<'_> {
     /// Whatever was not found so far is in no round from this one up to the horizon.
     pub fn whole_from(&self) -> u64 {
         self.whole_from.get()
+    }
+
+    /// Whether the index names a round that is kept, but has yet to come from the object store.
+    pub fn awaits_part(&self) -> bool {
+        self.awaits_part.get()
     }
 
     /// Just the applied transfer if there is one, or else the skipped copies, newest first.
@@ -113,6 +120,9 @@ impl Search<'_> {
             let read = db.outline(snapshot).and_then(|it| db.slice(&it, place.slice()));
             let Some(transfers) = HistoryError::if_here(read)? else {
                 seen.remove(snapshot..snapshot + 1);
+                if snapshot >= db.expired_before() && db.rounds_at_hand().contains(&snapshot) {
+                    self.awaits_part.set(true);
+                }
                 continue;
             };
             let mut bodies = transfers.into_iter().map(|applied| applied.transfer.body);

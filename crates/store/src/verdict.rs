@@ -111,6 +111,7 @@ impl Database {
         }
         Ok(match reason {
             Some(reason) if reason != Invalid::InputMissing => Answer::for_invalid(reason),
+            _ if search.awaits_part() => Answer::Refused(Refusal::NotHereYet),
             // The transfer itself may have spent the input, in a round that history lacks.
             _ if never_saved.is_some() && whole_from <= self.history_from() => Answer::Forgotten,
             _ => Answer::Refused(Refusal::NotHereYet),

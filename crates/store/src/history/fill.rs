@@ -46,7 +46,7 @@ pub struct Filling {
 
 impl Database {
     /// With those that have expired.
-    pub(super) fn rounds_at_hand(&self) -> RangeSet<u64> {
+    pub(crate) fn rounds_at_hand(&self) -> RangeSet<u64> {
         // In this order, a round that moves from the log to a part is seen in one of them.
         let logged = self.certified_rounds();
         with(self.history().holdings.lock().at_hand(), logged)
