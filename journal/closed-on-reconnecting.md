@@ -13,5 +13,4 @@ With all cut off at the same moment nothing showed, as a count ignores the first
 
 **Tests.** `members_that_all_lost_the_ledger_for_long_save_what_waits_and_do_not_close` and `a_member_that_is_back_on_the_ledger_soon_closes_if_the_stall_goes_on`.
 
-**Still open for groups.** A model tester showed it on real processes. The 5 blocks are only in the leader's memory, while the count that has jumped is in the log. So few blocks make the turns before a close due, and the next leader has none left.
-No fix was tried, as the release was too near to test a change to when groups close. Followers could note the jump too, or the log could carry the blocks. `a_group_that_is_back_on_the_ledger_waits_for_its_peers` is expected to fail.
+Groups and short blocks needed [a second fix](group-closed-on-reconnecting.md).

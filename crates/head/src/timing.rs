@@ -64,6 +64,9 @@ pub const KNOCK_GAP_US: u64 = 1_000_000;
 pub const STALL_US: u64 = 1_000_000;
 /// A member that has not looked at a stall for this long was paused, or had no leader.
 pub const ABSENT_US: u64 = 5_000_000;
+/// After an outage, however short blocks are. Longer than the waits between two tries at the ledger,
+/// or at a peer.
+pub const RECONNECT_US: u64 = 4_000_000;
 /// For a vote, on top of the time that it takes to cross the network.
 pub const PATIENCE_US: u64 = 200_000;
 /// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.

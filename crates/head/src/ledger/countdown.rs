@@ -8,7 +8,7 @@ use headwater_store::{Postponement, Record, Stall, Summary};
 
 use super::view::LedgerView;
 use crate::outbox::Outbox;
-use crate::timing::{ABSENT_US, STALL_US};
+use crate::timing::{ABSENT_US, RECONNECT_US, STALL_US};
 
 /// A close waits at most this long past the limit for a group's other nodes to try their paths.
 const TURN_BLOCKS: u64 = 20;
@@ -61,14 +61,24 @@ pub(crate) struct Countdown {
     spared_blocks: u64,
     /// Until then its view may be a stuck URL's, and a jump from there is no stall.
     has_had_lease: bool,
+    outage: Outage,
+}
+
+/// Peers may have been without the ledger too, and can save as soon as they are back. Every node of
+/// a group watches for itself, as any may lead next.
+#[derive(Default)]
+struct Outage {
     was_leased: bool,
+    last_tip: u64,
+    spared_to_height: u64,
+    spared_until_us: u64,
 }
 
 impl Countdown {
     pub fn new(limit_blocks: u64, facts: &Summary, ledger: &LedgerView, now_us: u64) -> Self {
         let spared_until_us = if facts.stall.is_some() { now_us + ABSENT_US } else { 0 };
         let spared_blocks = if facts.stall.is_some() { LEASE_BLOCKS } else { 0 };
-        let (postponed, count, logged, last_tip, has_had_lease, was_leased) = Default::default();
+        let (postponed, count, logged, last_tip, has_had_lease, outage) = Default::default();
         let mut countdown = Self {
             limit_blocks,
             postponed,
@@ -78,7 +88,7 @@ impl Countdown {
             spared_until_us,
             spared_blocks,
             has_had_lease,
-            was_leased,
+            outage,
         };
         countdown.copy(facts, ledger, now_us);
         countdown
@@ -156,16 +166,24 @@ impl Countdown {
         }
     }
 
+    /// In every role, and before [`Self::advance`].
+    pub fn watch_for_outage(&mut self, ledger: &LedgerView, out: &Outbox) {
+        let (outage, tip) = (&mut self.outage, ledger.tip());
+        let was_leased = std::mem::replace(&mut outage.was_leased, ledger.is_leased(out));
+        let last_tip = std::mem::replace(&mut outage.last_tip, tip);
+        // A process that started during the outage has no earlier tip, and may have a count.
+        let is_news = last_tip > 0 || self.count.is_some();
+        if is_news && !was_leased && last_tip + LEASE_BLOCKS < tip {
+            outage.spared_to_height = tip + LEASE_BLOCKS;
+            outage.spared_until_us = out.now_us() + RECONNECT_US;
+        }
+    }
+
     pub fn advance(&mut self, work: Work, ledger: &LedgerView, out: &mut Outbox) {
         let now_us = out.now_us();
         let last_tip = std::mem::replace(&mut self.last_tip, ledger.tip());
         let has_new_block = last_tip != ledger.tip();
         self.spared_blocks -= u64::from(has_new_block && work.is_loaded).min(self.spared_blocks);
-        // Peers may have been without the ledger too, and can save as soon as they are back.
-        let was_leased = std::mem::replace(&mut self.was_leased, ledger.is_leased(out));
-        if self.has_had_lease && !was_leased && last_tip + LEASE_BLOCKS < ledger.tip() {
-            self.spared_blocks = LEASE_BLOCKS;
-        }
         let most_blocks = if self.has_had_lease { u64::MAX } else { 1 };
         self.has_had_lease |= ledger.is_leased(out);
         if self.count.as_mut().is_some_and(|count| count.is_done(work, out)) {
@@ -223,11 +241,14 @@ impl Countdown {
 
     /// Until the stall has lasted as long as the manifest allows.
     pub fn blocks_left(&self, ledger: &LedgerView, now_us: u64) -> Option<u64> {
-        let spared =
-            self.spared_until_us.saturating_sub(now_us).div_ceil(ledger.block_us()?.max(1));
+        let spared_us =
+            self.spared_until_us.max(self.outage.spared_until_us).saturating_sub(now_us);
+        let spared = (spared_us.div_ceil(ledger.block_us()?.max(1)))
+            .max(self.spared_blocks)
+            .max(self.outage.spared_to_height.saturating_sub(ledger.tip()));
         let stall = &self.count.as_ref()?.stall;
         let most_spared = most_spared_blocks(ledger).saturating_sub(stall.overdue_blocks);
-        Some(self.left_of(stall, ledger)?.max(spared.max(self.spared_blocks).min(most_spared)))
+        Some(self.left_of(stall, ledger)?.max(spared.min(most_spared)))
     }
 
     /// Whether a close may still wait for a mate's turn.

@@ -402,19 +402,10 @@ fn a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_t
     world.finish()
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Whether the head is closed without a payment that only the node which is down still has.
-    fn closes_on_an_old_snapshot() -> Verdict<bool> {
-        let (mut world, _) = after_a_restore(0)?;
-        let is_closed =
-            world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?;
-        Ok(is_closed && world.number_on_ledger(0) < world.saved())
-    }
-
-    /// All lose the ledger for long while a payment waits. The leader is back first, its peers 3 blocks later.
-    fn closes_on_reconnecting() -> Verdict<bool> {
+/// All lose the ledger for long while a payment waits. The leader is back first, its peers 3 blocks later.
+#[test]
+fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
+    for are_peers_back in [true, false] {
         let mut setup = setup();
         // Under this limit, 5 blocks are few enough for the turns before a close.
         setup.terms.stall_limit_blocks = 40;
@@ -433,16 +424,27 @@ mod known_issues {
             world.heal(cut)?;
             world.run_blocks(1)?;
         }
-        peers.iter().try_for_each(|&cut| world.heal(cut))?;
-        let is_closed = world.run_until(10, |it| it.phase(0) != Some(Phase::Open))?;
-        Ok(is_closed && world.leader_of(GROUP) != Some(leader))
+        let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
+        if are_peers_back {
+            peers.iter().try_for_each(|&cut| world.heal(cut))?;
+            assert!(!world.run_until(50, is_closed)?, "it closed on reconnecting");
+            world.trade(3)?;
+        } else {
+            assert!(world.run_until(20, is_closed)?, "it never closed");
+        }
     }
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: a new leader is spared no blocks")]
-    fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() {
-        let is_closed = closes_on_reconnecting().expect("no other promise breaks");
-        assert!(!is_closed, "known issue: a new leader is spared no blocks after an outage");
+mod known_issues {
+    use super::*;
+
+    /// Whether the head is closed without a payment that only the node which is down still has.
+    fn closes_on_an_old_snapshot() -> Verdict<bool> {
+        let (mut world, _) = after_a_restore(0)?;
+        let is_closed =
+            world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?;
+        Ok(is_closed && world.number_on_ledger(0) < world.saved())
     }
 
     #[test]

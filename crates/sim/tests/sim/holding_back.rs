@@ -343,3 +343,20 @@ fn a_member_that_is_back_on_the_ledger_soon_closes_if_the_stall_goes_on() -> Ver
     assert!(!stays_open_for(&mut world, 10)?);
     Ok(())
 }
+
+#[test]
+fn short_blocks_leave_peers_time_to_find_the_ledger_again() -> Verdict {
+    let mut setup = Setup::default();
+    setup.ledger.block_ms = 200;
+    let mut world = traded(setup)?;
+    world.inject(Fault::LedgerCut { node: 2 })?;
+    world.run_blocks(8)?;
+    assert_eq!(world.pay(0, 2)?, None);
+    (0..2).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+    world.run_blocks(2 * LIMIT_BLOCKS)?;
+    world.heal(Fault::LedgerCut { node: 0 })?;
+    world.run_us(3_000_000)?;
+    world.heal_all()?;
+    assert!(stays_open_for(&mut world, LIMIT_BLOCKS)?);
+    world.trade(3)
+}
