@@ -1,7 +1,7 @@
 //! How a run ends: all is healed and the head must save again, or one honest member is left and
 //! must get its money.
 
-use std::mem::take;
+use std::collections::BTreeSet;
 
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Answer, Entry, Phase};
@@ -154,7 +154,7 @@ impl World {
             world.ledger.queued() < world.setup.ledger.queue_tx as usize / 2
         })?;
         let patience_us = RECOVERY_US + 30 * self.setup.block_us();
-        let (mut limit_us, mut may_refuel) = (self.now_us() + patience_us, true);
+        let (mut limit_us, mut paid) = (self.now_us() + patience_us, BTreeSet::new());
         if self.heads[head].model.last_saved().entries.is_empty() {
             self.fund();
         }
@@ -175,7 +175,7 @@ impl World {
                     self.paths.reach("lost data left two versions of a round");
                     return Ok(());
                 }
-                if self.now_us() > limit_us && take(&mut may_refuel) && self.refuel(head)? {
+                if self.now_us() > limit_us && self.refuel(head, &mut paid)? {
                     limit_us = self.now_us() + patience_us;
                 }
                 if self.now_us() > limit_us {
@@ -193,7 +193,9 @@ impl World {
 
     /// Pays the members that began with little more than their reserve, and cannot sign until a
     /// header is paid for, or have paid for one from their reserve. Returns whether there were any.
-    fn refuel(&mut self, head: usize) -> Verdict<bool> {
+    ///
+    /// Each is `paid` once. One may reach the header that it owes only after another has been paid.
+    fn refuel(&mut self, head: usize, paid: &mut BTreeSet<usize>) -> Verdict<bool> {
         let mut has_paid = false;
         for node in self.heads[head].seats.clone() {
             let has_owed = self.heads[head].owed_a_header.contains(&self.nodes[node].member);
@@ -208,7 +210,8 @@ impl World {
             let fuel = self.ledger.balance(&Address::owner_only(key.public()));
             let is_short = has_owed && fuel < reserve_amount(&self.setup.terms);
             let asks = self.status(node)?.map_or(self.nodes[node].lies && is_short, asks);
-            if asks && self.setup.fuel == Fuel::Meagre {
+            if asks && self.setup.fuel == Fuel::Meagre && paid.insert(self.nodes[node].member) {
+                trace!(self, "node {node}: is paid, having {fuel} in fuel");
                 self.grant(&key, &[self.setup.terms.dispute_fee * 25]);
                 has_paid = true;
             }
@@ -233,9 +236,10 @@ impl World {
     /// Money must move in and out. Then the head must fall still.
     fn require_rest(&mut self, head: usize) -> Verdict {
         // A member may have paid for a header from its reserve since its last transfer was saved.
-        let has_moved =
-            self.does_money_move(head)? || (self.refuel(head)? && self.does_money_move(head)?);
-        require!(Progress, has_moved, "a deposit or a withdrawal is stuck");
+        let mut paid = BTreeSet::new();
+        while !self.does_money_move(head)? {
+            require!(Progress, self.refuel(head, &mut paid)?, "a deposit or a withdrawal is stuck");
+        }
         let writes = |world: &Self| {
             world.nodes.iter().filter(|it| it.head == head).map(|it| it.disk.writes()).sum::<u64>()
         };
