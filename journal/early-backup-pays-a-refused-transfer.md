@@ -14,3 +14,7 @@ The folder is the same in both cases, so one of them must go wrong, and we chose
 **Test.** `a_backup_from_before_its_first_round_pays_no_refused_transfer`, which failed before, and `what_became_pending_on_an_empty_disk_outlasts_restarts_too`.
 
 **Still open.** A volume's snapshot that keeps `origin` is not seen to be a copy: `a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer`, expected to fail.
+
+**Considered later, and not built.** A node could refuse with `catching_up` until it has caught up. That would end all three open cases, and the list of chunks since a doubt with them.
+It must hold at every start, since a volume's snapshot is in no doubt. A node that restarts while a peer is silent would then have no waiting transfer to start its countdown, so that needs another trigger first.
+A resend of a transfer that the log has as `pending` must also still be told `pending`, or a `refused` one would be paid. Refusing only on a doubted disk has the same two needs, and leaves the snapshot's dropped transfer.

@@ -15,6 +15,4 @@ So a disk that gives nothing for over 10 s counts as lost until it can be read, 
 
 **Tests.** `a_node_takes_up_a_kit_that_it_could_not_read_at_its_start_with_no_close`, `a_node_whose_kit_hangs_contests_with_its_log` and `an_exit_reads_a_kit_again_after_an_error`.
 
-**Still open.** `a_payment_outlasts_a_start_with_no_log_and_a_kit_that_gives_errors` is expected to fail: a peer on an older backup undoes a payment that the node's sound kit has.
-A run with EIO on a sound folder, until its peer had vouched for it, lost the payment too. The test removes the log instead, as a link cannot give EIO. Links that lead to themselves were tried first, but with that error on its log the node stops signing, and no second chain is saved.
-That such a node also drops a `pending` transfer follows from the code, and has no test.
+**Later.** Errors that lasted longer still lost a payment, so [a lone node now waits them out](lasting-read-errors-at-a-start.md).

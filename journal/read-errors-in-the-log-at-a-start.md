@@ -6,7 +6,7 @@
 
 **Cause.** A start waited only for the kit. It set a segment aside at the first error, and the new chain had outnumbered the hidden certificate before the second look.
 
-**Fix.** A start reads the log again for up to 10 s while a segment gives errors, and the early guard runs meanwhile. The wait is inside the store's opening: a trial read before it could succeed, and the real one fail. Errors that last longer still count as a loss.
+**Fix.** A start reads the log again for up to 10 s while a segment gives errors, and the early guard runs meanwhile. The wait is inside the store's opening: a trial read before it could succeed, and the real one fail. Errors that last longer [came next](lasting-read-errors-at-a-start.md).
 
 **Cost.** A bad block in the newest segment makes one start 10 s longer, on top of any wait for the kit.
 

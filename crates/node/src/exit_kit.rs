@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use backon::{BlockingRetryable, ConstantBuilder};
 use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
@@ -18,14 +17,13 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
+use crate::patience::Patience;
+
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 /// A kit that cannot be read may be better than the node's. It stays in place for this long, and is
 /// then set aside.
 const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
-/// A start waits this long for such errors to pass, or peers could talk the node into an older chain.
-pub(crate) const START_TRIES: ConstantBuilder =
-    ConstantBuilder::new().with_delay(Duration::from_millis(250)).with_max_times(40);
 
 /// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes
 /// no lock. A folder that is no node's has nothing.
@@ -42,13 +40,20 @@ pub struct KitFile {
 
 impl KitFile {
     /// Also returns the file's certificate, which outlives any damage to the log.
-    pub fn open(data: &Path, manifest: Arc<Manifest>) -> Result<(Self, Option<Certificate>)> {
+    /// Waits for one that gives errors for as long as it `is_needed`.
+    pub fn open(
+        data: &Path,
+        manifest: Arc<Manifest>,
+        is_needed: impl Fn() -> bool,
+    ) -> Result<(Self, Option<Certificate>)> {
         let path = data.join(KIT_FILE);
         let is_folder = |error: &anyhow::Error| {
             error.downcast_ref::<io::Error>().is_none_or(|it| it.kind() != ErrorKind::NotADirectory)
         };
-        let kit = (|| read_kit(&path)).retry(START_TRIES).sleep(std::thread::sleep);
-        let kit = kit.when(is_folder).call();
+        let (mut kit, mut patience) = (read_kit(&path), Patience::default());
+        while kit.as_ref().is_err_and(is_folder) && patience.wait(&path, &is_needed) {
+            kit = read_kit(&path);
+        }
         let unread_since = kit.is_err().then(Instant::now);
         let kit = kit.unwrap_or_default();
         anyhow::ensure!(

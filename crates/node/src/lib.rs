@@ -13,6 +13,7 @@ mod ledger;
 mod link;
 mod node;
 mod origin;
+mod patience;
 mod payout;
 mod second_look;
 mod storage;

@@ -17,7 +17,8 @@ use headwater_ledger_net::{
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
@@ -42,7 +43,18 @@ where
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
     let path = path.to_owned();
-    threads.run(async move { start(path, setup, pools, stop()?).await })
+    threads.run(async move {
+        let (stop, (asked, stopping)) = (stop()?, watch::channel(false));
+        tokio::spawn(async move {
+            stop.await;
+            asked.send_replace(true);
+        });
+        let running = start(path, setup, pools, stopping).await?;
+        Ok(async move {
+            let Some(running) = running else { return Ok(()) };
+            running.await
+        })
+    })
 }
 
 /// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
@@ -61,14 +73,16 @@ fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
     Ok((ledger.context("`ledger`")?, config.tower.clone()))
 }
 
-/// Returns the future that drives the member until `stop` completes.
+/// Returns the future that drives the member until it is `stopping`. None if that comes while it
+/// waits for its disk.
 async fn start(
     path: PathBuf,
     setup: Setup,
     pools: Pools,
-    stop: impl Future,
-) -> Result<impl Future<Output = Result<()>>> {
+    mut stopping: watch::Receiver<bool>,
+) -> Result<Option<impl Future<Output = Result<()>>>> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
+    let config = Arc::new(config);
     let (new_addresses, addresses) = watch::channel(addresses);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
@@ -105,8 +119,21 @@ async fn start(
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let folder = Folder { data: config.data.clone(), manifest: manifest.clone() };
     let _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
-    let (kit_file, kit_certificate) = KitFile::open(&config.data, manifest.clone())?;
-    let stored = storage::open(&config, head, kit_certificate, inputs.clone())?;
+    let opening = spawn_blocking({
+        let (config, manifest, inputs) = (config.clone(), manifest.clone(), inputs.clone());
+        move || {
+            let is_needed = || storage::may_trail_kit(&config, head);
+            let (kit_file, certificate) = KitFile::open(&config.data, manifest, is_needed)?;
+            anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
+        }
+    });
+    let (kit_file, stored) = tokio::select! {
+        opened = opening => opened??,
+        () = async { _ = stopping.wait_for(|it| *it).await; sleep(STOP_STEP_PATIENCE).await } => {
+            info!("stopped");
+            return Ok(None);
+        }
+    };
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
@@ -193,7 +220,7 @@ async fn start(
         shares_fuel_key,
         plain_cursors_until,
         cursor_key,
-        data_dir: config.data,
+        data_dir: config.data.clone(),
         link_bytes_sent: &crate::link::SENT_BYTES,
     };
     tokio::spawn(crate::payout::write_once_settled(backend.clone(), member));
@@ -201,10 +228,10 @@ async fn start(
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
-    Ok(async move {
+    Ok(Some(async move {
         let _links_in_group = links_in_group;
         let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-        driver.run_while(stop).await?;
+        driver.run_while(async { _ = stopping.wait_for(|it| *it).await }).await?;
 
         info!("stopping");
         driver.begin_stopping();
@@ -217,7 +244,7 @@ async fn start(
         let _ = timeout(STOP_STEP_PATIENCE, last_parts).await;
         info!("stopped");
         Ok(())
-    })
+    }))
 }
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::{thread::Thread, time::Duration};
 
 use anyhow::{Context, Result};
-use backon::{BackoffBuilder, BlockingRetryable, ConstantBuilder};
+use backon::{BlockingRetryable, ConstantBuilder};
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
@@ -18,7 +18,7 @@ use headwater_store::{
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
-use crate::exit_kit::START_TRIES;
+use crate::patience::Patience;
 use crate::{Config, history, origin, tower};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
@@ -50,13 +50,14 @@ pub fn open(
     let mut limits = StoreConfig::default();
     limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
     let (mut failure, may_be_copy) = (None, origin::may_be_copy(&config.data));
-    let mut pauses = START_TRIES.build();
+    let mut patience = Patience::default();
     let try_to_open = || {
         let disk = disk(config)?;
         if may_be_copy {
             origin::disown(&config.data);
         }
-        let wait = || pauses.next().map(std::thread::sleep).is_some();
+        // A group's node has its mates, which know all that it has told.
+        let wait = || patience.wait(&config.data.join("log-*"), || config.group.is_none());
         headwater_store::open_patiently(disk, head, limits, wait)
     };
     let opened = try_to_open.retry(OPENING_TRIES).sleep(std::thread::sleep);
@@ -108,6 +109,19 @@ fn stand_in(
         };
     let vouched = Vouched::NotYet;
     Ok((log, db, Summary { best, first, closing, close_reason, postponed, vouched, ..empty }))
+}
+
+/// Whether the log of a lone node may lack a certificate that its kit has. Changes nothing.
+pub fn may_trail_kit(config: &Config, head: HeadId) -> bool {
+    let may_trail = || match read_log_alone(&ReadOnlyDisk::new(&config.data), head) {
+        Ok(Summary { best, is_damaged, vouched, .. }) => {
+            let is_in_doubt = matches!(vouched, Vouched::NotYet | Vouched::NotByPeers);
+            best.is_none() || is_damaged || is_in_doubt || origin::may_be_copy(&config.data)
+        }
+        // These need the operator, who is told by the start or by the status.
+        Err(error) => !is_a_mistake(&error) && error.kind() != ErrorKind::PermissionDenied,
+    };
+    config.group.is_none() && may_trail()
 }
 
 /// The first round that no release before 0.6.0 can have served from this folder.

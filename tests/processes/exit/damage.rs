@@ -119,12 +119,15 @@ async fn a_watchtower_with_a_damaged_token_contests_and_lets_nobody_in() -> Resu
 #[tokio::test]
 async fn a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_it_can() -> Result<()>
 {
-    for readable_again in ["log-", "exit-kit.json"] {
+    for (readable_again, has_kit) in [("log-", true), ("exit-kit.json", true), ("log-", false)] {
         let stage = Stage::start(Stage::plan()?).await?;
         let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
         let (node, data) = (stage.devnet.member(HONEST), stage.devnet.data_folder(HONEST));
         node.stop().await?;
         stage.kill_nodes();
+        if !has_kit {
+            std::fs::remove_file(data.join("exit-kit.json"))?;
+        }
         // Links that lead to themselves give errors, until their files are put there.
         let (away, mut names) = (tempfile::tempdir()?, Vec::new());
         for entry in std::fs::read_dir(&data)?.collect::<Result<Vec<_>, _>>()? {
@@ -139,9 +142,12 @@ async fn a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_i
             }
         }
         node.start()?;
-        stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+        // With a kit its start waits, and with none it starts halted.
+        match has_kit {
+            true => _ = wait_for_log(node, "waits until it can read").await,
+            false => _ = stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await,
+        }
         stage.devnet.close_with(CHEAT, stale).await?;
-        wait_for_log(node, "the exit kit's file").await;
 
         for name in names.iter().filter(|name| name.starts_with(readable_again)) {
             let link = away.path().join(name);
@@ -347,7 +353,7 @@ async fn a_node_takes_up_a_kit_that_it_could_not_read_at_its_start_with_no_close
     kit.write(&data.join("exit-kit.json"))?;
     let mend = hide(&data.join("exit-kit.json"), away.path())?;
     node.start()?;
-    stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+    wait_for_log(node, "waits until it can read").await;
     mend();
     stage.devnet.wait_for_status(HONEST, |it| it.certified >= Some(saved)).await;
     Ok(())
@@ -385,45 +391,73 @@ async fn an_exit_reads_a_kit_again_after_an_error() -> Result<()> {
     stage.see_dispute_through(saved).await
 }
 
-mod known_issues {
-    use super::*;
+/// Stops both members after a saved payment, and puts its payer back on an older backup.
+async fn stage_with_payer_on_a_backup() -> Result<(Stage, u64)> {
+    let stage = Stage::start(Stage::plan_with(spec(2))?).await?;
+    let net = &stage.devnet;
+    let (payers, backup) = (net.data_folder(CHEAT), net.root().join("backup"));
+    net.member(CHEAT).stop().await?;
+    let mut copy = std::process::Command::new("cp");
+    ensure!(copy.arg("-a").args([&payers, &backup]).status()?.success());
+    net.member(CHEAT).start()?;
+    net.wait_until_all_saving().await?;
+    let (_, saved) = stage.pay(net.address(HONEST)).await?;
+    wait_for_kit(&net.data_folder(HONEST), saved).await?;
+    net.member(HONEST).stop().await?;
+    stage.kill_nodes();
+    std::fs::remove_dir_all(&payers)?;
+    std::fs::rename(backup, payers)?;
+    Ok((stage, saved))
+}
 
-    /// What is left of a saved payment, once its payer has come back on an older backup.
-    async fn balance_after_a_start_with_no_reads() -> Result<u64> {
-        let stage = Stage::start(Stage::plan_with(spec(2))?).await?;
-        let (net, away) = (&stage.devnet, tempfile::tempdir()?);
-        let (payers, backup) = (net.data_folder(CHEAT), net.root().join("backup"));
-        net.member(CHEAT).stop().await?;
-        let mut copy = std::process::Command::new("cp");
-        ensure!(copy.arg("-a").args([&payers, &backup]).status()?.success());
-        net.member(CHEAT).start()?;
-        net.wait_until_all_saving().await?;
-        let (_, saved) = stage.pay(net.address(HONEST)).await?;
-        wait_for_kit(&net.data_folder(HONEST), saved).await?;
-        net.member(HONEST).stop().await?;
-        stage.kill_nodes();
+fn segments_in(data: &Path) -> Result<Vec<std::path::PathBuf>> {
+    let is_segment = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with("log-");
+    Ok(files_in(data)?.into_keys().filter(|it| it.file_name().is_some_and(is_segment)).collect())
+}
 
-        for file in files_in(&net.data_folder(HONEST))?.into_keys() {
-            let name = file.file_name().context("it has a name")?.to_string_lossy();
-            if name.starts_with("log-") {
-                // No link can give EIO, for which a start sets the segments aside.
-                std::fs::remove_file(&file)?;
-            } else if name == "exit-kit.json" {
-                drop(hide(&file, away.path())?);
-            }
-        }
-        std::fs::remove_dir_all(&payers)?;
-        std::fs::rename(backup, payers)?;
-        net.start_members()?;
-        net.wait_until_all_saving().await?;
-        net.send(0, 0, 1).await;
-        net.balance(HONEST).await
+async fn start_and_see_it_wait(stage: &Stage) -> Result<()> {
+    stage.devnet.start_members()?;
+    tokio::select! {
+        _ = wait_for_log(stage.devnet.member(HONEST), "waits until it can read") => Ok(()),
+        Ok(()) = stage.devnet.wait_until_all_saving() => anyhow::bail!("it saves a second chain"),
     }
+}
 
-    #[tokio::test]
-    #[should_panic(expected = "known issue: a disk that cannot be read counts as lost")]
-    async fn a_payment_outlasts_a_start_with_no_log_and_a_kit_that_gives_errors() {
-        let balance = balance_after_a_start_with_no_reads().await.unwrap();
-        assert!(balance == PAYMENT, "known issue: a disk that cannot be read counts as lost");
+#[tokio::test]
+async fn a_payment_outlasts_a_start_with_no_log_and_a_kit_that_gives_errors() -> Result<()> {
+    let ((stage, saved), away) = (stage_with_payer_on_a_backup().await?, tempfile::tempdir()?);
+    let (net, data) = (&stage.devnet, stage.devnet.data_folder(HONEST));
+    let kit = ExitKit::read(&data.join("exit-kit.json"))?;
+    segments_in(&data)?.into_iter().try_for_each(std::fs::remove_file)?;
+    let mend = hide(&data.join("exit-kit.json"), away.path())?;
+    start_and_see_it_wait(&stage).await?;
+    mend();
+    net.wait_for_status(HONEST, |it| it.certified >= Some(saved)).await;
+    assert_eq!(net.client(HONEST)?.exit_kit().await?.certificate, kit.certificate);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_payment_outlasts_a_start_with_no_kit_and_a_log_that_gives_errors() -> Result<()> {
+    let ((stage, _), away) = (stage_with_payer_on_a_backup().await?, tempfile::tempdir()?);
+    let (net, data) = (&stage.devnet, stage.devnet.data_folder(HONEST));
+    let segments = segments_in(&data)?;
+    let place = |file: &Path| away.path().join(file.file_name().unwrap());
+    std::fs::remove_file(data.join("exit-kit.json"))?;
+    for file in &segments {
+        // No link can give EIO, but the store takes one that leads nowhere in the same way.
+        std::fs::copy(file, place(file).with_added_extension("whole"))?;
+        std::fs::remove_file(file)?;
+        symlink(place(file), file)?;
     }
+    start_and_see_it_wait(&stage).await?;
+    net.member(HONEST).stop().await?;
+    net.member(HONEST).start()?;
+    for file in &segments {
+        std::fs::rename(place(file).with_added_extension("whole"), place(file))?;
+    }
+    net.wait_until_all_saving().await?;
+    net.send(0, 0, 1).await;
+    assert_eq!(net.balance(HONEST).await?, PAYMENT);
+    Ok(())
 }
