@@ -25,3 +25,6 @@ A restore brings back a note that names another inode, or a segment older than i
 
 **Still open.** A node that was killed while busy has no note, so `cp -al` or `chown -R` before its next start leaves it waiting to be vouched for. So does an upgrade.
 A [volume's snapshot](close-from-a-backup.md) still passes.
+
+**Why the folder cannot settle it.** An earlier release leaves no note, so its own folder and a volume's snapshot of it have the same bytes, inodes and dates. Any rule that closes from the one closes from the other, and undoes what was saved since.
+A killed node's folder after `chown -R` likewise looks like a backup that was restored in place, and then given to its owner. Only a peer, a watchtower or the operator knows more. This was reasoned, and nothing was tried.
