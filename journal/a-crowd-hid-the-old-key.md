@@ -16,10 +16,12 @@ So does a look-up or cancellation that names no account, as `cancelled` might be
 | Keep those that brought the most | The owner's sweep may be of one unit. |
 | End the refusal with any `former` | Someone who lists one of two old keys would never see it. |
 | Refuse in all accounts | Strangers could halt a wallet that pays, through an account that it never uses. |
-| Refuse in that account | Chosen. Only sweeps before an account's first spend count, so none that pays can be stopped. |
+| Refuse in that account | Chosen at first. Only sweeps before an account's first spend count, so none that pays can be stopped. But the id was paid again if its resend named another account. |
+| Refuse in all, unless a whole journal was using that account before the crowd came | Chosen. A journal insists on its own old keys, so it is a new one that needs history to find them. |
 
-**What is left.** Such an id is paid again if its resend names another account. That is the price of the last row, and a known issue.
+**What is left.** Another journal's key can be swept to a running wallet's unused account, behind a crowd. Its id is paid again if the resend names another account.
+The wallet sees just what it would of 65 strangers, so ending this would let them halt it at any time. It is a known issue.
 
-**Cost.** For 65 units, strangers can make a new account need `no_other_former`.
+**Cost.** For 65 units, strangers can make a new account need `no_other_former`. A new journal, or one with a gap, then takes no id in any account until that is set.
 
 **Tests.** `sweeps_that_overtake_the_old_keys_do_not_hide_its_ids`, and `crates/sim/src/wallets/tests/crowds.rs`, whose stories pay twice without the rule.

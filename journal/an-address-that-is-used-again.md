@@ -24,9 +24,22 @@ and could then have payments credited that he takes back, long after the change 
 
 **Tests.** `crates/sim/src/wallets/tests/reuses.rs`.
 
-## Still open: a sweep back that is gone
+## A sweep back that is gone
 
 A model developer saw this in the code, and two scripted stories confirm it. A journal reads the sweep from A to B and is stopped. The sweep back expires before it starts again, so it still takes A for a thief's.
-It writes no cancellation there. After the next change of key it does not believe one that another wallet wrote there either, and pays that id. No fix was tried.
+After the next change of key it did not believe a cancellation that another wallet wrote there, and paid that id.
 
-`a_cancellation_ends_although_the_sweep_back_is_gone` and `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone` are expected to fail. Both stories end well if that history is kept.
+**Fix.** A journal with a gap keeps such a verdict apart. When the id is sent, it writes the same verdict at its present address, and pays nothing.
+
+| Option | Verdict |
+|---|---|
+| Believe it | It may be a thief's, and a partner with no gap would pay an id that this wallet has called cancelled. |
+| Refuse the id | Nobody could ever say whose the verdict was, so it would never end. |
+| Write it again | Chosen. It is true whoever wrote the first. |
+| Do so with no gap too, and write endings at swept addresses | It would end both stops. But any thief could then cancel ids in every wallet, and each such ending would be `pending` again in the next journal. |
+
+**Cost.** Where a journal has a gap, a thief with a former key can have an id that he guesses end unpaid. A look-up finds no such id until it is sent again.
+
+**Test.** `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone`.
+
+**Still open.** That journal writes no cancellation at A, as one with all of history might not believe it. `a_cancellation_ends_although_the_sweep_back_is_gone` is expected to fail.

@@ -15,3 +15,6 @@
 **A key that is added after a long stop.** The same tester found that its `since` counted only as far as the journal had read. It now counts as far as the wallet's unspent entries vouch for.
 
 **Tests.** `tests/processes/wallet/late_keys.rs`, with the known issue.
+
+**Left to try.** Only an unspent entry outlasts history. `sweep` could pay one unit to an address that no key spends, derived from the old key's secret so that no stranger can forge the sign.
+It was not built. It burns a unit, a limited token cannot list that address, a sweep back cannot take the sign away, and earlier sweeps have none.

@@ -8,8 +8,17 @@
 
 **Fix.** The file has each former address with the id's tag there, and one function asks the ledger for all of them, before every offer. `--prepare` fails, and says why, if a former address has made the deposit.
 
-**Cost.** An earlier release cannot sign such a file. The ledger does not know that two addresses are one payer's, so the old key must not be in use at the very moment of the send.
+**Cost.** An earlier release cannot sign such a file.
 
 **Test.** `a_prepared_deposit_is_not_sent_once_a_former_address_has_used_its_id`.
 
-**Still open.** `an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send` holds up the new key's offer while the old key deposits, and both are credited. It is expected to fail.
+## The old key used the id while the offer was on its way
+
+**Found by** a model developer, reading the code. Both deposits were credited, as the look-up and the offer were two calls.
+
+**Fix.** The offer names each former address with its tag, and the ledger checks those under the lock that admits it. Extra witnesses were dropped: they name no payer, so a stranger who guesses an id could block it.
+
+**Cost.** A query parameter, and a scan of the queue for each pair. So the ledger takes 16, and any more are only looked up before.
+An old key that deposits *after* the new one is told of no link to it. That is the known issue of keys that nothing links.
+
+**Test.** `an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send`. It waited in vain for a second deposit, and now waits for the refusal and checks the balance.

@@ -230,44 +230,54 @@ async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test]
+async fn a_run_whose_offer_expires_on_its_way_follows_the_deposit_that_has_its_id() -> Result<()> {
+    let net = with_money().await?;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await?;
+    let order = deposit(&net, "5000 --id march --timeout 300", &node);
+    let late = result_of(&net, order.replace(&direct, &slow).replace("/journal", "/other"));
+    let early = async {
+        is_held.subscribe().wait_for(Option::is_some).await.unwrap();
+        result_of(&net, order.clone()).await
+    };
+    let (late, early) = tokio::join!(late, early);
+    assert_eq!(late.unwrap(), early.unwrap());
+    assert_eq!(net.balance(member(0)).await?, DEPOSIT + 5000);
+    Ok(())
+}
 
-    /// Member 0's key stands for the old one, and member 1's for the new.
-    #[tokio::test]
-    #[should_panic(expected = "known issue: an old and a new key deposit one id")]
-    async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
-        let net = with_money().await.unwrap();
-        let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
-        let (slow, is_held) = gate_to(&direct).await.unwrap();
-        let (old, new) = (net.address(member(0)), net.address(member(1)));
-        let (order, at) =
-            (format!("5000 --id march --to {new}"), format!("--url {node} --token-file token"));
-        let prepare = format!(
-            "deposit {order} --from {new} --former {old} --journal drafts --prepare 1.json \
-             --valid-blocks 5000 {} {at} --ledger {direct}",
-            net.naming()
-        );
-        result_of(&net, prepare).await.unwrap();
-        let key = net.folder(member(1)).join("funds.key");
-        result_of(&net, format!("sign 1.json --yes --key {}", key.display())).await.unwrap();
+/// Member 0's key stands for the old one, and member 1's for the new.
+#[tokio::test]
+async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
+    let net = with_money().await.unwrap();
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await.unwrap();
+    let (old, new) = (net.address(member(0)), net.address(member(1)));
+    let (order, at) =
+        (format!("5000 --id march --to {new}"), format!("--url {node} --token-file token"));
+    let prepare = format!(
+        "deposit {order} --from {new} --former {old} --journal drafts --prepare 1.json \
+         --valid-blocks 5000 {} {at} --ledger {direct}",
+        net.naming()
+    );
+    result_of(&net, prepare).await.unwrap();
+    let key = net.folder(member(1)).join("funds.key");
+    result_of(&net, format!("sign 1.json --yes --key {}", key.display())).await.unwrap();
 
-        let sending = start(
-            &net,
-            &format!(
-                "send {0}/1.json --url {node} --token-file {0}/token --ledger {slow}",
-                net.folder(member(0)).display()
-            ),
-        );
-        let has_offered = || async { is_held.borrow().context("it has offered nothing") };
-        wait_for(Some(&sending), has_offered).await.unwrap();
-        result_of(&net, deposit(&net, &order, &node)).await.unwrap();
-        is_held.send_replace(Some(false));
-        let has_both = || async {
-            ensure!(net.balance(member(1)).await? == DEPOSIT + 10_000, "it has one");
-            Ok(())
-        };
-        let is_one = wait_for(None, has_both).await.is_err();
-        assert!(is_one, "known issue: an old and a new key deposit one id");
-    }
+    let sending = start(
+        &net,
+        &format!(
+            "send {0}/1.json --url {node} --token-file {0}/token --ledger {slow}",
+            net.folder(member(0)).display()
+        ),
+    );
+    let has_offered = || async { is_held.borrow().context("it has offered nothing") };
+    wait_for(Some(&sending), has_offered).await.unwrap();
+    result_of(&net, deposit(&net, &order, &node)).await.unwrap();
+    is_held.send_replace(Some(false));
+    let ended = wait_for(None, || async { sending.exit_status().context("it runs") }).await;
+    assert!(!ended.unwrap().success(), "{}", sending.log_tail());
+    assert!(sending.log_tail().contains("has been used since"), "{}", sending.log_tail());
+    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 5000);
 }

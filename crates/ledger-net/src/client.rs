@@ -26,8 +26,8 @@ use serde::de::DeserializeOwned;
 
 use crate::endpoints::{Call, Endpoints, Way};
 use crate::wire::{
-    BlocksQuery, EntriesQuery, InfoQuery, MAX_BLOCKS_BYTES, MAX_ENTRIES, MAX_WAIT_MS, MineRequest,
-    RollbackRequest, ViewRequest,
+    BlocksQuery, EntriesQuery, InfoQuery, MAX_BLOCKS_BYTES, MAX_ENTRIES, MAX_FORMER_TAGS,
+    MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -117,7 +117,13 @@ impl LedgerClient {
     /// Gives up within about a block.
     pub(crate) async fn offer_promptly(&self, transfer: &Transfer) -> Answer<Offered> {
         let block = Duration::from_millis(self.block_ms.load(Relaxed).min(MAX_WAIT_MS));
-        offer_once(&self.endpoints.first(), encode(transfer).into(), block + POLL_GRACE).await
+        offer_once(
+            &self.endpoints.first(),
+            encode(transfer).into(),
+            &OfferQuery::default(),
+            block + POLL_GRACE,
+        )
+        .await
     }
 
     pub(crate) fn each_endpoint(&self) -> impl Iterator<Item = Self> {
@@ -173,6 +179,19 @@ impl LedgerClient {
     /// Asks one endpoint only, so that a refusal means that no endpoint has it from this call.
     /// Repeats itself while the ledger has no time for it.
     pub async fn offer(&self, transfer: &Transfer) -> Answer<Offered> {
+        self.offer_unless_tagged(transfer, &[]).await
+    }
+
+    /// The ledger refuses it if one of these addresses has a live deposit with its tag. It takes
+    /// only so many, so the caller must look all of them up first.
+    pub async fn offer_unless_tagged(
+        &self,
+        transfer: &Transfer,
+        former_tags: &[(Address, PublicKey)],
+    ) -> Answer<Offered> {
+        let former_tags = former_tags.chunks(MAX_FORMER_TAGS).next();
+        let query =
+            OfferQuery { former_tags: former_tags.map(|it| serde_json::json!(it).to_string()) };
         let bytes = encode(transfer);
         if bytes.len() > MAX_TRANSFER_BYTES {
             return Err(OfferError::from(Invalid::TooLarge).into());
@@ -182,7 +201,7 @@ impl LedgerClient {
         // A dispute may wait for its turn until the next block.
         let timeout = REPLY_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
         loop {
-            match offer_once(&call, bytes.clone(), timeout).await {
+            match offer_once(&call, bytes.clone(), &query, timeout).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
                         && began.elapsed() < REPLY_TIMEOUT => {}
@@ -322,8 +341,13 @@ impl LedgerClient {
     }
 }
 
-async fn offer_once(call: &Call<'_>, transfer: Bytes, timeout: Duration) -> Answer<Offered> {
-    let request = call.request(Method::POST, "offer").timeout(timeout).body(transfer);
+async fn offer_once(
+    call: &Call<'_>,
+    transfer: Bytes,
+    query: &OfferQuery,
+    timeout: Duration,
+) -> Answer<Offered> {
+    let request = call.request(Method::POST, "offer").query(query).timeout(timeout).body(transfer);
     let outcome = decode::<Result<Offered, OfferError>>(&call.send(request).await?);
     Ok(outcome.map_err(|error| call.garbled(error))??)
 }

@@ -25,8 +25,9 @@ use crate::miner::Signal;
 use crate::service::{Failure, Service};
 use crate::threads::Threads;
 use crate::wire::{
-    BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_MINED_BLOCKS, MAX_WAIT_MS,
-    MineRequest, RollbackRequest, TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
+    BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_FORMER_TAGS,
+    MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, TipAge, VIEW_VERSION,
+    ViewParameters, ViewRequest,
 };
 
 const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
@@ -155,10 +156,17 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     Ok(reply.into_response())
 }
 
-async fn offer(State(app): Shared, body: Bytes) -> Reply {
+async fn offer(State(app): Shared, Query(query): Query<OfferQuery>, body: Bytes) -> Reply {
+    let former_tags: Vec<_> = match query.former_tags {
+        Some(text) => serde_json::from_str(&text).map_err(bad_request)?,
+        None => Vec::new(),
+    };
+    if former_tags.len() > MAX_FORMER_TAGS {
+        return Err(bad_request(format!("give at most {MAX_FORMER_TAGS} former tags")));
+    }
     let transfer = decode::<Transfer>(&body).map_err(|_| Invalid::from(Flaw::Undecodable).into());
     let outcome = match transfer.and_then(Candidate::new) {
-        Ok(candidate) => app.admission.offer(candidate).await?,
+        Ok(candidate) => app.admission.offer(candidate.with_former_tags(former_tags)).await?,
         Err(error) => Err(error),
     };
     Ok(encode(&outcome).into_response())

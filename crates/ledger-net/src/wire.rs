@@ -117,6 +117,15 @@ pub(crate) struct InfoQuery {
     pub wait_ms: Option<u64>,
 }
 
+/// Each costs a scan of the queue.
+pub(crate) const MAX_FORMER_TAGS: usize = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OfferQuery {
+    /// JSON: pairs of an address and a tag.
+    pub former_tags: Option<String>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BlocksQuery {
     #[serde(default)]

@@ -6,9 +6,9 @@ use headwater_format::limits::{
     MAX_APPROVED, MAX_DEPOSIT_ENTRIES, MAX_MEMBERS, MAX_OUTPUTS, MAX_UNCREDITED, MAX_UNPAID,
 };
 use headwater_format::{
-    BadCertificate, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest, Operation,
-    OtherOwners, Page, Transfer, TransferId, Venue, all_valid, approved_hash, check_shape,
-    encoded_len,
+    Address, BadCertificate, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest,
+    Operation, OtherOwners, Page, PublicKey, Transfer, TransferId, Venue, all_valid, approved_hash,
+    check_shape, encoded_len,
 };
 
 use crate::error::require;
@@ -22,6 +22,8 @@ pub struct Candidate {
     pub(crate) byte_len: usize,
     /// Spares hashing a queued page again at every block.
     page_proven_for: OnceLock<OtherOwners>,
+    /// Other payers, each with the tag that this deposit's id has there. No block records them.
+    pub(crate) former_tags: Vec<(Address, PublicKey)>,
 }
 
 /// A transfer whose witnesses, certificate and manifest all bear true signatures.
@@ -44,7 +46,17 @@ impl Candidate {
             require(outputs <= MAX_OUTPUTS, Violation::TooManyOutputs)?;
         }
         let (id, byte_len) = (transfer.id(), encoded_len(&*transfer));
-        Ok(Self { id, transfer, byte_len, page_proven_for: OnceLock::new() })
+        Ok(Self {
+            id,
+            transfer,
+            byte_len,
+            page_proven_for: OnceLock::new(),
+            former_tags: Vec::new(),
+        })
+    }
+
+    pub fn with_former_tags(self, former_tags: Vec<(Address, PublicKey)>) -> Self {
+        Self { former_tags, ..self }
     }
 
     /// Only for replaying this ledger's own record of transfers that it once verified.

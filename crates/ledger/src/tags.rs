@@ -5,7 +5,8 @@ use headwater_format::{Operation, Transfer};
 use crate::{DepositState, Ledger, OfferError, Verified};
 
 impl Ledger {
-    /// Refuses a deposit that could be credited beside another of its payer's with the same tag.
+    /// Refuses a deposit that could be credited beside another of its payer's with the same tag,
+    /// or beside one that its offer names by a former address and its tag.
     ///
     /// It is for new offers only. A journal may have two such from before this rule, and a rollback
     /// brings back only what has passed here.
@@ -22,8 +23,9 @@ impl Ledger {
             return Ok(());
         }
         let excludes = |other: &Transfer| other.body.inputs.iter().any(|id| inputs.contains(id));
-        let tagged = self.tagged_deposits(&terms.refund, tag.key);
-        let twin = tagged.iter().find(|other| !excludes(other) && self.may_be_credited(other));
+        let tags = candidate.former_tags.iter().copied().chain([(terms.refund, tag.key)]);
+        let mut tagged = tags.flat_map(|(payer, tag)| self.tagged_deposits(&payer, tag));
+        let twin = tagged.find(|other| !excludes(other) && self.may_be_credited(other));
         twin.map_or(Ok(()), |twin| Err(OfferError::TagUsed { by: twin.id() }))
     }
 

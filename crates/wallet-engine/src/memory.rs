@@ -37,7 +37,7 @@ pub(crate) struct Notes {
     /// For each address, those that were swept to it before it first spent. Anyone can do that.
     pub swept_in: BTreeMap<Address, BTreeSet<Address>>,
     /// More were swept to these than `swept_in` has room for.
-    pub crowded: BTreeSet<Address>,
+    pub crowded: BTreeMap<Address, Crowd>,
     /// The endings of these addresses are kept apart, until the user lists them.
     pub unlisted: BTreeSet<Address>,
     /// Those of them that were swept to an account that was in use already, with a journal that lacked
@@ -54,6 +54,16 @@ pub(crate) struct Notes {
     pub has_skipped: bool,
     /// Of the newest id that has ended after the settlement, in the list of ended ids.
     pub last_place: u64,
+}
+
+/// When the addresses came that a wallet has no room to read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Crowd {
+    /// They are all [latecomers](Notes::latecomers). Only their account stops, or strangers could halt
+    /// a running wallet through one that is never used.
+    Late,
+    /// The key that this journal's wallet had before may be among them. Every account stops.
+    Early,
 }
 
 /// The last snapshots that were read on a member's word, since an audit last covered them.
@@ -75,7 +85,8 @@ impl Notes {
             let through = read_through(bookmark.cursor.as_deref()?)?;
             Some((*address, Skimmed { through, at_others_through: through }))
         });
-        let crowded = lineages.keys().copied().filter(|it| was_full(*it, lineages)).collect();
+        let full = lineages.keys().filter(|it| was_full(**it, lineages));
+        let crowded = full.map(|it| (*it, Crowd::Early)).collect();
         Self { swept_in, crowded, skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Duration, Instant, timeout_at};
 use super::client::{NodeArgs, PayerArgs, amount};
 use super::prepared::Prepared;
 use crate::output::Output;
-use purse::{Own, Purse, VALID_BLOCKS, describe, lost_to_like_deposit};
+use purse::{Own, Purse, VALID_BLOCKS, check_same_order, describe, lost_to_like_deposit};
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -151,6 +151,12 @@ impl Order {
                 journal,
             );
         }
+        // This transfer has failed, but its order need not have.
+        if let Some(rival) = in_time(deadline, self.purse.rival_of(transfer)).await? {
+            check_same_order(&rival, self.entry)?;
+            out.progress("another run has made this deposit: following that one");
+            return Box::pin(self.finish(&rival, journal, deadline, out)).await;
+        }
         out.result(&report, describe(stage));
         journal.map_or(Ok(()), Journal::discard)?;
         bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
@@ -189,12 +195,14 @@ async fn begin(args: &Args, order: &Order, out: Output) -> Result<(Transfer, Jou
         purse.lock(purse.signed(draft), journal).await
     };
     match locking.await {
-        // Another journal's run came between this one's look and its offer.
-        Err(error) if matches!(error.downcast_ref(), Some(Refused(OfferError::TagUsed { .. }))) => {
+        // Another journal's run may have come between this one's look and its offer, and have taken
+        // the id or the money.
+        Err(error) if args.payer.has_id() && matches!(error.downcast_ref(), Some(Refused(_))) => {
             let journal = order.journal(&args.payer)?;
             let made = order.earlier(&args.payer, &journal, &purse.look().await?).await?;
+            let made = made.ok_or(error).context("nothing was deposited")?;
             out.progress("another run has just made this deposit: following that one");
-            Ok((made.ok_or(error).context("nothing was deposited")?, journal))
+            Ok((made, journal))
         }
         locked => locked.context("nothing was deposited"),
     }
@@ -252,7 +260,7 @@ pub async fn send(
     purse.former_tags.clone_from(&file.former_tags);
     let offering = async {
         purse.check_id_unused(transfer).await.context("nothing was deposited")?;
-        if let Err(refusal @ Refused(_)) = purse.ledger().offer(transfer).await
+        if let Err(refusal @ Refused(_)) = purse.offer(transfer).await
             && !purse.is_made(transfer.id()).await?
         {
             let is_used = matches!(refusal, Refused(OfferError::TagUsed { .. }));

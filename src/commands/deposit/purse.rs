@@ -1,6 +1,6 @@
 //! Making a deposit on the main ledger, and following it to its end.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
@@ -107,13 +107,27 @@ impl Purse {
     ) -> Result<Option<Transfer>> {
         for earlier in self.tagged(Self::tag(head, self.address, id).public()).await? {
             if !self.is_dead(&earlier, view).await? {
-                let operation = earlier.body.operation.as_deref();
-                ensure!(
-                    matches!(operation, Some(Operation::Deposit(terms)) if terms.entries == [entry]),
-                    "that id was used for another deposit, {}. Use a new id only if this one is owed as well",
-                    earlier.id()
-                );
+                check_same_order(&earlier, entry)?;
                 return Ok(Some(earlier));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The ledger's deposits under this transfer's id, itself among them if it is there.
+    async fn namesakes(&self, transfer: &Transfer) -> Result<Vec<Transfer>> {
+        let last = transfer.witnesses.last().map(|witness| witness.key);
+        match last.filter(|key| !self.address.is_spendable_by(key)) {
+            Some(tag) => self.tagged(tag).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// Another deposit under this transfer's id, which may be credited.
+    pub async fn rival_of(&self, transfer: &Transfer) -> Result<Option<Transfer>> {
+        for other in self.namesakes(transfer).await? {
+            if other.id() != transfer.id() && !self.is_dead(&other, &self.look().await?).await? {
+                return Ok(Some(other));
             }
         }
         Ok(None)
@@ -121,16 +135,10 @@ impl Purse {
 
     /// Fails if the ledger lacks this transfer, and has another that may be credited under its id.
     pub async fn check_id_unused(&self, transfer: &Transfer) -> Result<()> {
-        let last = transfer.witnesses.last().map(|witness| witness.key);
-        let Some(tag) = last.filter(|key| !self.address.is_spendable_by(key)) else {
-            return Ok(());
-        };
-        let tagged = self.tagged(tag).await?;
-        if tagged.iter().all(|other| other.id() != transfer.id()) {
-            for other in tagged {
-                let is_dead = self.is_dead(&other, &self.look().await?).await?;
-                ensure!(is_dead, "its id has been used since, by the deposit {}", other.id());
-            }
+        if self.namesakes(transfer).await?.iter().all(|other| other.id() != transfer.id())
+            && let Some(other) = self.rival_of(transfer).await?
+        {
+            bail!("its id has been used since, by the deposit {}", other.id());
         }
         Ok(())
     }
@@ -141,10 +149,14 @@ impl Purse {
         transfer
     }
 
+    pub async fn offer(&self, deposit: &Transfer) -> Result<Offered, LedgerError> {
+        self.ledger().offer_unless_tagged(deposit, &self.former_tags).await
+    }
+
     /// Journals and offers a new deposit.
     pub async fn lock(&self, transfer: Transfer, journal: Journal) -> Result<(Transfer, Journal)> {
         journal.record(&transfer.clone().into())?;
-        let refusal = match self.ledger().offer(&transfer).await {
+        let refusal = match self.offer(&transfer).await {
             Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
                 if may_share_id(&transfer) =>
@@ -287,7 +299,7 @@ impl Purse {
                 }
                 Some(own) => {
                     self.check_id_unused(own.transfer).await?;
-                    self.ledger().offer(own.transfer).await?;
+                    self.offer(own.transfer).await?;
                 }
                 None => {}
             }
@@ -338,6 +350,17 @@ async fn is_credited(id: DepositId, number: u64, own: Own<'_>, view: &HeadView) 
     };
     certificate.verify(own.manifest)?;
     Ok(credits(&certificate))
+}
+
+/// For a deposit that has the id of the order for `entry`.
+pub fn check_same_order(made: &Transfer, entry: Entry) -> Result<()> {
+    let operation = made.body.operation.as_deref();
+    ensure!(
+        matches!(operation, Some(Operation::Deposit(terms)) if terms.entries == [entry]),
+        "that id was used for another deposit, {}. Use a new id only if this one is owed as well",
+        made.id()
+    );
+    Ok(())
 }
 
 /// What the last block needed, if that is below `limit`. A bid that would lose anyway is the least.

@@ -39,13 +39,13 @@ impl<R: Rows> Engine<R> {
     pub(super) fn add_account(&mut self, address: Address, heir: usize, is_listed: bool) {
         self.memory.bookmarks.entry(address).or_default();
         self.memory.lineages.entry(address).or_default();
-        let (is_crowded, purse, queue, feed, listed, memo_ms) = Default::default();
+        let (crowd, purse, queue, feed, listed, memo_ms) = Default::default();
         let swept_at = self.accounts.get(heir).map_or(0, |it| it.swept_at);
         let account = Account {
             address,
             heir,
             is_listed,
-            is_crowded,
+            crowd,
             purse,
             queue,
             feed,
@@ -216,6 +216,21 @@ impl<R: Rows> Engine<R> {
             None if self.open.get(&key).is_some_and(|open| open.flight.is_some()) => false,
             None => record.is_paid() || !is_replaced,
         })
+    }
+
+    /// History that is gone may have put a replaced address back into use. A verdict there is then either
+    /// a thief's or one that a caller was told. Writing it again, where it is believed, is right for both.
+    pub(super) fn repeat_doubted_verdict(&mut self, key: IdHash) -> io::Result<()> {
+        if self.memory.gone_until_ms.is_none() {
+            return Ok(());
+        }
+        for former in self.accounts[self.signers.len()..].iter().filter(|it| it.is_listed) {
+            let doubted = self.cache.unlisted_record(key, former.address)?;
+            if let Some(Ending::Unpaid(why)) = doubted.map(|it| it.ending) {
+                self.open.entry(key).and_modify(|open| open.task.verdict = Some(why));
+            }
+        }
+        Ok(())
     }
 
     /// For one that the wallet does not list. The next poll makes it durable.

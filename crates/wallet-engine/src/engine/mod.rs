@@ -19,6 +19,7 @@ use headwater_format::Address;
 use headwater_mutants::mutant;
 
 use crate::flights::Flights;
+use crate::memory::Crowd;
 use crate::purse::Purse;
 use crate::*;
 use gap::GapCheck;
@@ -37,7 +38,7 @@ struct Account {
     /// False if only a sweep ties it to the account.
     is_listed: bool,
     /// Only for a signer's: an address that history ties to it is not read.
-    is_crowded: bool,
+    crowd: Option<Crowd>,
     purse: Purse,
     /// Ids to pay, oldest first. One that no longer waits is dropped when it gets to the front.
     queue: VecDeque<IdHash>,

@@ -272,6 +272,9 @@ impl<R: Rows> Engine<R> {
                 } else if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
                 }
+            } else if !record.is_paid() && self.memory.gone_until_ms.is_some() {
+                // Kept apart, for `repeat_doubted_verdict`.
+                self.cache.add_unlisted(key, spend.from, record)?;
             }
         }
         self.note_lineage(index, spend);

@@ -94,6 +94,7 @@ impl<R: Rows> Engine<R> {
             self.open.entry(key).and_modify(|open| open.writer = writer);
         }
         if matches!(self.phase, Phase::Paying) {
+            self.repeat_doubted_verdict(key)?;
             self.enqueue(key);
         }
         Ok(Ok(self.report_open(key)))
@@ -246,6 +247,7 @@ impl<R: Rows> Engine<R> {
                 let record = self.settled(task.clone(), true);
                 self.end(key, record, true)?;
             } else {
+                self.repeat_doubted_verdict(key)?;
                 self.enqueue(key);
             }
         }

@@ -9,6 +9,7 @@ use headwater_format::Address;
 use headwater_mutants::mutant;
 
 use super::{Account, Engine};
+use crate::memory::Crowd;
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -20,7 +21,7 @@ impl<R: Rows> Engine<R> {
             if self.signers[heir].has_no_other_former {
                 continue;
             }
-            let mut drops_one = self.memory.notes.crowded.contains(&address);
+            let mut crowd = self.memory.notes.crowded.get(&address).copied();
             let swept_in = self.memory.notes.swept_in.get(&address).cloned().unwrap_or_default();
             for from in &swept_in | &self.lineage(address).formers {
                 if self.heir_of(from).is_some() || self.signers[heir].strangers.contains(&from) {
@@ -29,7 +30,8 @@ impl<R: Rows> Engine<R> {
                 // A stranger's own formers must not take the place of the account's.
                 let unlisted = self.accounts.iter().filter(|it| it.heir == heir && !it.is_listed);
                 if self.is_former(index) && unlisted.count() >= MAX_FORMERS {
-                    drops_one = true;
+                    let is_late = self.memory.notes.latecomers.contains_key(&from);
+                    crowd = crowd.max(Some(if is_late { Crowd::Late } else { Crowd::Early }));
                 } else {
                     self.add_account(from, heir, false);
                     self.memory.notes.unlisted.insert(from);
@@ -37,8 +39,8 @@ impl<R: Rows> Engine<R> {
                     is_news = true;
                 }
             }
-            if drops_one && !mutant("wallet-forgets-dropped-addresses") {
-                is_news |= !std::mem::replace(&mut self.accounts[heir].is_crowded, true);
+            if crowd > self.accounts[heir].crowd && !mutant("wallet-forgets-dropped-addresses") {
+                (self.accounts[heir].crowd, is_news) = (crowd, true);
             }
         }
         is_news
@@ -63,7 +65,10 @@ impl<R: Rows> Engine<R> {
             }
             is_new
         } else {
-            !swept_in.contains(&from) && self.memory.notes.crowded.insert(to)
+            let crowd = if is_late { Crowd::Late } else { Crowd::Early };
+            let is_new = !swept_in.contains(&from) && !self.memory.notes.crowded.contains_key(&to);
+            self.memory.notes.crowded.extend(is_new.then_some((to, crowd)));
+            is_new
         };
         if is_noted && self.add_unlisted() && self.has_swept() {
             self.start_again();
@@ -82,10 +87,11 @@ impl<R: Rows> Engine<R> {
                 return Ok(Some(Refusal::Unlisted((*address).into())));
             }
         }
-        // The other accounts go on, or strangers could halt a wallet through one that is never used.
         let heir = from.and_then(|from| self.heir_of(from));
-        let mut crowded = self.paying_accounts().iter().filter(|it| it.is_crowded);
-        let crowded = crowded.find(|it| heir.is_none_or(|heir| it.heir == heir));
+        let crowded = self.paying_accounts().iter().find(|it| match it.crowd {
+            Some(Crowd::Late) => heir.is_none_or(|heir| it.heir == heir),
+            crowd => crowd.is_some(),
+        });
         Ok(crowded.map(|it| Refusal::Crowded(it.address.into())))
     }
 

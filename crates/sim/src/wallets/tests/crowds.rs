@@ -100,16 +100,33 @@ fn strangers_stop_no_account_that_has_spent() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn an_id_that_a_crowd_hides_is_not_paid_from_another_account() -> Verdict {
+    let mut world = overtaken()?;
+    world.fund(MAIN, 1000)?;
+    world.start_with(SERVICE, Role::Service, world.signers.clone());
+    world.order_rent(SERVICE, MAIN)?;
+    assert_eq!(world.balances()[MAIN], 1000);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: another account pays an id that a crowd hides")]
-    fn an_id_that_a_crowd_hides_is_not_paid_from_another_account() {
-        let mut world = overtaken().unwrap();
+    #[should_panic(expected = "known issue: another account pays an id that a late crowd hides")]
+    fn an_id_that_a_late_crowd_hides_is_not_paid_from_another_account() {
+        let mut world = paid_by_command().unwrap();
+        let old = world.replace_side_key(2);
         world.fund(MAIN, 1000).unwrap();
         world.start_with(SERVICE, Role::Service, world.signers.clone());
+        world.wait(5).unwrap();
+        world.wallets[SERVICE].is_frozen = true;
+        world.sweep_in_strangers(MAX_FORMERS).unwrap();
+        world.sweep_to_side(&old).unwrap();
+        world.thaw(SERVICE);
+        world.wait(5).unwrap();
         let resent = world.order_rent(SERVICE, MAIN);
-        assert!(resent.is_ok(), "known issue: another account pays an id that a crowd hides");
+        assert!(resent.is_ok(), "known issue: another account pays an id that a late crowd hides");
     }
 }

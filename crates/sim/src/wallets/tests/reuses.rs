@@ -186,6 +186,11 @@ fn a_journal_that_was_stopped_over_a_sweep_back_reads_it_later() -> Verdict {
     resend_what_was_cancelled_after_a_sweep_back(false)
 }
 
+#[test]
+fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() -> Verdict {
+    resend_what_was_cancelled_after_a_sweep_back(true)
+}
+
 mod known_issues {
     use super::*;
 
@@ -220,15 +225,5 @@ mod known_issues {
     fn a_cancellation_ends_although_the_sweep_back_is_gone() {
         let has_ended = cancels_after_a_sweep_back(true).unwrap();
         assert!(has_ended, "known issue: no ending is written after a sweep back that is gone");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a cancelled id is paid")]
-    fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() {
-        if let Err(broken) = resend_what_was_cancelled_after_a_sweep_back(true) {
-            let broken = format!("{broken:?}");
-            assert!(broken.contains("rent is paid after Some(Unpaid(Cancelled"), "{broken}");
-            panic!("known issue: a cancelled id is paid");
-        }
     }
 }
