@@ -23,3 +23,6 @@ The refusal of another head also has `head`, so that a client can tell it from a
 **Cost.** Two more requests for a call that ends unpaid, which waits 2 s for a frozen partner. With a dead partner, `head_settled` is an error until the caller sets `head` or drops that URL.
 
 **Tests.** `an_order_stays_in_the_head_that_first_reported_on_it`, `an_id_is_not_called_unpaid_while_the_partner_is_in_another_head`, `nor_is_it_after_a_settlement_while_the_partner_is_silent` and `a_url_in_another_head_is_passed_over`, in both clients.
+
+**`insufficient_funds` with a silent partner.** It is still believed, though that partner may have paid in another head. A dead partner in the same head looks the same, and is the plain case of a failover:
+with the rule for `head_settled`, no call could then fail or be cancelled. The report is true of the head that it names, and the setting `head` rules the case out.
