@@ -100,7 +100,7 @@ pub enum CloseHold {
     Replaced,
     #[error(
         "its data is new, damaged, copied or just upgraded, so it may lack the newest snapshot until \
-         every peer, its watchtower or its group has been heard"
+         every peer or its group has been heard"
     )]
     Unvouched,
     #[error("it has yet to read its own log")]

@@ -199,7 +199,6 @@ impl Content {
             settled,
             word_ms,
             successions,
-            above_former_tower: _,
             pending_after: _,
             pending_since_doubt,
             group: _,

@@ -59,16 +59,13 @@ pub(crate) fn offer_header(
     let (knows, number) = (context.knows, on_ledger.certificate.number());
     let has_rival = knows.own.is_some_and(|own| rival(context.view, own).is_some());
     let least = if has_rival { number.checked_add(1) } else { knows.publish };
-    let due =
-        [least.map(|it| (it, Job::Publish(it))), knows.outdate.map(|it| (it, Job::Outdate(it)))];
-    let due = due.into_iter().flatten().find(|&(least, _)| least > number);
-    let wanted = due.map(|(_, job)| job);
-    offering.forget(|job| matches!(job, Job::Publish(_) | Job::Outdate(_)) && Some(job) != wanted);
-    if let Some(((least, job), certificate)) = due.zip(knows.highest_accepted(on_ledger))
+    let least = least.filter(|&least| least > number);
+    offering.forget(|job| matches!(job, Job::Publish(other) if Some(other) != least));
+    if let Some((least, certificate)) = least.zip(knows.highest_accepted(on_ledger))
         && certificate.number() >= least
     {
         let fee = context.fees.routine_bid(waits.of(Work::Publish));
-        offer_routine(context, offering, job, fee, || Operation::Sync {
+        offer_routine(context, offering, Job::Publish(least), fee, || Operation::Sync {
             certificate: certificate.clone(),
             approved: Vec::new(),
             absorb: Vec::new(),

@@ -49,8 +49,6 @@ pub struct Knowledge<'a> {
     pub closing: bool,
     /// The ledger should have a header with at least this number, as soon as there is one.
     pub publish: Option<u64>,
-    /// The same, but not worth the reserve, without which the owner signs nothing.
-    pub outdate: Option<u64>,
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
 }
@@ -58,8 +56,8 @@ pub struct Knowledge<'a> {
 impl<'a> Knowledge<'a> {
     /// All that a watchtower or an exit kit knows.
     pub fn of_certificate(best: Option<&'a Certificate>, closing: bool) -> Self {
-        let (first, approved, publish, outdate) = (None, None, None, None);
-        Self { best, own: best, first, approved, closing, publish, outdate, page: &|_| None }
+        let (first, approved, publish) = (None, None, None);
+        Self { best, own: best, first, approved, closing, publish, page: &|_| None }
     }
 
     /// None if the ledger is as far, or holds a rival that these do not follow on from.
@@ -93,7 +91,6 @@ struct OfferInputs {
     disputed_own: Option<u64>,
     /// Once the best certificate has reached it.
     publish: Option<u64>,
-    outdate: Option<u64>,
     /// Its deposits credited and withdrawals made.
     funding: Option<(u64, u64)>,
     approved: Option<(Hash, u64)>,
@@ -111,7 +108,6 @@ impl OfferInputs {
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.number),
             disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::number),
             publish: knows.publish.filter(|&least| best.is_some_and(|best| best.number >= least)),
-            outdate: knows.outdate.filter(|&least| best.is_some_and(|best| best.number >= least)),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
             approved: approving.map(|deposits| (deposits.approved, deposits.count)),
         }

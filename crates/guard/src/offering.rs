@@ -15,8 +15,6 @@ pub(crate) enum Job {
     Sync,
     /// By the least number that the ledger should have.
     Publish(u64),
-    /// The same, from working fuel only.
-    Outdate(u64),
     Recover(DepositId),
     Fanout(u64),
 }

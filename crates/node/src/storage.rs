@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
 use crate::patience::Patience;
-use crate::{Config, history, origin, tower};
+use crate::{Config, history, origin};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -80,9 +80,6 @@ pub fn open(
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
-    }
-    if failure.is_none() {
-        tower::outdate_former(config, &mut summary);
     }
     let history = history::spawn(&db, &config.history)?;
     Ok(Stored {

@@ -4,24 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use headwater_files::{Readers, remove, replace};
-use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
 use headwater_http::{AddressOrder, Token};
-use headwater_store::Summary;
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
+use crate::TowerConfig;
 use crate::driver::Inputs;
-use crate::{Config, TowerConfig};
 
-/// Has the URL of the watchtower that the last process listed.
-const LISTED_FILE: &str = "watchtower";
-/// Has the number of a header that outdates the watchtowers that were listed before.
-const FORMER_FILE: &str = "watchtower-former";
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// An idle member must still find out that its watchtower is gone, or has stopped being ready.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,34 +25,6 @@ pub fn client(config: &TowerConfig, addresses: AddressOrder) -> Result<TowerClie
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
     TowerClient::at(addresses, &config.url, token.secret(), config.ca_file.as_deref())
         .context("`tower`")
-}
-
-/// A watchtower that a lone node goes on without cannot tell. If it is listed again after a lost disk,
-/// it would vouch for its old certificate. So the ledger must get a header above all that it has.
-pub fn outdate_former(config: &Config, summary: &mut Summary) {
-    if config.group.is_some() {
-        return;
-    }
-    let former = config.data.join(FORMER_FILE);
-    summary.above_former_tower =
-        std::fs::read_to_string(&former).ok().and_then(|it| it.parse().ok());
-    let path = config.data.join(LISTED_FILE);
-    let (was, is) = (std::fs::read_to_string(&path).ok(), config.tower.as_ref().map(|it| &it.url));
-    if was.as_ref() == is {
-        return;
-    }
-    if let Some(best) = summary.best.as_ref().filter(|_| was.is_some()) {
-        let owed = summary.above_former_tower.unwrap_or(0).max(best.number() + MAX_OPEN_ROUNDS + 1);
-        summary.above_former_tower = Some(owed);
-        if replace(&former, owed.to_string(), Readers::OwnerOnly).is_err() {
-            return;
-        }
-    }
-    // If this fails, the next start tries again.
-    let _ = is.map_or_else(
-        || remove(&path).is_ok(),
-        |url| replace(&path, url, Readers::OwnerOnly).is_ok(),
-    );
 }
 
 /// Returns once the driver has stopped.

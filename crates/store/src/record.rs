@@ -132,9 +132,6 @@ pub struct Summary {
     /// The highest `Publish` record.
     #[borsh(skip)]
     pub least_to_publish: Option<u64>,
-    /// A header with this number outdates a former watchtower. The node sets it, not the log.
-    #[borsh(skip)]
-    pub above_former_tower: Option<u64>,
     #[borsh(skip)]
     pub skipped: Skipped,
     /// The newest `Marks` record, also past damage.

@@ -72,7 +72,6 @@ async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close(
 enum Bypass {
     Plain,
     InAFlood,
-    AtTheUpgrade,
 }
 
 /// Saves a payment without the watchtower, and lists it again on a new disk, with the peers away.
@@ -82,10 +81,6 @@ async fn hold_after_a_bypass(bypass: Bypass) -> Result<Option<CloseHold>> {
     stage.pay(net.address(HONEST)).await?;
     let (node, listed) = (net.member(HONEST), std::fs::read_to_string(&file)?);
     node.stop().await?;
-    if bypass == Bypass::AtTheUpgrade {
-        // Release 0.6.0 kept no such note.
-        std::fs::remove_file(net.data_folder(HONEST).join("watchtower"))?;
-    }
     if bypass == Bypass::InAFlood {
         net.ledger_admin()?.flood(Flood { fee: 1 << 40, blocks: 100_000 }).await?;
     }
@@ -97,10 +92,9 @@ async fn hold_after_a_bypass(bypass: Bypass) -> Result<Option<CloseHold>> {
     stage.pay(net.address(HONEST)).await?;
     let (url, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
     let kept = TowerClient::new(url, token, None)?.best().await?.context("it has one")?.number();
-    if bypass == Bypass::AtTheUpgrade {
+    if bypass == Bypass::Plain {
         wait_for_blocks(net, 30).await?;
     }
-    stage.wait_for_head(|head| head.certificate.number() > kept || bypass != Bypass::Plain).await?;
 
     stage.kill_nodes();
     std::fs::remove_dir_all(net.data_folder(HONEST))?;
@@ -119,10 +113,10 @@ async fn wait_for_blocks(net: &Net, blocks: u64) -> Result<Status> {
 }
 
 #[tokio::test]
-async fn a_bypass_leaves_the_reserve_whole_and_its_sync_waits_for_fuel() -> Result<()> {
+async fn a_bypass_needs_no_working_fuel_and_leaves_the_reserve_whole() -> Result<()> {
     let (stage, _tower) = Stage::with_watchtower().await?;
     let (net, ledger) = (&stage.devnet, stage.devnet.ledger_client());
-    let (_, saved) = stage.pay(net.address(HONEST)).await?;
+    stage.pay(net.address(HONEST)).await?;
     let (node, file) = (net.member(HONEST), net.folder(HONEST).join("node.toml"));
     node.stop().await?;
     let fuel = read_key(&net.folder(HONEST).join("fuel.key"))?;
@@ -142,16 +136,11 @@ async fn a_bypass_leaves_the_reserve_whole_and_its_sync_waits_for_fuel() -> Resu
     };
     wait_for(net.ledger(), is_spent).await?;
     node.start()?;
-    let above = saved + headwater_format::limits::MAX_OPEN_ROUNDS;
-    net.wait_for_status(HONEST, |it| it.certified > Some(above)).await;
+    net.wait_until_all_saving().await?;
     let status = wait_for_blocks(net, 10).await?;
     assert_eq!(status.ledger.unwrap().fuel, amount, "the reserve was spent");
     stage.pay(net.address(HONEST)).await?;
-
-    node.stop().await?;
-    node.start()?;
-    net.ledger_admin()?.faucet(&[Entry { amount, address }]).await?;
-    stage.wait_for_head(|head| head.certificate.number() > above).await
+    Ok(())
 }
 
 #[tokio::test]
@@ -160,20 +149,8 @@ async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Resul
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: a bypassed watchtower vouches")]
-    async fn a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows() {
-        let hold = hold_after_a_bypass(Bypass::InAFlood).await.unwrap();
-        assert!(hold.is_some(), "known issue: a bypassed watchtower vouches");
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: a watchtower bypassed at the upgrade vouches")]
-    async fn a_watchtower_that_was_bypassed_at_the_upgrade_does_not_vouch() {
-        let hold = hold_after_a_bypass(Bypass::AtTheUpgrade).await.unwrap();
-        assert!(hold.is_some(), "known issue: a watchtower bypassed at the upgrade vouches");
-    }
+#[tokio::test]
+async fn a_bypassed_watchtower_does_not_vouch_while_the_ledger_takes_no_header() -> Result<()> {
+    assert_eq!(hold_after_a_bypass(Bypass::InAFlood).await?, Some(CloseHold::Unvouched));
+    Ok(())
 }

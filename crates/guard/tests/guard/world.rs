@@ -80,7 +80,6 @@ impl Head {
             best: Some(&self.best),
             own: Some(member.own.as_ref().unwrap_or(&self.best)),
             publish: member.publish,
-            outdate: None,
             first: Some(&self.first),
             approved: Some((&self.best, &self.script.approved)),
             closing: member.closing,

@@ -322,7 +322,6 @@ impl Keeper {
                 best: certificates.best().map(Arc::as_ref),
                 own: certificates.own(&self.life).map(Arc::as_ref),
                 publish: self.votes.least_to_publish(),
-                outdate: self.votes.above_former_tower(),
                 first: certificates.first(),
                 approved: certificates.approved(),
                 closing: false,

@@ -17,17 +17,12 @@ pub(super) struct Loss {
     /// Until it has caught up, it may learn of a higher certificate.
     is_recovering: bool,
     least_to_publish: Option<u64>,
-    pub above_former_tower: Option<u64>,
 }
 
 impl Loss {
     pub fn new(summary: &Summary) -> Self {
         let least_to_publish = summary.least_to_publish.filter(|_| !mutant("forget-lost-data"));
-        Self {
-            is_recovering: false,
-            least_to_publish,
-            above_former_tower: summary.above_former_tower,
-        }
+        Self { is_recovering: false, least_to_publish }
     }
 
     pub fn copy_from_leader(&mut self, facts: &Summary) {

@@ -33,9 +33,9 @@ impl Votes {
             self.tower.on_lost();
             return false;
         }
-        // No hold waits for a group's, so that may lag by any number of saved snapshots.
-        if self.tower.is_listed() || mutant("let-a-groups-tower-vouch") {
-            self.vouching.on_tower(certificate.is_some().then(|| reply.memory.highest()));
+        // It cannot tell a member that was down from one that went on saving without it.
+        if certificate.is_some() && mutant("let-a-tower-vouch") {
+            self.vouching.end(self.certificates.best_number(), out);
         }
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
@@ -63,8 +63,6 @@ impl Votes {
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
         let headers = self.signing.headers().filter(|_| may_mark);
-        // Once it had this member's certificate, it would seem to vouch for that at the next start.
-        self.tower.set_muted(self.vouching.is_wanted() && !life.is_closing());
         self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
     }
 
@@ -87,7 +85,9 @@ impl Votes {
     }
 
     pub fn end_doubt_if_vouched(&mut self, links: &Links, out: &mut Outbox) {
-        self.vouching.end_if_vouched(self.certificates.best_number(), links.have_all_synced(), out);
+        if links.have_all_synced() {
+            self.vouching.end(self.certificates.best_number(), out);
+        }
     }
 
     /// This member has signed, or may have signed, what its log lacks.
@@ -105,17 +105,12 @@ impl Votes {
         self.tower.doubt().map(|doubt| doubt.through).or(self.loss.least_to_publish())
     }
 
-    pub fn above_former_tower(&self) -> Option<u64> {
-        self.loss.above_former_tower
-    }
-
     /// Whether to seal `round` at once, with or without transfers, to get such a header.
     pub fn needs_round(&self, round: u64) -> bool {
         // Marked rounds were open before, though this process may not know what was saved then.
         let marked = self.tower.doubt().map(|doubt| doubt.through).max(self.tower.highest_mark());
         let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS;
-        let owed = self.loss.least_to_publish().max(self.above_former_tower());
-        Some(round) <= marked || (is_open && Some(round) <= owed)
+        Some(round) <= marked || (is_open && Some(round) <= self.loss.least_to_publish())
     }
 
     pub fn on_view(&mut self, view: &HeadView, life: &Lifecycle, links: &Links, out: &mut Outbox) {

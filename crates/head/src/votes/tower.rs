@@ -24,7 +24,6 @@ pub(crate) struct Tower {
     logged_at: LogPosition,
     final_number: u64,
     has_news: bool,
-    is_muted: bool,
     announced: Option<Doubt>,
 }
 
@@ -49,7 +48,6 @@ impl Tower {
             wanted: wanted.unwrap_or_default(),
             logged_at: LogPosition::default(),
             final_number: 0,
-            is_muted: false,
             announced: None,
         }
     }
@@ -109,11 +107,6 @@ impl Tower {
         }
     }
 
-    /// While it is, the watchtower is told nothing.
-    pub(super) fn set_muted(&mut self, is_muted: bool) {
-        self.is_muted = is_muted;
-    }
-
     /// Tells it what is new. The `headers` are about to be signed, and follow on from `best`.
     pub(super) fn feed(
         &mut self,
@@ -157,7 +150,7 @@ impl Tower {
     }
 
     fn send(&mut self, out: &mut Outbox) {
-        let Some(&Heard { asked_us, .. }) = self.heard.as_ref().filter(|_| !self.is_muted) else {
+        let Some(&Heard { asked_us, .. }) = self.heard.as_ref() else {
             return self.has_news = true;
         };
         let (memory, final_number) = (self.wanted.clone(), self.final_number);

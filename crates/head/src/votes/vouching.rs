@@ -10,14 +10,11 @@ use crate::outbox::Outbox;
 
 pub(super) struct Vouching {
     vouched: Vouched,
-    /// The watchtower's first word on how far this member's key has signed. The inner None is from
-    /// one that is new itself. A later word may be of a process that has taken this one's place.
-    by_tower: Option<Option<u64>>,
 }
 
 impl Vouching {
     pub fn new(summary: &Summary) -> Self {
-        Self { vouched: summary.vouched, by_tower: None }
+        Self { vouched: summary.vouched }
     }
 
     pub fn copy_from_leader(&mut self, facts: &Summary) {
@@ -46,18 +43,10 @@ impl Vouching {
         }
     }
 
-    pub fn on_tower(&mut self, highest: Option<u64>) {
-        self.by_tower.get_or_insert(highest);
-    }
-
-    pub fn end_if_vouched(&mut self, best: u64, has_heard_peers: bool, out: &mut Outbox) {
-        // A watchtower that knows less than this member has been away, or has an old disk.
-        let by_tower = self.by_tower.flatten().filter(|&highest| best <= highest);
-        let by_tower = by_tower.filter(|_| self.vouched != Vouched::NotByPeers);
-        if let Some(last) = by_tower.or(has_heard_peers.then_some(best))
-            && self.is_wanted()
-        {
-            self.set(Vouched::Through(last), out);
+    /// Every peer has shown what it has, and none has more than the `best` certificate.
+    pub fn end(&mut self, best: u64, out: &mut Outbox) {
+        if self.is_wanted() {
+            self.set(Vouched::Through(best), out);
         }
     }
 

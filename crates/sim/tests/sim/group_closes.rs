@@ -186,7 +186,7 @@ fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
 
 #[test]
 fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() {
-    assert_script_catches("let-a-groups-tower-vouch", || {
+    assert_script_catches("let-a-tower-vouch", || {
         let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
         let tower = Fault::TowerDown { node: GROUP };
         world.inject(tower)?;
@@ -268,7 +268,7 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
 /// As when a lone member has yet to be restarted as the third node.
 #[test]
 fn a_watchtower_does_not_vouch_for_two_new_nodes() {
-    assert_script_catches("let-a-groups-tower-vouch", || {
+    assert_script_catches("let-a-tower-vouch", || {
         let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
         world.crash(old, false);
         new.into_iter().try_for_each(|node| world.wipe(node))?;

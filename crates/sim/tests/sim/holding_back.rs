@@ -60,8 +60,9 @@ fn a_node_on_a_new_disk_starts_no_close_before_every_peer_has_been_heard() -> Ve
     Ok(())
 }
 
+/// It may have gone on saving without its watchtower.
 #[test]
-fn its_watchtower_vouches_for_it_unless_that_is_new_too() -> Verdict {
+fn its_watchtower_does_not_vouch_for_it_and_its_operator_can_still_close() -> Verdict {
     for is_tower_new in [true, false] {
         let mut world = traded(Setup { towers: 1, ..Setup::default() })?;
         (0..3).for_each(|node| world.crash(node, false));
@@ -73,7 +74,11 @@ fn its_watchtower_vouches_for_it_unless_that_is_new_too() -> Verdict {
         world.run_blocks(4)?;
         world.restart(0)?;
         assert_eq!(world.pay(0, 2)?, None);
-        assert_eq!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?, is_tower_new);
+        assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
+        if !is_tower_new {
+            world.ask(0, Request::Close);
+            assert!(!stays_open_for(&mut world, 6)?);
+        }
     }
     Ok(())
 }
