@@ -6,7 +6,7 @@
 
 **Cause.** A watchtower sees no difference between a member that is down and one that goes on without it. The only disk that knew was lost.
 
-**Fix.** The ledger is the witness. A lone node notes its watchtower's URL in its folder. If a start finds another or none, it owes the ledger a header above every mark that the old one can have.
+**First fix, since removed.** The ledger is the witness. A lone node notes its watchtower's URL in its folder. If a start finds another or none, it owes the ledger a header above every mark that the old one can have.
 A new disk then sees more on the ledger than at the watchtower, whose word no longer counts.
 
 | Weighed | Verdict |
@@ -15,16 +15,29 @@ A new disk then sees more on the ledger than at the watchtower, whose word no lo
 | Only one that has run since its last contact | It misses a bypass for a cut link or lack of fuel |
 | Holding nothing until that header is on the ledger | The bypass exists to end a stall, also one for lack of fuel |
 
-**What stays:** a disk that is lost before that `Sync` lands: a block or two, or longer in a flood or with no fuel. The manual says to empty the watchtower's folder then. **Cost:** 65 rounds and one `Sync` for each bypass or new URL.
-
-**Test.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk`. `a_bypassed_watchtower_does_not_vouch_before_the_ledger_knows` is expected to fail.
+It missed a disk that is lost before that `Sync` lands, and cost 65 rounds and one `Sync` for each bypass or new URL.
 
 ## The first fix spent the reserve
 
 A model tester found, on real processes, that a bypass or a new URL closed the head of a member with no working fuel. The duty was logged as a loss of data, whose header the reserve pays for, and the member then signed nothing.
-The number is now in a file of its own, and its `Sync` waits for working fuel. No log format changed. **Test:** `a_bypass_leaves_the_reserve_whole_and_its_sync_waits_for_fuel`.
+The number is now in a file of its own, and its `Sync` waits for working fuel.
 
-## Open: a bypass under 0.6.0, or with the upgrade
+## The fix: no watchtower vouches
 
-The same tester lost a saved payment this way. 0.6.0 noted no URL, so no header is owed. A likely fix is to owe one for every folder that has a certificate and no note.
-That adds 65 rounds and a `Sync` to each lone node's upgrade. It was not tried, as there was no time left to test upgrades with it. `a_watchtower_that_was_bypassed_at_the_upgrade_does_not_vouch` is expected to fail.
+The same tester lost a saved payment after a bypass with the upgrade, as 0.6.0 noted no URL. A flood that kept the `Sync` out did the same.
+
+**The rule.** A new disk sees its watchtower and the ledger. Both look the same after a bypass as after none, unless every hold in a bypass waits for the ledger.
+So a watchtower shows only that the head got at least so far. A node's doubt now ends only when every peer has been heard, as in a group.
+
+| Weighed | Verdict |
+|---|---|
+| Owing a header for every folder with no note | It misses the flood, and a disk that is lost before 0.7.0 first runs |
+| Also holding nothing until it lands, and marking a watchtower's state from 0.6.0 | Three mechanisms, and a bypass would no longer end a stall in a flood or with no fuel |
+| No watchtower vouches | Chosen. It also covers a watchtower on an old disk. It removes two files, the guard's second kind of `Sync`, and the muting of the watchtower |
+
+**Cost.** A lone node on a new, copied or just upgraded folder, one of whose peers stays away, closes only on its operator's order, also with a watchtower.
+It still gets that watchtower's certificate, and contests and settles by itself. A bypass costs no rounds and no fuel.
+
+**Tests.** `a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk` now takes the steps of the upgrade's case, as no note is kept.
+`a_bypassed_watchtower_does_not_vouch_while_the_ledger_takes_no_header` is the flood's. Both were expected to fail before.
+`its_watchtower_does_not_vouch_for_it_and_its_operator_can_still_close` replaces a test of the old rule.

@@ -5,7 +5,7 @@ empty. It took the returning watchtower's word, and closed with the lagging node
 
 **Cause.** A watchtower's word ends a node's doubt because no hold leaves before the watchtower has the certificate. That is true only of a lone node's. The rule did not ask.
 
-**Fix.** Only a watchtower that votes wait for can vouch. A group's node waits for a leader, or for every peer.
+**Fix.** Only a watchtower that votes wait for can vouch. A group's node waits for a leader, or for every peer. Now [no watchtower vouches](a-bypassed-watchtower-vouched.md).
 
 **Tests.** `a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk` and `a_watchtower_does_not_vouch_for_two_new_nodes`, with a mutant.
 

@@ -14,6 +14,11 @@
 | Having the ledger wait out old leases before it hurries | Safe, but it ends `mine` and the block time of one hour, on which the tests and the driver rest. A real ledger has neither |
 | Having a watchtower that sees the window end tell its member | Built. It helps only where the watchtower is not cut off too |
 
+**Why no fix keeps `mine`.** Take a member that falls silent with a lease. The ledger cannot tell whether it was killed or cut off, and the member cannot tell whether the ledger hurries.
+So either the ledger waits for that lease before it ends a window, or the member holds with no lease, by asking the ledger each time.
+Waiting only for members that have not been shown the close is no way out: to kill a node, close, and `mine` the window is the very use that `mine` has.
+A cap on the lease only shortens that wait. It must exceed a long poll, or an idle ledger gives no lease, and nodes of 0.6.0 would not keep to it. None of these was built.
+
 It takes the ledger's operator, whom members already trust with all money. The manual now says what a ledger must not do.
 
 **The watchtower's word.** One that sees a close says so in every reply, and its member's lease is void until it sees a block that was made later. That goes for groups too, whose holds wait for no watchtower: they ask each second.
