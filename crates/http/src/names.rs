@@ -87,7 +87,11 @@ impl Names {
 /// Which of a name's addresses a client tries first. By itself it takes the first that accepts a
 /// connection, even if that one then hangs up every time. Clones share the order.
 #[derive(Debug, Clone, Default)]
-pub struct AddressOrder(Arc<AtomicUsize>);
+pub struct AddressOrder {
+    first: Arc<AtomicUsize>,
+    /// How many the name had at the last connection.
+    count: Arc<AtomicUsize>,
+}
 
 impl AddressOrder {
     /// If `attempt` fails, later connections begin at the next address.
@@ -95,15 +99,40 @@ impl AddressOrder {
         &self,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let first = self.0.load(Relaxed);
-        // Attempts that fail together pass over one address only.
-        attempt
-            .await
-            .inspect_err(|_| _ = self.0.compare_exchange(first, first + 1, Relaxed, Relaxed))
+        let first = self.first.load(Relaxed);
+        attempt.await.inspect_err(|_| self.pass_over(first))
+    }
+
+    /// Repeats an `attempt` at any of these `names` while it gets no answer, once for each address.
+    /// It may have dropped requests that hung, which [`Self::try_first`] does not count as failures.
+    pub async fn try_each<T, E, F: Future<Output = Result<T, E>>>(
+        names: &[Self],
+        attempt: impl Fn() -> F,
+        is_unanswered: impl Fn(&E) -> bool,
+    ) -> Result<T, E> {
+        let mut tries = 0;
+        loop {
+            let firsts: Vec<_> = names.iter().map(|it| it.first.load(Relaxed)).collect();
+            let outcome = attempt().await;
+            if !outcome.as_ref().is_err_and(&is_unanswered) {
+                return outcome;
+            }
+            names.iter().zip(firsts).for_each(|(name, first)| name.pass_over(first));
+            tries += 1;
+            if names.iter().all(|it| it.count.load(Relaxed) <= tries) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Attempts that fail together pass over one address only.
+    fn pass_over(&self, first: usize) {
+        let _ = self.first.compare_exchange(first, first + 1, Relaxed, Relaxed);
     }
 
     fn arrange(&self, mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
-        let first = self.0.load(Relaxed).checked_rem(found.len()).unwrap_or(0);
+        self.count.store(found.len(), Relaxed);
+        let first = self.first.load(Relaxed).checked_rem(found.len()).unwrap_or(0);
         found.rotate_left(first);
         found
     }
@@ -167,6 +196,23 @@ mod tests {
         };
         assert_eq!(tokio::join!(attempt(), attempt()), (false, false));
         assert_eq!([attempt().await, attempt().await], [true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_question_tries_each_address_once_also_past_those_that_hang() {
+        let found: Vec<_> = (1..=3).map(|port| SocketAddr::new(FOUND.ip(), port)).collect();
+        for good in [1, 3, 4] {
+            let (names, tried) = ([AddressOrder::default()], Mutex::new(Vec::new()));
+            let request = async || {
+                let port = names[0].arrange(found.clone())[0].port();
+                tried.lock().unwrap().push(port);
+                if port == good { Ok::<_, ()>(()) } else { std::future::pending().await }
+            };
+            let attempt = || timeout(PATIENCE, names[0].try_first(request()));
+            let outcome = AddressOrder::try_each(&names, attempt, |_| true).await;
+            assert_eq!(outcome.is_ok(), good <= 3);
+            assert_eq!(*tried.lock().unwrap(), Vec::from_iter(1..=good.min(3)));
+        }
     }
 
     #[tokio::test]

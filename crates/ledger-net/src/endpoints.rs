@@ -196,8 +196,12 @@ impl Endpoints {
             LedgerError::Unreachable { .. } => Cause::Connection,
             _ => Cause::Server,
         };
-        let answer = self.failover.ask(wait, |place| ask(self.call(place)), cause_of).await;
-        answer.unwrap_or_else(|| Err(self.first().unreachable("it took too long")))
+        let at_each_url = || async {
+            let answer = self.failover.ask(wait, |place| ask(self.call(place)), cause_of).await;
+            answer.unwrap_or_else(|| Err(self.first().unreachable("it took too long")))
+        };
+        let names: Vec<_> = self.all.iter().map(|it| it.addresses.clone()).collect();
+        AddressOrder::try_each(&names, at_each_url, |it| cause_of(it) == Cause::Connection).await
     }
 
     fn call(&self, place: usize) -> Call<'_> {

@@ -205,6 +205,19 @@ async fn an_exit_uses_all_that_is_sound_and_names_what_is_damaged() -> Result<()
 }
 
 #[tokio::test]
+async fn an_exit_uses_a_kit_that_the_node_has_set_aside() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    std::fs::create_dir(stage.devnet.folder(HONEST).join("left"))?;
+    stage.save_kit("left/exit-kit.json").await?;
+    stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.save_kit("left/exit-kit.unread.json").await?;
+    stage.kill_nodes();
+    let result = stage.result_of("exit left/exit-kit.json --key funds.key --dry-run").await?;
+    assert_eq!(text(&result["forecast"]["amount"]), PAYMENT.to_string());
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_exit_goes_on_without_files_whose_reads_hang() -> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;
     let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
