@@ -52,10 +52,6 @@ impl Tower {
         }
     }
 
-    pub(super) fn is_listed(&self) -> bool {
-        self.is_listed
-    }
-
     pub fn is_unheard(&self) -> bool {
         self.is_listed && self.heard.is_none()
     }
