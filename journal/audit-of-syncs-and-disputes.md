@@ -21,7 +21,7 @@ A model developer read the code for both questions. Nothing was traced on a runn
 | The node's driver | It hands disk jobs and appends to other threads. |
 | A node's start | After 2 s the early guard runs, and reads the log and each kit on a thread each. |
 | A running watchtower | No. It takes a certificate for its guard before it writes. |
-| A watchtower's start | **Yes, for reads.** It reads its kit, vault and lease one after another, before it guards. If one of them hangs, it never guards, and never answers its member, who then saves nothing more. |
+| A watchtower's start | It did, for reads. That is [fixed](watchtower-start-on-a-hung-file.md). |
 | The ledger | It admits an offer under the lock that a block's sync holds. No window runs during that either. |
 
 **Leads that were checked.** `exit` does read `exit-kit.unread.json`, which `an_exit_uses_a_kit_that_the_node_has_set_aside` now shows.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use headwater_files::{Readers, read_key, read_manifest, write_new};
 use headwater_format::{HeadId, SecretKey, hash_of};
 use headwater_http::{TlsFiles, Token, listen_for_hangups, on_hangup};
-use headwater_tower::{Tower, TowerConfig};
+use headwater_tower::{Tower, TowerConfig, guard_early};
 use serde_json::json;
 use tokio::sync::watch;
 
@@ -50,6 +50,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     listen_for_hangups()?;
     out.start_logging();
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
+    let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
+    let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
     let is_default = args.token_file.is_none();
     let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
     let (current, token) = watch::channel(match is_default {
@@ -60,7 +62,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         .tls_certificate
         .zip(args.tls_key)
         .map(|(certificate, key)| TlsFiles { certificate, key });
-    let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
     let reloaded = ledger.clone();
     let config = TowerConfig {
         manifest,
@@ -91,6 +92,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         on_hangup("the token", reload)?;
         on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
         let tower = Tower::bind(config).await?;
+        drop(early_guard);
         let (url, token_file) = (tower.url(), token_file.display().to_string());
         out.announce(
             json!({ "head": head, "url": url, "token_file": token_file }),

@@ -1,6 +1,7 @@
 //! The guard away from a member's node: the watchtower, its client, and a lone exit.
 
 mod client;
+mod early_guard;
 mod exit;
 mod follow;
 mod routes;
@@ -9,6 +10,7 @@ mod tower;
 mod vault;
 
 pub use client::{Connection, TowerClient};
+pub use early_guard::guard_early;
 pub use exit::{Exit, Forecast, Step};
 pub use follow::{Best, describe, guard_alone};
 pub use sentry::TowerStatus;

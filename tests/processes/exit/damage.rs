@@ -97,6 +97,33 @@ async fn a_watchtower_with_a_damaged_vault_contests_with_its_kit() -> Result<()>
     stage.see_the_tower_alone_win(stale, saved).await
 }
 
+async fn contests_although_a_file_hangs(name: &str) -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    let data = tower.folder.path().join("data");
+    wait_for_kit(&data, saved).await?;
+    tower.process.kill();
+    std::fs::remove_file(data.join(name))?;
+    ensure!(std::process::Command::new("mkfifo").arg(data.join(name)).status()?.success());
+    tower.process.start()?;
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
+#[tokio::test]
+async fn a_watchtower_whose_vault_hangs_at_its_start_contests_with_its_kit() -> Result<()> {
+    contests_although_a_file_hangs("vault").await
+}
+
+#[tokio::test]
+async fn a_watchtower_whose_kit_hangs_at_its_start_contests_with_its_vault() -> Result<()> {
+    contests_although_a_file_hangs("exit-kit.json").await
+}
+
+#[tokio::test]
+async fn a_watchtower_whose_token_hangs_at_its_start_contests() -> Result<()> {
+    contests_although_a_file_hangs("token").await
+}
+
 #[tokio::test]
 async fn a_watchtower_with_a_damaged_token_contests_and_lets_nobody_in() -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
