@@ -27,4 +27,4 @@ A restore brings back a note that names another inode, or a segment older than i
 A [volume's snapshot](close-from-a-backup.md) still passes.
 
 **Why the folder cannot settle it.** An earlier release leaves no note, so its own folder and a volume's snapshot of it have the same bytes, inodes and dates. Any rule that closes from the one closes from the other, and undoes what was saved since.
-A killed node's folder after `chown -R` likewise looks like a backup that was restored in place, and then given to its owner. Only a peer, a watchtower or the operator knows more. This was reasoned, and nothing was tried.
+A killed node's folder after `chown -R` likewise looks like a backup that was restored in place, and then given to its owner. Only a peer or the operator knows enough. This was reasoned, and nothing was tried.
