@@ -8,6 +8,7 @@ use crate::world::World;
 
 /// An order is counted from the node's own view of the ledger, which may be a lease old.
 const STALE_VIEW_BLOCKS: u64 = 5;
+const LONGEST_POSTPONEMENT: u64 = 60;
 
 impl World {
     /// A lone node is about to log why it closes.
@@ -32,32 +33,71 @@ impl World {
         Ok(())
     }
 
-    /// A lone node's operator puts off any close, which binds the node for as long as it has its data.
-    pub(crate) fn postpone_at_random(&mut self, node: usize) -> Verdict {
-        let this = &self.nodes[node];
-        if this.lies || this.listed.is_some() || this.has_lost_data {
-            return Ok(());
-        }
-        let (blocks, height) = (self.dice.within(10..=60), self.ledger.tip().height);
-        self.nodes[node].postponed_to = 0;
-        let is_misled =
-            self.nodes[node].troubled_until_us.saturating_add(8 * self.setup.block_us())
-                > self.now_us();
-        let reply = self.reply_to(node, Request::Postpone { blocks })?;
-        if reply == Some(Reply::Accepted) && !is_misled && !self.nodes[node].has_lost_data {
-            self.paths.reach("a close was postponed");
-            self.nodes[node].postponed_to = height + blocks - STALE_VIEW_BLOCKS;
-        }
-        self.nodes[node].has_postponed = true;
+    /// A group's node offers a `Close`. Its reason alone shows nothing, as a deposed leader takes that back.
+    pub(crate) fn check_groups_close(&self, node: usize) -> Verdict {
+        let (this, height) = (&self.nodes[node], self.ledger.tip().height);
+        let why = this.facts.close_reason.as_ref().and_then(|it| decode(it).ok());
+        let is_postponed = height < this.postponed_to
+            && self.rollbacks == 0
+            && this.facts.closing
+            && why == Some(CloseReason::Stalled);
+        require!(
+            P5,
+            !is_postponed,
+            "node {node} closed at {height}, within its group's postponement"
+        );
         Ok(())
     }
 
-    /// Its operator takes back any postponement.
+    /// An operator puts off any close, which binds the member for as long as it has its data.
+    pub(crate) fn postpone_at_random(&mut self, node: usize) -> Verdict {
+        if self.nodes[node].lies || self.nodes[node].has_lost_data {
+            return Ok(());
+        }
+        let (blocks, height) =
+            (self.dice.within(10..=LONGEST_POSTPONEMENT), self.ledger.tip().height);
+        let machines = self.machines(node);
+        machines.iter().for_each(|&it| self.nodes[it].postponed_to = 0);
+        let is_misled = machines.iter().any(|&it| {
+            self.nodes[it].troubled_until_us.saturating_add(8 * self.setup.block_us())
+                > self.now_us()
+        });
+        let reply = self.reply_to(node, Request::Postpone { blocks })?;
+        let is_grouped = machines.len() > 1;
+        let is_too_late = is_grouped && machines.iter().any(|&it| self.nodes[it].facts.closing);
+        if reply == Some(Reply::Accepted)
+            && !is_misled
+            && !is_too_late
+            && !self.nodes[node].has_lost_data
+        {
+            self.paths.reach(if is_grouped {
+                "group: a close was postponed"
+            } else {
+                "a close was postponed"
+            });
+            let until = height + blocks - STALE_VIEW_BLOCKS;
+            machines.iter().for_each(|&it| self.nodes[it].postponed_to = until);
+        }
+        machines.iter().for_each(|&it| self.nodes[it].has_postponed = true);
+        Ok(())
+    }
+
+    /// A lone node's operator takes back any postponement.
     pub(crate) fn end_postponement(&mut self, node: usize) {
-        if std::mem::take(&mut self.nodes[node].has_postponed) {
+        if self.nodes[node].listed.is_none() && std::mem::take(&mut self.nodes[node].has_postponed)
+        {
             self.nodes[node].postponed_to = 0;
             self.ask(node, Request::Postpone { blocks: 0 });
         }
+    }
+
+    /// A group's is left to run out, as it may have no leader to take it back.
+    pub(crate) fn await_groups_postponement(&mut self, node: usize) -> Verdict {
+        if !self.machines(node).into_iter().any(|it| self.nodes[it].has_postponed) {
+            return Ok(());
+        }
+        let is_closed = |world: &Self| world.phase(0) != Some(headwater_format::Phase::Open);
+        self.run_until(LONGEST_POSTPONEMENT + STALE_VIEW_BLOCKS, is_closed).map(drop)
     }
 
     /// Or a restart would offer the transfer again.

@@ -84,10 +84,12 @@ impl World {
                 return self.on_saved(node, number);
             }
             Effect::Offer(transfer) => {
-                let helps = matches!(
-                    transfer.body.operation.as_deref(),
-                    Some(Operation::Close { .. } | Operation::Contest { .. })
-                );
+                let operation = transfer.body.operation.as_deref();
+                let closes = matches!(operation, Some(Operation::Close { .. }));
+                if closes && self.nodes[node].listed.is_some() {
+                    self.check_groups_close(node)?;
+                }
+                let helps = closes || matches!(operation, Some(Operation::Contest { .. }));
                 let hides = self.heads[self.nodes[node].head].plot.tells(Lie::HideCertificates);
                 if !(self.nodes[node].is_cut_from_ledger() || lies && (helps || hides)) {
                     let delay_us = self.dice.up_to(self.setup.block_us() / 5);

@@ -407,6 +407,7 @@ impl World {
 
     fn is_stalled_on_a_transfer(&mut self, node: usize) -> Verdict<bool> {
         self.await_replacement(node)?;
+        self.await_groups_postponement(node)?;
         self.go_on_with_two(node)?;
         self.run_blocks(1)?;
         self.pay(node, 1)?;

@@ -165,6 +165,7 @@ impl World {
         for &node in &nodes {
             self.crash(node, true);
             self.nodes[node].signed.clear();
+            self.nodes[node].postponed_to = 0;
             self.heads[head].history.forget(node);
         }
         for (&node, &damage) in nodes.iter().zip(damages) {

@@ -1,7 +1,7 @@
 //! A close cannot be taken back. When a member starts one by itself, and when it holds back.
 
 use headwater_format::{Answer, Phase, Terms};
-use headwater_head::{Condition, Reply, Request};
+use headwater_head::{CloseHold, Condition, Reply, Request};
 use headwater_sim::{BadEndpoint, Damage, Fault, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup};
@@ -364,4 +364,24 @@ fn short_blocks_leave_peers_time_to_find_the_ledger_again() -> Verdict {
     world.heal_all()?;
     assert!(stays_open_for(&mut world, LIMIT_BLOCKS)?);
     world.trade(3)
+}
+
+#[test]
+fn no_hold_keeps_the_last_member_from_leaving_on_its_operators_order() -> Verdict {
+    for hold in [CloseHold::Postponed, CloseHold::Unvouched] {
+        let (mut world, leader, followers) = grouped(impatient(setup()))?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        if hold == CloseHold::Postponed {
+            world.reply_to(leader, Request::Postpone { blocks: 1_000 })?;
+        } else {
+            // A lone member that has just become a group has two empty nodes too.
+            followers.into_iter().for_each(|node| world.crash(node, false));
+            followers.into_iter().try_for_each(|node| world.wipe(node))?;
+        }
+        world.pay(leader, 2)?;
+        assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
+        assert_eq!(world.status_of(leader)?.close_held_by, Some(hold));
+        world.exit(leader)?;
+    }
+    Ok(())
 }

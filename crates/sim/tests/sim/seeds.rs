@@ -37,9 +37,10 @@ const PATHS: &[&str] = &[
     "stopped signing: the log failed",
 ];
 
-const GROUP_PATHS: [&str; 11] = [
+const GROUP_PATHS: [&str; 12] = [
     "ending: a group closes after a stall",
     "ending: a group exits on two nodes",
+    "group: a close was postponed",
     "group: a leader was deposed",
     "group: a node was replaced",
     "group: a pair took the third node back",
