@@ -93,7 +93,8 @@ impl World {
 
     /// A group's is left to run out, as it may have no leader to take it back.
     pub(crate) fn await_groups_postponement(&mut self, node: usize) -> Verdict {
-        if !self.machines(node).into_iter().any(|it| self.nodes[it].has_postponed) {
+        let is_postponed = self.machines(node).into_iter().any(|it| self.nodes[it].has_postponed);
+        if self.nodes[node].listed.is_none() || !is_postponed {
             return Ok(());
         }
         let is_closed = |world: &Self| world.phase(0) != Some(headwater_format::Phase::Open);
