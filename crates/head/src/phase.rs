@@ -93,7 +93,7 @@ impl Lifecycle {
         self.halts.contains(&Halt::FinalStateLost)
     }
 
-    /// A peer has what this member's own log lacked.
+    /// A peer, or history, has what this member's own log lacked.
     pub fn on_rounds_found(&mut self) {
         self.halts.retain(|halt| *halt != Halt::FinalStateLost);
     }

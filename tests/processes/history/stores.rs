@@ -116,24 +116,27 @@ async fn a_head_that_settled_before_the_log_is_rebuilt_from_the_store() {
     assert_eq!(status.saved, old);
 }
 
-mod known_issues {
-    use std::time::Duration;
+#[tokio::test]
+async fn a_node_settles_once_the_store_that_its_final_state_needs_is_back() {
+    let (pair, old) = settled_before_the_log().await;
+    let (net, mount) = (&pair.net, unmount(&pair.net));
+    net.member(member(0)).start().unwrap();
+    net.wait_for_status(member(0), |it| it.halted.is_some()).await;
+    mount();
+    let status = net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    assert_eq!((status.saved, status.halted), (old, None));
+}
 
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: ")]
-    async fn a_node_settles_once_the_store_that_its_final_state_needs_is_back() {
-        let (pair, _) = settled_before_the_log().await;
-        let (net, mount) = (&pair.net, unmount(&pair.net));
-        net.member(member(0)).start().unwrap();
-        net.wait_for_status(member(0), |it| it.halted.is_some()).await;
-        mount();
-        let settled = || net.wait_for_status(member(0), |it| it.condition == Condition::Settled);
-        let needs_restart = tokio::time::timeout(Duration::from_secs(15), settled()).await.is_err();
-        pair.restart();
-        settled().await;
-        assert!(!needs_restart, "known issue: it needs a restart");
+#[tokio::test]
+async fn an_empty_node_settles_on_a_snapshot_that_only_its_peers_history_leads_to() {
+    let (pair, old) = settled_before_the_log().await;
+    let net = &pair.net;
+    fs::remove_dir_all(net.data_folder(member(1))).unwrap();
+    for index in 0..2 {
+        net.member(member(index)).start().unwrap();
+        let is_settled =
+            net.wait_for_status(member(index), |it| it.condition == Condition::Settled);
+        assert_eq!(is_settled.await.saved, old);
     }
 }
 

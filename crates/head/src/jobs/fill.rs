@@ -61,6 +61,7 @@ pub(crate) struct FillProgress {
     pub awaits_store: bool,
     pub history_from: u64,
     pub holes: Vec<Range<u64>>,
+    pub final_from: Option<u64>,
 }
 
 /// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
@@ -116,6 +117,7 @@ impl FillJob {
             _ => {}
         }
         let (history_from, holes) = (db.history_from(), db.holes());
-        FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes }
+        let final_from = db.final_history_from();
+        FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes, final_from }
     }
 }

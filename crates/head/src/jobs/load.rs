@@ -118,8 +118,14 @@ pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loa
 
 /// For a head that has settled on snapshot `last`. If the checkpoints and the log have all been cut
 /// past that, as when an old exit kit has won, history still leads there.
-pub(crate) fn load_final(from: Source, last: u64, certified: u64) -> io::Result<Loaded> {
-    let loaded = load(from, last, certified)?;
+pub(crate) fn load_final(
+    from: Source,
+    through: u64,
+    last: u64,
+    certified: u64,
+) -> io::Result<Loaded> {
+    let through = if from.db.rounds().start > last { last } else { through.min(last) };
+    let loaded = load(from, through, certified)?;
     let first = loaded.state.header().number + 1;
     if first > last || [first, last].into_iter().any(|it| from.db.await_applied_round(it).is_err())
     {
@@ -130,7 +136,7 @@ pub(crate) fn load_final(from: Source, last: u64, certified: u64) -> io::Result<
         .all(|it| from.db.await_applied_round(it).is_ok_and(|round| pages.run(&round)))
     {
         drop(pages);
-        return load(from, last, certified);
+        return load(from, through, certified);
     }
     let (certificates, approved, uncertified) = Default::default();
     Ok(Loaded {

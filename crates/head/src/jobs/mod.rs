@@ -297,11 +297,10 @@ impl Job {
             } => {
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed, gives_up_on_files };
-                let loaded =
-                    match settled.filter(|&last| last <= through || db.rounds().start > last) {
-                        Some(last) => load::load_final(from, last, checkpoint),
-                        None => load::load(from, through, checkpoint),
-                    };
+                let loaded = match settled {
+                    Some(last) => load::load_final(from, through, last, checkpoint),
+                    None => load::load(from, through, checkpoint),
+                };
                 let loaded = loaded.and_then(|it| it.with_open_rounds(from, &restored, settled));
                 Finished::Loaded(loaded.map(Box::new))
             }

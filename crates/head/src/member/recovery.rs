@@ -95,6 +95,9 @@ impl Member {
         let keeper = &mut self.keeper;
         loaded.troubles.into_iter().for_each(|trouble| keeper.out.notify(trouble));
         let number = loaded.state.header().number;
+        if keeper.ledger.final_certificate().is_some_and(|it| it.header == *loaded.state.header()) {
+            keeper.life.on_rounds_found();
+        }
         if loaded.needs_rebase {
             let last = keeper.ledger.final_certificate().map_or(0, |last| last.number());
             if number < last.min(keeper.votes.certificates().certified()) {
@@ -177,13 +180,19 @@ impl Member {
 
     /// Brings state and history to the snapshot that the head finally settled on.
     pub(super) fn settle(&mut self) {
-        let Keeper { executor, votes, life, ledger, reads, out, .. } = &mut self.keeper;
+        let Keeper { executor, votes, life, ledger, reads, filling, out, .. } = &mut self.keeper;
         votes.on_ended(ledger.last_snapshot(), out);
         let (Some(last), Some(own)) = (ledger.final_certificate(), executor.header()) else {
             return;
         };
         let snapshot = last.number();
-        if life.is_settled() || life.has_lost_final_state() || executor.has_job() {
+        if life.is_settled() || executor.has_job() {
+            return;
+        }
+        if own.number < snapshot && out.is_done_writing() && filling.take_rebuild(own.number, out) {
+            return self.reload(snapshot);
+        }
+        if life.has_lost_final_state() {
             return;
         }
         if executor.unlogged().unwrap_or(own).number > snapshot {

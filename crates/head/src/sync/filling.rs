@@ -85,6 +85,11 @@ pub(crate) struct Filling {
     history_from: u64,
     holes: Vec<Range<u64>>,
     held: Option<Held>,
+    /// History leads from this round to the final snapshot.
+    final_from: Option<u64>,
+    /// When the final state may next be rebuilt from history.
+    rebuild_at_us: Option<u64>,
+    rebuild_rests: ExponentialBackoff,
     copies: Copies,
     /// Nobody had more of a hole, so it is time for one try below a gap.
     is_below_gap_due: bool,
@@ -114,6 +119,9 @@ impl Filling {
             history_from: 1,
             holes: Vec::new(),
             held: None,
+            final_from: None,
+            rebuild_at_us: None,
+            rebuild_rests: RESTS.build(),
             copies: Copies::default(),
             is_below_gap_due: false,
             lacks: BTreeMap::new(),
@@ -133,6 +141,18 @@ impl Filling {
     /// None until it has looked.
     pub fn held(&self) -> Option<Held> {
         self.held
+    }
+
+    /// Whether to load again, as history leads from round `own` to the final snapshot. It rests
+    /// before each try, and so before the first lets peers send whole rounds, which say more.
+    pub fn take_rebuild(&mut self, own: u64, out: &mut Outbox) -> bool {
+        if self.final_from.is_none_or(|first| first > own + 1) {
+            return false;
+        }
+        let at_us = *self.rebuild_at_us.get_or_insert_with(|| {
+            out.now_us() + self.rebuild_rests.next().unwrap_or_default().as_micros() as u64
+        });
+        self.rebuild_at_us.take_if(|_| out.reached_or_wake(at_us)).is_some()
     }
 
     fn compare_copies(&mut self) {
@@ -332,8 +352,9 @@ impl Filling {
     }
 
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
-        let FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes } =
+        let FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes, .. } =
             progress;
+        self.final_from = progress.final_from;
         let mut next = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         match filled {
             Ok(None) => {}

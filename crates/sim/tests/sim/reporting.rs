@@ -204,6 +204,30 @@ fn a_head_that_settled_on_a_snapshot_from_before_the_log_is_rebuilt_from_history
 }
 
 #[test]
+fn an_empty_or_old_node_settles_on_a_snapshot_from_before_its_peers_logs() -> Verdict {
+    let mut world = funded()?;
+    let backup = world.nodes[0].disk.copy();
+    world.trade(5)?;
+    let entries = world.heads[0].model.last_saved().entries.len() as u64;
+    let old = outlive_a_snapshot(&mut world)?;
+    world.trade(90)?;
+    for own in [FakeDisk::new(0), backup] {
+        let disks = [own, world.nodes[1].disk.copy(), world.nodes[2].disk.copy()];
+        let disks = disks.map(|disk| settled(&world, disk, &old));
+        // The second start needs no peer.
+        for disks in [&disks[..], &disks[..1]] {
+            let (status, db) = start_beside(&world, disks);
+            assert_eq!(
+                (status.condition, status.saved, status.entries, status.exit_amount),
+                (Condition::Settled, old.number(), entries, old.header.member_totals[0])
+            );
+            assert_eq!((status.halted, status.history_from, db.holes()), (None, 1, vec![]));
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_pending_child_whose_parent_went_to_another_member_is_rejected_with_no_old_history() -> Verdict
 {
     let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, 1)?;
@@ -245,21 +269,6 @@ mod known_issues {
             let old = outlive_a_snapshot(&mut world)?;
             let disk = settled(&world, world.nodes[0].disk.copy(), &old);
             Verdict::Ok(start_beside(&world, &[disk]).0.condition)
-        };
-        assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn an_empty_node_settles_on_a_snapshot_from_before_its_peers_logs() {
-        let script = || {
-            let mut world = funded()?;
-            world.trade(5)?;
-            let old = outlive_a_snapshot(&mut world)?;
-            world.trade(90)?;
-            let disks = [FakeDisk::new(0), world.nodes[1].disk.copy(), world.nodes[2].disk.copy()];
-            let disks = disks.map(|disk| settled(&world, disk, &old));
-            Verdict::Ok(start_beside(&world, &disks).0.condition)
         };
         assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
     }

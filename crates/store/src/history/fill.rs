@@ -52,10 +52,18 @@ impl Database {
         with(self.history().holdings.lock().at_hand(), logged)
     }
 
-    /// The holes in history, oldest first. Each ends at a round that it has.
+    /// The holes in history, oldest first. Each ends at a round that it has, or with the final one.
     pub fn holes(&self) -> Vec<Range<u64>> {
         let held = self.rounds_at_hand();
-        held.last().map_or(Vec::new(), |newest| held.gaps(&(1..newest.end)).collect())
+        let end = held.last().map_or(1, |newest| newest.end);
+        let end = self.shared.last.get().map_or(end, |last| end.max(last.number() + 1));
+        held.gaps(&(1..end)).collect()
+    }
+
+    /// The first round of the unbroken history that leads to the snapshot that the head settled on.
+    pub fn final_history_from(&self) -> Option<u64> {
+        let last = self.shared.last.get()?.number();
+        self.held_history().into_iter().find(|it| it.contains(&last)).map(|it| it.start)
     }
 
     /// The newest hole, also if nobody had its rounds before.
@@ -289,6 +297,9 @@ impl Database {
 
     /// The hash of this member's header `number`, which it may lack.
     fn own_hash(&self, number: u64) -> io::Result<Option<Hash>> {
+        if let Some(last) = self.shared.last.get().filter(|last| last.number() == number) {
+            return Ok(Some(last.header.hash()));
+        }
         // A table is on the disk even if its part, and the next, are in a store that is away.
         let part = self.history().holdings.lock().part_of(number);
         if let Some(part) = part
@@ -318,7 +329,9 @@ impl Database {
         let holdings = history.holdings.lock();
         let (before, is_held) = (holdings.gone_before(), holdings.held().contains(&(end - 1)));
         drop(holdings);
-        if before != end && !is_held && !may_be_stored {
+        // History cannot start after its end, so the final rounds are never given up.
+        let has_later = self.rounds_at_hand().contains(&end);
+        if before != end && has_later && !is_held && !may_be_stored {
             history.disk.create(&format!("{GONE_PREFIX}{end}"))?;
             files::ignore_missing(history.disk.remove(&format!("{GONE_PREFIX}{before}")))?;
             history.disk.sync_directory()?;
