@@ -14,7 +14,7 @@ Dropping the test for version 2 was rejected, as that one real fault would then 
 
 **Tests.** `periods_join_across_stalls_and_a_pause_of_the_ledger` and `clocks_that_were_put_right_in_an_idle_time_are_named_on_both_sides`, in `crates/reconcile`.
 
-## Still open under version 1
+## Under version 1
 
 A model developer saw in the code that a stall there still makes statements overlap. A version 1 time cannot fall, so clocks that are behind leave what a stall leaves:
 time stands still while the height goes on, and then leaps. No rule can tell the two apart, and one that joins the periods would leave payments out of
@@ -22,4 +22,4 @@ their true period without a word. So the overlap stays, and the shared snapshots
 
 Not doubting the leap after a standstill would narrow the overlap, but not end it, and would hide a true error in the 64 rounds after a stall. It was not built.
 
-**Tests.** `periods_join_across_a_stall_under_version_1` is expected to fail. `periods_share_only_named_snapshots_at_a_stall_under_version_1` holds the rest.
+Such a period is now refused: see [a-guess-moved-a-periods-end.md](a-guess-moved-a-periods-end.md).

@@ -31,4 +31,4 @@ a block more or less moves those too much, and each short stall would hide wrong
 
 **Test.** `periods_of_a_quiet_head_join_although_only_one_stretch_has_no_pause`, which failed first.
 
-`periods_of_an_archive_join_although_pauses_slow_all_other_stretches_alike` shows what is left, and is expected to fail.
+What was left is now refused: see [a-guess-moved-a-periods-end.md](a-guess-moved-a-periods-end.md).

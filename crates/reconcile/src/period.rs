@@ -2,12 +2,15 @@
 //!
 //! A statement is one unbroken run of snapshots. It takes in every snapshot that is stamped within
 //! the period, and every one with a doubtful stamp that may truly lie within it.
+//!
+//! Only a time that fell, or is in the future, proves that clocks were wrong. Any other doubt may
+//! be a stall or a pause, so a period whose end it would move is refused.
 
 mod heights;
 
 use std::ops::{Range, RangeInclusive};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use headwater_format::{Header, TIME_SLACK_MS};
 
 /// What a header says about when it was made.
@@ -84,7 +87,33 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         Ok(self.first_at(run, time_ms).await? < self.first_at(run, self.future_ms).await?)
     }
 
+    /// With right clocks each end is the first snapshot from its time on, so periods that meet join.
     pub async fn cover(&self, period_ms: Range<u64>) -> Result<Cover> {
+        let cover = self.widest_cover(period_ms.clone()).await?;
+        let (wide, proven) =
+            (&cover.snapshots, self.cover_with(period_ms.clone(), false).await?.snapshots);
+        for (option, is_given, by_stamps, widest) in [
+            ("--from", period_ms.start > 0, proven.start, wide.start),
+            ("--to", period_ms.end < u64::MAX, proven.end, wide.end),
+        ] {
+            ensure!(
+                !is_given || by_stamps == widest,
+                "the time of {option} lies in a stall, a pause of the main ledger or a spell of wrong \
+                 clocks, and history does not show which. Give a snapshot number, and the same one \
+                 in the statement that meets this one: {} if the clocks were right, or {} to take \
+                 in all that may belong to this period",
+                by_stamps.saturating_sub(1),
+                widest.saturating_sub(1)
+            );
+        }
+        Ok(cover)
+    }
+
+    async fn widest_cover(&self, period_ms: Range<u64>) -> Result<Cover> {
+        self.cover_with(period_ms, true).await
+    }
+
+    async fn cover_with(&self, period_ms: Range<u64>, uses_heights: bool) -> Result<Cover> {
         let period_ms = period_ms.start.min(self.future_ms)..period_ms.end.min(self.future_ms);
         let mut place = self.runs.first().map_or(1, |run| run.start);
         let (mut stamped, mut doubts) = (Vec::new(), self.doubts().await?);
@@ -92,6 +121,10 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             let start = self.first_at(run, period_ms.start).await?;
             let end = self.first_at(run, period_ms.end).await?;
             stamped.push(start..end);
+            place = if end > run.start { end } else { place };
+            if !uses_heights {
+                continue;
+            }
             // The period before has those too.
             let shared = self.leap_past(run, start, period_ms.start).await?;
             doubts.extend(shared.map(|Doubt { snapshots, times_ms }| Doubt {
@@ -105,7 +138,6 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             doubts.extend(self.behind_from_the_start(run, start).await?);
             doubts.extend(self.long_behind(run, start, period_ms.start).await?);
             doubts.extend(self.long_ahead(run, end, period_ms.end).await?);
-            place = if end > run.start { end } else { place };
         }
         doubts.retain(|Doubt { times_ms, .. }| {
             *times_ms.start() < period_ms.end && period_ms.start <= *times_ms.end()

@@ -28,7 +28,7 @@ async fn cover(stamps: &[Stamp], hours: Range<u64>) -> Cover {
     let (count, ms) = (stamps.len() as u64, |hour| (START + hour) * HOUR_MS);
     let stamp = async |number: u64| Ok(stamps[number as usize]);
     let timeline = Timeline::new(1..count, ms(count), stamp).await.unwrap();
-    timeline.cover(ms(hours.start)..ms(hours.end)).await.unwrap()
+    timeline.widest_cover(ms(hours.start)..ms(hours.end)).await.unwrap()
 }
 
 fn periods(count: u64) -> impl Iterator<Item = Range<u64>> {
@@ -99,15 +99,24 @@ async fn both_sides(steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
 }
 
 async fn both_sides_in_version(version: u8, steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
+    let (timeline, cut_ms) = (timeline_of(version, steps).await, (START + cut) * HOUR_MS);
+    let cover = async |period_ms| timeline.widest_cover(period_ms).await.unwrap();
+    [cover(0..cut_ms).await, cover(cut_ms..u64::MAX).await]
+}
+
+async fn timeline_of(
+    version: u8,
+    steps: &[(u64, u64)],
+) -> Timeline<impl AsyncFn(u64) -> Result<Stamp>> {
     let mut stamps = vec![at(START * HOUR_MS, 0)];
     for (time, height) in steps {
         let last = stamps[stamps.len() - 1];
         stamps.push(at(last.time_ms + time * HOUR_MS, last.height + height * BLOCKS_PER_HOUR));
     }
-    let stamp = async |number: u64| Ok(Stamp { may_fall: version > 1, ..stamps[number as usize] });
-    let timeline = Timeline::new(1..stamps.len() as u64, 2 * START * HOUR_MS, stamp).await.unwrap();
-    let cut_ms = (START + cut) * HOUR_MS;
-    [timeline.cover(0..cut_ms).await.unwrap(), timeline.cover(cut_ms..u64::MAX).await.unwrap()]
+    let snapshots = 1..stamps.len() as u64;
+    let stamp =
+        async move |number: u64| Ok(Stamp { may_fall: version > 1, ..stamps[number as usize] });
+    Timeline::new(snapshots, 2 * START * HOUR_MS, stamp).await.unwrap()
 }
 
 const PLAIN: [(u64, u64); 8] = [(1, 1); 8];
@@ -214,7 +223,7 @@ async fn clocks_that_were_put_right_since_the_last_snapshot_are_named() {
     let stamp = async |number: u64| Ok(stamps[number as usize]);
     let mut timeline = Timeline::new(1..13, ms(20), stamp).await.unwrap();
     timeline.present = Some(Stamp::present(ms(20), 20 * BLOCKS_PER_HOUR));
-    assert_eq!(timeline.cover(0..ms(13)).await.unwrap().doubtful, Some(10..=12));
+    assert_eq!(timeline.widest_cover(0..ms(13)).await.unwrap().doubtful, Some(10..=12));
 }
 
 #[tokio::test]
@@ -233,6 +242,51 @@ async fn version_1_clocks_that_stay_wrong_are_doubted() {
     }
 }
 
+/// Every period has just the snapshots that are stamped within it, or has an end in `unclear` and is
+/// refused with the number to give.
+async fn assert_exact_or_refused(version: u8, steps: &[(u64, u64)], unclear: RangeInclusive<u64>) {
+    let (timeline, ms) = (timeline_of(version, steps).await, |hour| (START + hour) * HOUR_MS);
+    let hour_of = |number: usize| steps[..number].iter().map(|(time, _)| time).sum::<u64>();
+    let first_from = |hour| 1 + (1..=steps.len()).filter(|it| hour_of(*it) < hour).count() as u64;
+    for hours in periods(hour_of(steps.len())) {
+        let exact = first_from(hours.start)..first_from(hours.end);
+        match timeline.cover(ms(hours.start)..ms(hours.end)).await {
+            Ok(cover) => assert_eq!(cover.snapshots, exact, "for {hours:?}"),
+            Err(why) => {
+                let names = |next: u64| why.to_string().contains(&format!(": {} if", next - 1));
+                assert!(names(exact.start) || names(exact.end), "{hours:?}: {why}");
+                assert!(
+                    unclear.contains(&hours.start) || unclear.contains(&hours.end),
+                    "{hours:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Version 1 clocks that are behind for a while leave the very same headers. The stall lasts from
+/// hour 8 to 18, and the stamps after its leap are in doubt for nearly as long again.
+#[tokio::test]
+async fn periods_join_or_are_refused_at_a_stall_under_version_1() {
+    assert_exact_or_refused(1, &one_stall(), 9..=25).await;
+}
+
+/// On a ledger of half the pace, clocks that leap and are put right leave the very same headers.
+#[tokio::test]
+async fn periods_of_an_archive_join_or_are_refused_if_pauses_slow_all_other_stretches_alike() {
+    let (slowed, pause, idle, burst) = ((12, 6), (14, 1), (60, 60), (0, 0));
+    assert_exact_or_refused(2, &[burst, slowed, slowed, pause, burst, idle, burst], 24..=38).await;
+}
+
+#[tokio::test]
+async fn a_time_that_fell_widens_a_period_and_does_not_refuse_it() {
+    let (stamps, ms) = (stamps(20, 8..9, -YEAR, 1), |hour| (START + hour) * HOUR_MS);
+    let stamp = async |number: u64| Ok(stamps[number as usize]);
+    let timeline = Timeline::new(1..21, ms(21), stamp).await.unwrap();
+    let cover = timeline.cover(ms(5)..ms(9)).await.unwrap();
+    assert_eq!(cover, Cover { snapshots: 5..9, doubtful: Some(8..=8) });
+}
+
 mod known_issues {
     use super::*;
 
@@ -242,26 +296,5 @@ mod known_issues {
     async fn a_first_stamp_that_is_a_day_behind_is_doubted() {
         let stamps = stamps(20, 1..2, -24, 1);
         assert_none_is_missed(&stamps, "known issue: an error that looks like a pause").await;
-    }
-
-    /// Version 1 clocks that are behind for a while leave the very same headers.
-    #[tokio::test]
-    #[should_panic(expected = "known issue: a stall that looks like an error")]
-    async fn periods_join_across_a_stall_under_version_1() {
-        let [before, after] = both_sides_in_version(1, &one_stall(), 12).await;
-        let do_join = before.snapshots.end == after.snapshots.start;
-        assert!(do_join, "known issue: a stall that looks like an error");
-    }
-
-    /// On a ledger of half the pace, clocks that leap and are put right leave the very same headers.
-    #[tokio::test]
-    #[should_panic(expected = "known issue: like pauses look like an error")]
-    async fn periods_of_an_archive_join_although_pauses_slow_all_other_stretches_alike() {
-        let (slowed, pause, idle, burst) = ((12, 6), (14, 1), (60, 60), (0, 0));
-        let steps = [burst, slowed, slowed, pause, burst, idle, burst];
-        let [before, after] = both_sides(&steps, 30).await;
-        assert!(after.snapshots.start <= before.snapshots.end, "there is a gap");
-        let do_join = before.snapshots.end == after.snapshots.start;
-        assert!(do_join, "known issue: like pauses look like an error");
     }
 }
