@@ -12,6 +12,6 @@ The node then settled, but statements still failed: history keeps only some cert
 **Cost.** Each start of such a node replays its history from the first round. If that has expired, it still stays `closing`.
 
 **Still open.** That last case, in `a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history`. Nothing that the node has leads to that state: later history names the entries that were spent, but not what each held.
-A model tester also showed it for a node on an empty disk. Its peers have the history, but a node fills in only below a round of its own. Filling in from the final certificate down would mend that, and was not built.
+A model tester also showed it for a node on an empty disk. Its peers have the history, but a node fills in only below a round of its own. Filling in from the final certificate down mends that: see [final-state-from-late-history.md](final-state-from-late-history.md).
 
-**With an object store** the same tester found the first fix void: a part that was being downloaded counted as missing. The load now waits for each download, in `a_head_that_settled_before_the_log_is_rebuilt_from_the_store`. If the store is down just then, the node needs a restart once it is back, which `a_node_settles_once_the_store_that_its_final_state_needs_is_back` shows. Nothing tells the member that the store has returned; that was not built.
+**With an object store** the same tester found the first fix void: a part that was being downloaded counted as missing. The load now waits for each download, in `a_head_that_settled_before_the_log_is_rebuilt_from_the_store`. If the store was down just then, the node needed a restart, until that same fix.

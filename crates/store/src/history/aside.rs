@@ -22,14 +22,17 @@ impl Database {
         // A round's certificate may be in the next segment.
         let mut certificates = BTreeMap::new();
         for (id, name) in files.into_iter().rev() {
-            let Some(wanted) = self.wanted_history() else { break };
+            let wanted = self.wanted_of_all();
+            if wanted.is_empty() {
+                break;
+            }
             let Ok(scan) = disk.open(&name).and_then(|file| Scan::of(&*file, id.tag)) else {
                 continue;
             };
             let mut rounds = BTreeMap::new();
             let frames = scan.frames.iter().filter(|frame| {
                 matches!(frame.kind, Kind::Round | Kind::Certified)
-                    && wanted.contains(&frame.number)
+                    && wanted.iter().any(|it| it.contains(&frame.number))
             });
             for frame in frames {
                 match decode(frame.payload(&scan.bytes)) {
@@ -38,11 +41,13 @@ impl Database {
                     _ => {}
                 }
             }
-            let mut newest: Vec<_> = wanted.rev().map_while(|it| rounds.remove(&it)).collect();
-            newest.reverse();
-            if !newest.is_empty() {
-                let applied = as_applied(&newest, &mut certificates);
-                has_filled |= self.fill_history(manifest, applied)? == Filled::Some;
+            for wanted in wanted.into_iter().rev() {
+                let mut newest: Vec<_> = wanted.rev().map_while(|it| rounds.remove(&it)).collect();
+                newest.reverse();
+                if !newest.is_empty() {
+                    let applied = as_applied(&newest, &mut certificates);
+                    has_filled |= self.fill_out_of_turn(manifest, applied)? == Filled::Some;
+                }
             }
         }
         // Readers see nothing of a part until it is ended.

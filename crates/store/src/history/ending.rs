@@ -9,6 +9,7 @@ use super::block::Packer;
 use super::keys::post;
 use super::write::{PART_MS, Thinning};
 use super::{Backlog, HistoryError, PartName};
+use crate::files::ignore_missing;
 use crate::{Database, Horizon};
 
 /// Under any traffic the head's own clock ends the part first, and alike at every node of a group.
@@ -77,8 +78,10 @@ impl Database {
         let is_unsaved = |part: &PartName| part.rounds().end > saved + 1;
         let unsaved: Vec<_> = history.holdings.lock().parts_from(0).filter(is_unsaved).collect();
         for part in unsaved {
-            let _ = history.disk.rename(&part.to_string(), &part.with(UNSAVED_SUFFIX));
-            history.remove_part(part);
+            let renamed = history.disk.rename(&part.to_string(), &part.with(UNSAVED_SUFFIX));
+            if ignore_missing(renamed).is_ok() {
+                history.remove_part(part);
+            }
         }
     }
 }

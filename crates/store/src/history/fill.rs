@@ -92,9 +92,13 @@ impl Database {
     }
 
     fn wanted(&self, filling: &Option<Filling>) -> Option<Range<u64>> {
-        let hole = self.hole_in_turn()?;
-        let goes_on = |it: &&Filling| it.rounds.end == hole.end && it.rounds.start > hole.start;
-        Some(hole.start..filling.as_ref().filter(goes_on).map_or(hole.end, |it| it.rounds.start))
+        self.hole_in_turn().map(|hole| wanted_of(hole, filling))
+    }
+
+    /// What is still wanted of each hole, oldest first.
+    pub(super) fn wanted_of_all(&self) -> Vec<Range<u64>> {
+        let filling = self.history().filling.lock();
+        self.holes().into_iter().map(|hole| wanted_of(hole, &filling)).collect()
     }
 
     /// The wanted rounds of an offer, or why it is of no use. They are yet to be checked in full.
@@ -126,7 +130,7 @@ impl Database {
         manifest: &Manifest,
         rounds: Vec<AppliedRound>,
     ) -> io::Result<Filled> {
-        self.fill(manifest, rounds, false)
+        self.fill(manifest, rounds, false, || self.hole_in_turn())
     }
 
     /// Likewise, and also a version 1 round that has none before it to be checked against.
@@ -135,7 +139,19 @@ impl Database {
         manifest: &Manifest,
         rounds: Vec<AppliedRound>,
     ) -> io::Result<Filled> {
-        self.fill(manifest, rounds, true)
+        self.fill(manifest, rounds, true, || self.hole_in_turn())
+    }
+
+    /// As [`Self::fill_history`], for the hole that the rounds lie in, whoever's turn it is.
+    pub(super) fn fill_out_of_turn(
+        &self,
+        manifest: &Manifest,
+        rounds: Vec<AppliedRound>,
+    ) -> io::Result<Filled> {
+        let last = rounds.last().map_or(0, |last| last.header.number);
+        self.fill(manifest, rounds, false, || {
+            self.holes().into_iter().find(|it| it.contains(&last))
+        })
     }
 
     /// Takes an offer that no later header leads down to. It must come from this member's own group.
@@ -156,9 +172,11 @@ impl Database {
         manifest: &Manifest,
         mut rounds: Vec<AppliedRound>,
         is_trusted: bool,
+        hole: impl FnOnce() -> Option<Range<u64>>,
     ) -> io::Result<Filled> {
         let mut filling = self.history().filling.lock();
-        let Some(wanted) = self.wanted(&filling) else { return Ok(Filled::Nothing) };
+        let Some(hole) = hole() else { return Ok(Filled::Nothing) };
+        let wanted = wanted_of(hole, &filling);
         if let Some(other) = filling.take_if(|filling| filling.rounds.start != wanted.end) {
             self.store(other)?;
         }
@@ -361,6 +379,11 @@ impl Database {
         }
         indexed
     }
+}
+
+fn wanted_of(hole: Range<u64>, filling: &Option<Filling>) -> Range<u64> {
+    let goes_on = |it: &&Filling| it.rounds.end == hole.end && it.rounds.start > hole.start;
+    hole.start..filling.as_ref().filter(goes_on).map_or(hole.end, |it| it.rounds.start)
 }
 
 fn rounds_of(part: PartName, bytes: &[u8]) -> Result<Vec<AppliedRound>, Filled> {

@@ -41,6 +41,20 @@ fn an_idle_heads_part_ends_after_an_hour_with_the_saved_snapshot_and_its_certifi
 }
 
 #[test]
+fn unsaved_rounds_are_not_dropped_because_their_part_cannot_be_renamed() {
+    let mut head = Head::busy();
+    let last = [(); 3].map(|()| head.save(&[]))[1];
+    head.db.flush_history().unwrap();
+    head.db.note_saved(headwater_store::Horizon { settled: true, ..saved(last) });
+    assert!(head.db.end_part_if_due(0).unwrap());
+    for is_read_only in [true, false] {
+        head.disk.set_read_only(is_read_only);
+        assert!(!head.db.end_part_if_due(0).unwrap());
+    }
+    assert_eq!(files(&head, ".unsaved").len(), 1);
+}
+
+#[test]
 fn a_hole_that_nobody_can_fill_does_not_keep_an_older_one_open() {
     let past = Past::new(Head::busy(), 200);
     let (mut own, mut peer) = (past.head.copy(), past.head.copy());

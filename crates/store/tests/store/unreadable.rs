@@ -125,6 +125,28 @@ fn history_gets_those_rounds_once_they_can_be_read_again() {
 }
 
 #[test]
+fn an_older_hole_is_filled_from_aside_although_the_newest_cannot_be() {
+    let mut past = Past::with_pauses(Head::busy(), 60, |_| {});
+    past.head.disk.fail_to_read(Some(&segments(&past.head.disk)[4]));
+    past.head.restart();
+    for _ in 0..200 {
+        past.head.save(&[]);
+        past.head.keep_up();
+        past.head.db.flush_history().unwrap();
+    }
+    past.head.disk.fail_to_read(None);
+    let mut parts = files(&past.head, ".part");
+    parts.sort();
+    past.head.disk.remove(&parts[parts.len() / 2]).unwrap();
+    past.head.disk.folder("history").sync_directory().unwrap();
+    past.head.restart();
+    let holes = past.head.db.holes();
+    assert_eq!(holes.len(), 2, "{holes:?}");
+    past.head.db.fill_from_aside(&MANIFEST).unwrap();
+    assert_eq!(past.head.db.holes(), holes[1..]);
+}
+
+#[test]
 fn the_segment_of_a_round_that_does_not_replay_is_kept() {
     let disk = logged(UNPRUNED);
     let (mut log, db, _) = open_fake(&disk, UNPRUNED);
