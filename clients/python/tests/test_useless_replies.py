@@ -202,6 +202,14 @@ def test_a_url_in_another_head_is_passed_over(node: Serve) -> None:
         WalletService([other, other], "token", head="01" * 32).report("a")
 
 
+def test_lists_are_read_in_the_head_that_was_named(
+    node: Serve, heads_named: list[str | None]
+) -> None:
+    wallet = WalletService(node(page("6", True)), "token", head="01" * 32)
+    assert (list(wallet.payments()), wallet.incoming(None).next) == ([], "6")
+    assert heads_named == ["01" * 32] * 2
+
+
 def test_an_order_stays_in_the_head_that_first_reported_on_it(node: Serve) -> None:
     paying, ended = wallet_in("01" * 32, "saved", False), wallet_in("02" * 32, "failed", True)
     urls, order = [node(paying), node(ended)], Order(id="a", amount=1)

@@ -83,7 +83,7 @@ export class WalletService {
   readonly #nodes: Nodes;
   readonly #head: string | undefined;
 
-  /** `url` may be two: a wallet and its partner. With `head`, none in another takes its orders. */
+  /** `url` may be two: a wallet and its partner. With `head`, none in another is used. */
   constructor(
     url: string | readonly string[],
     token: string,
@@ -151,6 +151,7 @@ export class WalletService {
     for (let from = String(fromSnapshot); ;) {
       const page = await call(this.#nodes, Reports, ["payments"], {
         query: { from, limit: PAGE_ITEMS },
+        head: this.#head,
       });
       yield* page.payments;
       if (page.caught_up) return;
@@ -165,7 +166,8 @@ export class WalletService {
     { account, waitMs }: { account?: string; waitMs?: number } = {},
   ): Promise<IncomingPage> {
     const query = { account: account ?? null, from: cursor, limit: PAGE_ITEMS };
-    const page = await call(this.#nodes, IncomingPage, ["incoming"], { query, waitMs });
+    const options = { query, waitMs, head: this.#head };
+    const page = await call(this.#nodes, IncomingPage, ["incoming"], options);
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
   }

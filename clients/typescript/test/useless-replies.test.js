@@ -187,3 +187,11 @@ test("a URL in another head is passed over", async (context) => {
   await assert.rejects(report(BROKEN, other), { name: "Unreachable" });
   await assert.rejects(report(other, other), { code: "conflict" });
 });
+
+test("lists are read in the head that was named", async (context) => {
+  const { urls, headsNamed } = await nodes(context, page("6", true));
+  const wallet = new WalletService(urls, "token", { head: HEAD });
+  assert.equal((await wallet.payments().next()).done, true);
+  assert.equal((await wallet.incoming(null)).next, "6");
+  assert.deepEqual(headsNamed, [HEAD, HEAD]);
+});

@@ -53,8 +53,8 @@ async fn nothing_passes_to_a_partner_in_another_head() {
     let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
     let cancel = http.post(format!("{url}/v1/payments/wage/cancel")).bearer_auth(&second.token);
     let head = firm.net.plan().manifests[0].head_id().to_string();
-    let look = http.get(format!("{url}/v1/payments/wage")).bearer_auth(&second.token);
-    for request in [cancel, look] {
+    let look = |path| http.get(format!("{url}/v1/{path}")).bearer_auth(&second.token);
+    for request in [cancel, look("payments/wage"), look("payments"), look("incoming")] {
         let refusal = request.header("headwater-head", &head).send().await.unwrap();
         assert_eq!(refusal.status(), 409);
         let own = next.net.plan().manifests[0].head_id().to_string();

@@ -113,7 +113,7 @@ class WalletService(Connected):
     """Safe to share between threads. `url` may be two: a wallet and its partner.
 
     No error means that a payment failed, and every call is safe to repeat.
-    With `head`, no wallet in another head takes its orders.
+    With `head`, no wallet in another head takes its orders, or answers it.
     """
 
     def __init__(
@@ -180,9 +180,8 @@ class WalletService(Connected):
         """The ids that have ended, oldest first."""
         cursor = str(from_snapshot)
         while True:
-            page = call(
-                self._nodes, _Reports, "/v1/payments", {"from": cursor, "limit": _PAGE_ITEMS}
-            )
+            query: dict[str, str | int] = {"from": cursor, "limit": _PAGE_ITEMS}
+            page = call(self._nodes, _Reports, "/v1/payments", query, head=self._head)
             yield from page.payments
             if page.caught_up:
                 return
@@ -198,7 +197,9 @@ class WalletService(Connected):
             "from": cursor,
             "limit": _PAGE_ITEMS,
         }
-        page = call(self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms)
+        page = call(
+            self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms, head=self._head
+        )
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
         return page
 

@@ -26,11 +26,12 @@ type Routes = Router<Arc<ServiceState>>;
 pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let in_head = map_request_with_state(service.clone(), require_head);
+    let reads = orders::reads().merge(lists::incoming_routes());
     let [whole, orders, reads] =
-        [whole, orders::routes(), orders::reads()].map(|it| it.layer(in_head.clone()));
+        [whole, orders::routes(), reads].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
-        .merge(access.guard_by_account(Scope::Read, reads.merge(lists::incoming_routes())))
+        .merge(access.guard_by_account(Scope::Read, reads))
         .merge(access.guard_by_account(Scope::Pay, orders));
     problem::with_fallbacks(all).with_state(service)
 }
