@@ -29,6 +29,9 @@ from .upgrade import Upgrade
 from .wallet import WalletCallers
 from .wallet_faults import WalletFaults
 
+# Beyond the time for faults.
+LONGEST_OVERRUN_S = 3600
+
 
 def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[str] | None = None) -> Plan:
     """Any eight seeds in a row cover all the endings."""
@@ -132,6 +135,11 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     await record_ledger(cluster, traders)
 
 
+async def _give_up_after(seconds: float) -> None:
+    await asyncio.sleep(seconds)
+    raise Stuck(f"the run has not ended after {seconds:.0f} s")
+
+
 async def run(binary: Path, folder: Path, plan: Plan) -> None:
     """Leaves the record and every process's log in `folder`, which must be empty, or prepared for the plan's hosts."""
     recorder = Recorder(folder)
@@ -144,7 +152,9 @@ async def run(binary: Path, folder: Path, plan: Plan) -> None:
         crowd = Crowd(cluster)
         try:
             async with asyncio.TaskGroup() as group:
+                limit = group.create_task(_give_up_after(plan.seconds + LONGEST_OVERRUN_S))
                 await _drive(cluster, crowd, group)
+                limit.cancel()
         except* Stuck as stuck:
             statuses = [await cluster.status(node) for node in cluster.machines]
             recorder.write("stuck", why=str(stuck.exceptions[0]), statuses=statuses)

@@ -60,7 +60,8 @@ class WalletFaults:
             options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
             status, _, errors = await cluster.try_cli(file.parent, "sweep", *options, *insisting)
-            if "history is gone that could show" in errors:
+            # Any other history comes back, so the sweep must then go through as it is.
+            if "history is gone that could show" in errors and cluster.kept_from > 1:
                 insisting.append("--to-used")
             if "is empty, but" in errors:
                 # An empty account cannot be marked as replaced. Its key is not used again here.
