@@ -18,7 +18,7 @@ The second gave an item a different cursor for each reader. Now only `next` know
 
 **Cost.** A cursor grows by up to 30 characters for each address. One of 0.6.0, or a snapshot number, says nothing, and is taken as it is.
 
-**Tests.** `tests/processes/wallet/late_keys.rs`, and `crates/wallet/src/incoming/coverage.rs`.
+**Tests.** `tests/processes/wallet/late_keys.rs`, and `crates/wallet/src/incoming/places.rs`.
 
 ## The 409 forgot an older hole
 
@@ -26,15 +26,6 @@ A model tester found this on real processes, after the fix above. With two addre
 The 409 now names a whole cursor, with all the marks. Naming the least mark of any address would read more again, perhaps into history that is gone, and would still forget where the reader began.
 It costs a longer message. The test is `a_reader_that_is_sent_back_keeps_its_older_holes`, which failed first.
 
-## Still open: an address that the cursor has not met
+## Replaced
 
-The same tester found that such an address counts as a newer key if it goes on past the cursor, and nothing checks that it got nothing before. So a reader skips payments to a new address from before the change of key, as in 0.6.0.
-It also skips those to a former address that is listed late, while its sweep is ahead of the cursor.
-
-Sending back every such reader would make each change of key a reread. A fix needs the snapshot of each address's first payment, from proven history. We did not try that, for lack of time before the release.
-`known_issues::a_reader_is_sent_back_for_an_unmet_address_that_goes_on` shows both cases, on cursors alone. A fix must also give it that snapshot.
-
-## Still open: an item's cursor goes back to snapshot 0
-
-The same tester found that this gets 410 where old history is gone, although the reader lacks none of it. An item is the same for all readers, so its cursor cannot say where one began.
-We tried no fix. `known_issues::an_items_cursor_is_not_sent_back_to_before_its_reader_began` shows the 0, on cursors alone.
+The same tester found two more holes in this design. [a-place-for-each-address.md](a-place-for-each-address.md) has them, and the cursor that took its place.

@@ -103,7 +103,11 @@ def test_new_money_comes_by_cursor_and_by_signed_webhook(
     while verify_webhook(SECRET, *(post := POSTS.get(timeout=120))).kind == "deposit":
         pass
     headers, body = post
-    assert verify_webhook(SECRET, headers, body) == payment
+    posted = verify_webhook(SECRET, headers, body)
+    # The two readers began at different snapshots, which a cursor goes on to say after its place.
+    assert posted.model_copy(update={"cursor": payment.cursor}) == payment
+    assert posted.cursor.split("-")[0] == payment.cursor.split("-")[0]
+    assert service.incoming(posted.cursor).payments == ()
     for forged in [
         (SECRET, headers, body.replace(b'"9"', b'"900"')),
         ("QUJE" * 8, headers, body),

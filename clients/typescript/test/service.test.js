@@ -87,7 +87,10 @@ test("new money comes by cursor and by signed webhook", async () => {
   for await (const [headers, body] of posts) {
     const payment = hw.verifyWebhook(SECRET, headers, body);
     if (payment.kind === "deposit") continue;
-    assert.deepEqual(payment, payments[0]);
+    // The two readers began at different snapshots, which a cursor goes on to say after its place.
+    assert.deepEqual({ ...payment, cursor: payments[0].cursor }, payments[0]);
+    assert.equal(payment.cursor.split("-")[0], payments[0].cursor.split("-")[0]);
+    assert.deepEqual((await service.incoming(payment.cursor)).payments, []);
     const inflated = Buffer.from(String(body).replace('"9"', '"900"'));
     assert.throws(() => hw.verifyWebhook(SECRET, headers, inflated), hw.Invalid);
     assert.throws(() => hw.verifyWebhook("QUJE".repeat(8), headers, body), hw.Invalid);

@@ -1,8 +1,8 @@
 //! An account's one feed of new money, for both the route and the webhook. It is made from proven
 //! rounds alone, and the wallet stores none of it.
 
-mod coverage;
 mod item;
+mod places;
 
 use std::sync::atomic::{
     AtomicU64,
@@ -22,9 +22,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::cursors::of_other_head;
+use crate::questions::api_error;
 use crate::state::ServiceState;
-pub use coverage::Coverage;
 pub use item::Incoming;
+pub use places::Places;
 
 /// A member that hides a payment from a waiting reader delays it by this much.
 const LONGEST_HINT: Duration = Duration::from_secs(2);
@@ -108,38 +109,56 @@ impl<'a> Feed<'a> {
         Ok(Self { service, name, index, account, sources, left_out })
     }
 
+    /// Call it before the first `read`.
+    pub fn meet(&self, places: &mut Places) {
+        places.meet(self.account.address, &self.sources, &self.left_out);
+    }
+
     /// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
-    pub async fn read(&self, mut from: Cursor, limit: usize, wait: Duration) -> Result<Page> {
+    /// It moves `places` only past what has nothing for the reader.
+    pub async fn read(&self, places: &mut Places, limit: usize, wait: Duration) -> Result<Page> {
         let (members, deadline) = (&self.service.core.members, Instant::now() + wait);
+        let (present, sources) = (self.account.address, &self.sources);
         loop {
             let turn = READS.acquire().await?;
-            let mut page = members.ask(|node| self.page(node, from)).await?;
+            let mut page = match members.ask(|node| self.page(node, places)).await {
+                Ok(page) => page,
+                Err(error) => match first_kept(&error) {
+                    Some(kept) if places.of(&present) < kept && self.is_newer_than(kept).await => {
+                        places.advance(&[(present, u64::MAX)], kept);
+                        continue;
+                    }
+                    _ => return Err(error),
+                },
+            };
+            let mut onward = places.clone();
+            onward.advance(sources, page.next);
             if page.payments.is_empty()
-                && let Some(other) = self.second_opinion(page.next).await
+                && let Some(other) = self.second_opinion(&onward).await
             {
                 page = other;
             }
             drop(turn);
-            self.require_present_key(from, &page).await?;
+            self.require_present_key(places.of(&present), &page).await?;
             if let Some(left_out) = page.payments.drain(limit.min(page.payments.len())..).next() {
                 (page.next, page.caught_up) = (left_out.at, false);
             }
             let left = deadline.saturating_duration_since(Instant::now());
             if !page.payments.is_empty() || page.is_far_behind || left.is_zero() {
-                // As for a reader from the start, so that an item is the same for all who get it.
-                let all =
-                    Coverage::carry_on(None, Cursor::default(), &self.sources, &self.left_out);
-                let ending = all.expect("nothing is behind the start").to_string();
-                page.payments.iter_mut().for_each(|item| item.cursor += &ending);
+                let mut after = places.clone();
+                for item in &mut page.payments {
+                    after.advance(sources, item.at.after());
+                    item.cursor = after.write(sources, members.head);
+                }
                 return Ok(page);
             }
-            if page.caught_up || page.next == from {
+            if page.caught_up || page.next == places.least(sources) {
                 tokio::join!(
-                    self.await_hint(page.next, left.min(LONGEST_HINT)),
+                    self.await_hint(onward.of(&present), left.min(LONGEST_HINT)),
                     sleep(SHORTEST_HINT)
                 );
             }
-            from = page.next;
+            *places = onward;
         }
     }
 
@@ -175,10 +194,11 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
-    /// Whether the present address had no key before the snapshot `first`, and so got nothing.
-    pub async fn is_newer_than(&self, first: u64) -> Option<bool> {
+    /// Whether the present address had no key before `first`, and so got nothing.
+    async fn is_newer_than(&self, first: Cursor) -> bool {
         let index = self.index;
-        self.service.core.inspect(move |it| first <= it.keyless_through(index) + 1).await
+        let keyless = self.service.core.inspect(move |it| it.keyless_through(index)).await;
+        keyless.is_some_and(|it| first.snapshot <= it + 1)
     }
 
     /// Returns once a member says that the address has done something, which is taken for no more.
@@ -192,7 +212,7 @@ impl<'a> Feed<'a> {
     }
 
     /// What another member has from there on, if one is due to be asked, and has any payment.
-    async fn second_opinion(&self, from: Cursor) -> Option<Page> {
+    async fn second_opinion(&self, places: &Places) -> Option<Page> {
         let members = &self.service.core.members;
         let in_use = members.link.borrow().member.filter(|it| !members.node(*it).is_own)?;
         let other = {
@@ -205,17 +225,19 @@ impl<'a> Feed<'a> {
         };
         let page = timeout(SECOND_OPINION_PATIENCE, async {
             members.status_of(other).await?;
-            self.page(members.node(other), from).await
+            self.page(members.node(other), places).await
         });
         page.await.ok()?.ok().filter(|page| !page.payments.is_empty())
     }
 
-    async fn page(&self, node: Node, from: Cursor) -> Result<Page> {
+    async fn page(&self, node: Node, places: &Places) -> Result<Page> {
         let (Account { address: present, formers, since, former_since, .. }, members) =
             (self.account, &self.service.core.members);
         let (mut payments, mut through) = (Vec::new(), u64::MAX);
         let (mut caught_up, mut is_far_behind, mut shows_move) = (true, false, false);
-        for &(address, last) in self.sources.iter().filter(|it| it.1 >= from.snapshot) {
+        let sources =
+            self.sources.iter().map(|&(address, last)| (address, places.of(&address), last));
+        for (address, from, last) in sources.filter(|(_, from, last)| from.snapshot <= *last) {
             let since = if address == *present { *since } else { *former_since };
             let depth = Depth { since, ..Depth::default() };
             let feed = members.verifier.feed(&node, address, from, depth).await?;
@@ -229,14 +251,18 @@ impl<'a> Feed<'a> {
             }
             shows_move |= address == *present && feed.movements.iter().any(is_move);
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
-            payments
-                .extend(own.filter_map(|it| Incoming::of(it, (self.name, formers), members.head)));
+            payments.extend(own.filter_map(|it| Incoming::of(it, (self.name, formers))));
         }
         payments.retain(|it| it.at.snapshot <= through);
         payments.sort_by_key(|it| it.at);
-        let next = from.max(Cursor::start_of(through.saturating_add(1)));
+        let next = places.least(&self.sources).max(Cursor::start_of(through.saturating_add(1)));
         Ok(Page { payments, next, caught_up, is_far_behind, shows_move })
     }
+}
+
+/// Where history begins, if the error is that an earlier part is gone.
+pub fn first_kept(error: &anyhow::Error) -> Option<Cursor> {
+    api_error(error)?.history_from.map(Cursor::start_of)
 }
 
 fn is_move(movement: &Movement) -> bool {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
-use headwater_client::api::{ApiError, MAX_LIMIT};
+use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
 use headwater_http::{client_builder, retry::Retry};
 use headwater_store::Cursor;
@@ -22,8 +22,7 @@ use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use crate::incoming::{Feed, Incoming};
-use crate::questions::api_error;
+use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::report::LONG_READ;
 use crate::state::ServiceState;
 use crate::{Node, Time};
@@ -60,28 +59,26 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             continue;
         }
         let Some(feed) = reading.check(Feed::of(service, name).await).await else { continue };
-        let open = feed.sources.iter().map(|&(address, last)| (delivered.place(address), last));
-        let from = open.filter(|(place, last)| place.snapshot <= *last).map(|it| it.0).min()?;
-        let page = feed.read(from, MAX_LIMIT, FEED_WAIT).await;
-        if let Some(&ApiError { history_from: Some(first), .. }) =
-            page.as_ref().err().and_then(api_error)
-            && first > from.snapshot
+        let listed = feed.sources.iter().map(|it| it.0).chain(feed.left_out.iter().copied());
+        let known = listed.filter_map(|it| Some((it, delivered.place(it)?)));
+        let mut places = Places::new(Cursor::default(), known);
+        feed.meet(&mut places);
+        let page = feed.read(&mut places, MAX_LIMIT, FEED_WAIT).await;
+        let from = places.least(&feed.sources);
+        if let Some(kept @ Cursor { snapshot: first, .. }) =
+            page.as_ref().err().and_then(first_kept)
+            && kept > from
         {
             // It also proves that the head has got so far.
             let members = &service.core.members;
             let date =
                 |it: Node| async move { members.verifier.time_before(&it.client, first).await };
             let Some(until_ms) = reading.check(members.ask(date).await).await else { continue };
-            let (present, kept) = (service.accounts[name].address, Cursor::start_of(first));
-            if delivered.place(present) < kept && feed.is_newer_than(first).await? {
-                delivered.advance(&[(present, u64::MAX)], kept);
-                continue;
-            }
             error!(
                 account = name,
                 first, "what came in before this snapshot is not posted: that history is gone"
             );
-            let account = (name, present);
+            let account = (name, service.accounts[name].address);
             post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
                 .await?;
             delivered.advance(&feed.sources, kept);
@@ -102,7 +99,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             continue;
         }
         for payment in page.payments {
-            if payment.at >= delivered.place(payment.address) {
+            if Some(payment.at) >= delivered.place(payment.address) {
                 post(service, &payment).await?;
             }
             delivered.advance(&feed.sources, payment.at.after());

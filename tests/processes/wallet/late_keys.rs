@@ -11,22 +11,22 @@ use super::liar::{Liar, Lie};
 use super::lies::newest;
 use crate::support::*;
 
-async fn restart_with(wallet: &Service, config: &Value) {
+pub async fn restart_with(wallet: &Service, config: &Value) {
     let text = toml::to_string(config).unwrap();
     wallet.crash_and(|home| std::fs::write(home.join("wallet.toml"), text).unwrap()).await;
 }
 
 /// Waits for the cursor to be refused, and reads from where that says.
-async fn read_again(wallet: &Service, cursor: &str) -> Vec<Value> {
+pub async fn read_again(wallet: &Service, cursor: &str, code: &str) -> Vec<Value> {
     let (path, is_refused) =
-        (format!("/v1/incoming?from={cursor}"), |it: &Value| it["error"]["code"] == "conflict");
+        (format!("/v1/incoming?from={cursor}"), |it: &Value| it["error"]["code"] == code);
     let refusal = wallet.until(Method::GET, &path, &Value::Null, is_refused).await;
-    let from = text(&refusal["error"]["message"]).split(['=', ',']).nth(1).unwrap();
-    listed(wallet, &mut from.into()).await
+    let (_, from) = text(&refusal["error"]["message"]).split_once("from=").unwrap();
+    listed(wallet, &mut from.split(',').next().unwrap().into()).await
 }
 
 /// The configuration, with only a member that has no history before `first`.
-async fn with_history_from(firm: &Firm, first: u64) -> (Value, Liar) {
+pub async fn with_history_from(firm: &Firm, first: u64) -> (Value, Liar) {
     let (forgetful, mut config) = (Liar::start(&firm.net).await, firm.config.clone());
     forgetful.tell(Lie::Pruned(first));
     config["members"].as_array_mut().unwrap().pop();
@@ -46,7 +46,7 @@ async fn a_reader_is_sent_back_for_a_former_address_that_is_listed_late() {
     let wallet = firm.serve("first", &forgetful, init).await;
     assert!(!names(&listed(&wallet, &mut cursor).await).contains(&"before"));
     restart_with(&wallet, &config).await;
-    assert!(names(&read_again(&wallet, &cursor).await).contains(&"before"));
+    assert!(names(&read_again(&wallet, &cursor, "conflict").await).contains(&"before"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -66,7 +66,8 @@ async fn both_readers_get_what_a_reused_address_took_in_before_a_late_sweep() {
 
     desk.run(&format!("sweep --from {old} --to {third} --to-used --key old.key")).unwrap();
     shop.until("reused").await;
-    assert!(names(&read_again(&wallet, &cursor).await).contains(&"reused"));
+    let later = listed(&wallet, &mut cursor).await;
+    assert!(names(&later).contains(&"reused") && !names(&later).contains(&"early"), "{later:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

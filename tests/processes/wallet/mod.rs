@@ -15,6 +15,7 @@ mod late_keys;
 mod liar;
 mod lies;
 mod partners;
+mod places;
 mod records;
 mod scopes;
 mod stops;

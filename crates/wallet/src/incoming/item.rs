@@ -35,6 +35,7 @@ pub struct Incoming {
     transfer: TransferId,
     snapshot: u64,
     time: Time,
+    /// It depends on the reader, so the feed fills it in.
     pub cursor: String,
     #[serde(skip)]
     pub at: Cursor,
@@ -44,11 +45,7 @@ pub struct Incoming {
 
 impl Incoming {
     /// None for what is not new to the address.
-    pub fn of(
-        movement: Movement,
-        (account, formers): (&str, &[Address]),
-        head: HeadId,
-    ) -> Option<Self> {
+    pub fn of(movement: Movement, (account, formers): (&str, &[Address])) -> Option<Self> {
         let Movement { cursor: at, time_ms, id: transfer, address, amount, kind } = movement;
         let (kind, entry, reference_hex, from) = match kind {
             MovementKind::Deposit { entry, .. } => (Kind::Deposit, entry, Vec::new(), Vec::new()),
@@ -72,7 +69,7 @@ impl Incoming {
             transfer,
             snapshot: at.snapshot,
             time: Time(time_ms),
-            cursor: cursors::write_incoming(at.after(), head),
+            cursor: String::new(),
             at,
             address,
         })

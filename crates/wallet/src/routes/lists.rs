@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_client::api::{ErrorCode, FROM_NOW};
-use headwater_format::Address;
+use headwater_format::{Address, HeadId};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_store::Cursor;
@@ -14,7 +14,7 @@ use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, unreadable};
-use crate::incoming::{Coverage, Feed, Incoming};
+use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::{LONG_READ, PaymentJson};
 use crate::state::ServiceState;
@@ -116,27 +116,58 @@ async fn list_incoming(
     let (name, _) = service.account(&grant, query.account.as_deref())?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
-    let (from, had) = query.from.as_deref().map(Coverage::take_off).transpose()?.unzip();
-    let from = match from {
-        None => Default::default(),
+    let mut places = match query.from.as_deref() {
+        None => Places::new(Cursor::default(), []),
         Some(FROM_NOW) => {
             let latest = |it: Node| async move { members.verifier.latest_header(&it.client).await };
-            Cursor::start_of(members.ask(latest).await.map_err(no_feed)?.number + 1)
+            let now = members.ask(latest).await.map_err(no_feed)?.number;
+            Places::new(Cursor::start_of(now + 1), [])
         }
-        Some(cursor) => cursors::read_incoming(cursor, members.head)?,
+        Some(cursor) => Places::read(cursor, members.head)?,
     };
     let feed = Feed::of(&service, name).await.map_err(no_feed)?;
-    let coverage = Coverage::carry_on(had.flatten(), from, &feed.sources, &feed.left_out);
-    // It reads first, as a wallet that has a replaced key must send no reader back.
-    let wait = if coverage.is_ok() { wait } else { Duration::ZERO };
-    let page = feed.read(from, limit, wait).await.map_err(no_feed)?;
-    let ending = coverage?.to_string();
+    feed.meet(&mut places);
+    let page = match feed.read(&mut places, limit, wait).await {
+        Ok(page) => page,
+        Err(error) => return Err(offer_what_is_kept(error, places, &feed, members.head)),
+    };
+    if page.payments.iter().any(|it| places.may_have_had(&it.address, it.at)) {
+        places.accept_strangers();
+        let message = format!(
+            "that cursor went past payments to a former address that was not in the feed then: to get \
+             them, go on with from={}, and credit each `entry` only once",
+            places.write(&feed.sources, members.head)
+        );
+        return Err(Problem::new(ErrorCode::Conflict, message));
+    }
     if page.is_far_behind && page.payments.is_empty() {
         return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
     }
-    let next = cursors::write_incoming(page.next, members.head) + &ending;
+    places.advance(&feed.sources, page.next);
+    let next = places.write(&feed.sources, members.head);
     let caught_up = page.caught_up;
     Ok(Json(IncomingPage { payments: page.payments, next, caught_up, left_out: feed.left_out }))
+}
+
+/// A reader that only lacks old payments to one address would get others twice from `history_from`.
+fn offer_what_is_kept(
+    error: anyhow::Error,
+    mut places: Places,
+    feed: &Feed,
+    head: HeadId,
+) -> Problem {
+    let kept = first_kept(&error).filter(|it| *it <= places.furthest());
+    let Some((kept, mut gone)) = kept.zip(api_error(&error).cloned()) else {
+        return no_feed(error);
+    };
+    places.advance(&feed.sources, kept);
+    gone.message = format!(
+        "an address that this cursor has not kept up with may have been paid before snapshot {}, and \
+         that history is gone: set `since` if its key is newer, or go on with from={}, without those",
+        kept.snapshot,
+        places.write(&feed.sources, head)
+    );
+    gone.into()
 }
 
 fn no_feed(error: anyhow::Error) -> Problem {

@@ -89,17 +89,16 @@ impl Delivered {
     }
 
     /// Where posts go on for that address.
-    pub(super) fn place(&self, address: Address) -> Cursor {
+    pub(super) fn place(&self, address: Address) -> Option<Cursor> {
         // Release 0.6.0 kept what its node gave it.
-        let plain = self.get(address).map(|it| HeadMark::take_off_cursor(&it).1);
-        plain.and_then(|it| it.parse().ok()).unwrap_or_default()
+        HeadMark::take_off_cursor(&self.get(address)?).1.parse().ok()
     }
 
     /// No address goes past its last snapshot in the feed, which a later sweep may move.
     pub(super) fn advance(&self, sources: &[(Address, u64)], to: Cursor) {
         for &(address, last) in sources {
             let to = to.min(Cursor::start_of(last.saturating_add(1)));
-            if self.place(address) < to {
+            if self.place(address).unwrap_or_default() < to {
                 self.set(address, to.to_string());
             }
         }
@@ -149,7 +148,7 @@ mod tests {
         let delivered = Delivered::read(journal.path(), &mut Vec::new());
         assert_eq!(
             [old, new].map(|it| delivered.place(it)),
-            [Cursor { snapshot: 90, position: 3000 }; 2]
+            [Some(Cursor { snapshot: 90, position: 3000 }); 2]
         );
     }
 
