@@ -102,7 +102,8 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         above + 1
     );
     let (mut rows, mut lines_of_ids) = (Vec::new(), HashMap::new());
-    for record in records {
+    let mut records = records.peekable();
+    while let Some(record) = records.next() {
         let record = record?;
         if record.iter().all(str::is_empty) || record == names {
             continue;
@@ -133,12 +134,13 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
              Remove the row or mend it. If it is meant, add --literal-ids",
             row.id
         );
-        let written =
-            text[position.byte() as usize + empty_lines..].lines().next().unwrap_or_default();
+        let next = records.peek().and_then(|it| it.as_ref().ok()?.position());
+        let written = &text[position.byte() as usize..next.map_or(text.len(), |it| it.byte() as _)];
         ensure!(
             !header.may_split_amount(&record, written),
-            "line {line}: this could be one amount with a comma in it. If it is an amount and a \
-             reference, put the reference in quotes"
+            "line {line}: this could be one amount with a comma in it. If so, write it with digits \
+             only, and give the row all its cells. If not, put the amount in quotes, or move its \
+             column away from those with numbers"
         );
         if let Some(first) = lines_of_ids.insert(row.id.clone(), line) {
             bail!(
@@ -168,14 +170,22 @@ impl Header {
         Some(Self { cells: names.len(), id: id?, to: to?, amount: amount?, reference })
     }
 
-    /// Such as `1,500` in a row that lacks its reference, and so has the right number of cells.
+    /// Such as `1,500` in a row that leaves out a reference or an ignored cell, and so has the right
+    /// number of cells.
     fn may_split_amount(&self, cells: &StringRecord, written: &str) -> bool {
-        let Some(next) = self.reference.filter(|at| *at == self.amount + 1) else { return false };
-        let (amount, next) = (&cells[self.amount], &cells[next]);
-        amount.len() <= 3
-            && next.len() == 3
-            && next.bytes().all(|it| it.is_ascii_digit())
-            && written.contains(&format!("{amount},{next}"))
+        let is_optional = |at: usize| at < self.cells && ![self.id, self.to].contains(&at);
+        let at = self.amount;
+        let before = (0..at).rev().take(2).take_while(|it| is_optional(*it)).count();
+        // An id moves on into a cell that was left out after it, which an address would show.
+        let after = (at + 1..self.cells).take_while(|it| *it != self.to);
+        let after = after.filter(|it| is_optional(*it)).take(2).count();
+        let is_one = |(first, last)| {
+            let joined = (first..=last).map(|it| &cells[it]).collect::<Vec<_>>().join(",");
+            has_thousands_commas(&joined) && written.contains(&joined)
+        };
+        let spans =
+            (at - before..=at).flat_map(|first| (at..=at + after).map(move |it| (first, it)));
+        spans.filter(|(first, last)| first < last).any(is_one)
     }
 
     fn row(&self, line: usize, cells: &StringRecord) -> Result<Row> {
@@ -212,6 +222,19 @@ impl Header {
             reference: reference(note).map_err(|why| anyhow!("the reference {note:?}: {why}"))?,
         })
     }
+}
+
+/// Such as `1,500`, `1,50,000` or `-$1,500.00`.
+fn has_thousands_commas(text: &str) -> bool {
+    let number = text.trim_matches(|it| " +-()$€£¥₹".contains(it));
+    let (whole, decimals) = number.split_once('.').unwrap_or((number, ""));
+    let groups: Vec<_> = whole.split(',').collect();
+    let [first, middle @ .., last] = &groups[..] else { return false };
+    groups.iter().chain([&decimals]).all(|it| it.bytes().all(|it| it.is_ascii_digit()))
+        && (1..=3).contains(&first.len())
+        && !first.starts_with('0')
+        && middle.iter().all(|it| (2..=3).contains(&it.len()))
+        && last.len() == 3
 }
 
 /// Takes digits in groups of three only where the mark between them cannot be a decimal one.
@@ -268,6 +291,43 @@ mod tests {
         }
         for text in ["1,234,567", "1.234.567", "1\u{a0}234\u{a0}567"] {
             assert_eq!(amount(text).unwrap(), 1_234_567);
+        }
+    }
+
+    #[test]
+    fn an_amount_is_not_split_into_a_cell_that_its_row_left_out() {
+        for (columns, row) in [
+            ("id,to,reference,amount", "a,@,1,500"),
+            ("id,to,reference,amount", "a,@,-$1,500"),
+            ("id,to,name,amount,reference", "a,@,12,500,rent"),
+            ("id,to,amount,reference", "a,@,1,500.00"),
+            ("id,to,amount,reference", "a,@,1,500 €"),
+            ("id,to,amount,name", "a,@,1,500"),
+            ("id,to,amount,name,reference", "a,@,1,50,000"),
+            ("to,amount,id,reference", "@,1,500,a"),
+            ("name,id,to,amount,reference", "\"A\nB\",a,@,1,500"),
+        ] {
+            let read = read_with_address(&format!("{columns}\n{row}\n"));
+            assert!(read.is_err_and(|it| it.to_string().contains("a comma in it")), "{row}");
+        }
+        for (columns, row) in [
+            ("id,to,reference,amount", "a,@,\"1\",500"),
+            ("id,to,reference,amount", "a,@,1042,500"),
+            ("id,to,reference,amount", "a,@,007,500"),
+            ("id,to,reference,amount", "a,@,invoice 7,500"),
+            ("id,to,reference,amount", "a,@,,500"),
+            ("id,to,amount,reference", "a,@,500,17"),
+            ("id,to,amount,reference", "a,@,500,2027"),
+            ("id,to,amount,name", "a,@,500,\"100\""),
+            ("id,to,amount,name", "a,@,500,100 Main St"),
+            ("to,id,amount,reference", "@,1,500,rent"),
+            ("amount,id,to,reference", "500,101,@,rent"),
+            ("to,amount,id", "@,500,101"),
+            ("id;to;amount;reference", "a;@;500;100"),
+            ("id,to,name,amount", "a,@,7,\"500\""),
+        ] {
+            let rows = read_with_address(&format!("{columns}\n{row}\n")).unwrap();
+            assert_eq!(rows[0].2, 500, "{row}");
         }
     }
 
