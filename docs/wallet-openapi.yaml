@@ -17,7 +17,7 @@ paths:
     get:
       operationId: payments
       summary: List the ids that have ended, in the order of history
-      description: The order and the cursors are the same in every wallet with these accounts, up to the ids that end after the settlement.
+      description: The order and the cursors are the same in every wallet with these accounts, up to the ids that end after the settlement. A cursor that went past ids of an address that was listed later gets 409, with one to read again from.
       x-scope: read
       parameters:
         - { name: from, in: query, description: "An earlier `next`, or a snapshot number.", schema: { type: string } }

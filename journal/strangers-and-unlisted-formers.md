@@ -27,5 +27,4 @@ At first `--not-former` was needed in every run. The journal now keeps it, and t
 
 **Tests.** `only_a_listed_address_ends_ids_and_no_id_that_another_has_ended_is_paid` and `a_stranger_whose_history_is_gone_puts_no_id_in_doubt_unless_it_is_listed`.
 
-**Still open.** An address that is listed late brings its endings in at their own snapshots, behind a reader of `/v1/payments`. A model tester suspected it, and
-`a_reader_of_ended_ids_gets_those_of_a_former_that_is_listed_late` shows it. No fix was tried. The cursor could name the addresses that it covers, as that of `/v1/incoming` does.
+An address that is listed late brings its endings in at their own snapshots, [behind a reader](ended-ids-behind-the-cursor.md) of `/v1/payments`.

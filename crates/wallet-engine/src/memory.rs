@@ -54,6 +54,8 @@ pub(crate) struct Notes {
     pub has_skipped: bool,
     /// Of the newest id that has ended after the settlement, in the list of ended ids.
     pub last_place: u64,
+    /// For each address that has ended an id, the first snapshot in which it may have.
+    pub first_endings: BTreeMap<Address, u64>,
 }
 
 /// When the addresses came that a wallet has no room to read.
@@ -87,7 +89,9 @@ impl Notes {
         });
         let full = lineages.keys().filter(|it| was_full(**it, lineages));
         let crowded = full.map(|it| (*it, Crowd::Early)).collect();
-        Self { swept_in, crowded, skimmed: skimmed.collect(), has_skipped: true, ..Self::default() }
+        let first_endings = bookmarks.keys().map(|it| (*it, 0)).collect();
+        let skimmed = skimmed.collect();
+        Self { swept_in, crowded, skimmed, has_skipped: true, first_endings, ..Self::default() }
     }
 }
 

@@ -2,7 +2,7 @@
 //! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
 
 use headwater_client::api::{ApiError, ErrorCode, HeadMark};
-use headwater_format::HeadId;
+use headwater_format::{Address, HeadId, hash_of};
 use headwater_store::Cursor;
 use headwater_wallet_engine::{IdHash, Place};
 
@@ -19,6 +19,12 @@ pub fn unreadable() -> ApiError {
 
 fn check_mark(mark: Option<HeadMark>, head: HeadId) -> Result<(), ApiError> {
     mark.is_none_or(|it| it == HeadMark::of(head)).then_some(()).ok_or_else(of_other_head)
+}
+
+/// Stands for an address in a cursor.
+pub fn tag(address: &Address) -> u32 {
+    let [a, b, c, d, ..] = hash_of("feed address", address).0;
+    u32::from_be_bytes([a, b, c, d])
 }
 
 /// As a node's feed has it.

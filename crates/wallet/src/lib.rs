@@ -9,6 +9,7 @@ mod command;
 mod config;
 mod core;
 mod cursors;
+mod ended;
 mod incoming;
 mod journal;
 mod link;

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
-use super::firm::{Firm, init};
+use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
@@ -227,4 +227,46 @@ async fn a_sweep_that_finds_nothing_succeeds_only_if_an_earlier_one_has_retired_
     desk.fails(&sweep, "could pay ids again");
     firm.net.pay(member(0), Output::new(1, robbed)).await.unwrap();
     assert_eq!([(); 2].map(|()| desk.run(&sweep).unwrap()["amount"].clone()), ["1", "0"]);
+}
+
+#[tokio::test]
+async fn a_reader_of_ended_ids_is_sent_back_only_for_an_address_that_ended_some_behind_it() {
+    let (firm, keys @ [old, _]) = firm_with_keys().await;
+    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
+    let paid = desk.run(&format!("pay {payee} 5 --id a --key old.key")).unwrap();
+    let whole = change_key(&firm, keys);
+    let mut config = whole.clone();
+    config["accounts"]["desk"] = json!({ "key": "../new.key" });
+    let wallet = firm.serve("first", &config, init).await;
+    let read = async |wallet: &Service, from: &str| {
+        let has_read = |it: &Value| it["caught_up"] == true || it["error"]["code"] == "conflict";
+        wallet
+            .until(Method::GET, &format!("/v1/payments?from={from}"), &Value::Null, has_read)
+            .await
+    };
+    let restart = async |config: &Value| {
+        let config = toml::to_string(config).unwrap();
+        wallet.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
+    };
+    wallet.pay("b", 5).await;
+    let first = read(&wallet, "0").await;
+    assert_eq!(first["payments"].as_array().unwrap().len(), 1);
+
+    // An account that has ended nothing yet brings in no id.
+    desk.account("till", 0).await;
+    config["accounts"]["till"] = json!({ "key": "../till.key" });
+    restart(&config).await;
+    let idle = read(&wallet, text(&first["next"])).await;
+    assert_eq!(idle["payments"], json!([]));
+
+    config["accounts"]["desk"]["former"] = json!([old]);
+    restart(&config).await;
+    for wallet in [&wallet, &firm.serve("second", &whole, init).await] {
+        let refusal = read(wallet, text(&idle["next"])).await;
+        assert_eq!(refusal["error"]["code"], "conflict", "{refusal}");
+        let from = text(&refusal["error"]["message"]).split(['=', ',']).nth(1).unwrap();
+        let again = read(wallet, from).await;
+        assert_eq!(again["payments"][0]["transfer"], paid["id"]);
+        assert_eq!(read(wallet, text(&again["next"])).await["payments"], json!([]));
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 
-use headwater_format::TransferId;
+use headwater_format::{Address, TransferId};
 use headwater_mutants::mutant;
 
 use super::{Engine, Phase};
@@ -107,12 +107,23 @@ impl<R: Rows> Engine<R> {
         first: Place,
         limit: usize,
     ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
-        if self.recheck.is_some() {
-            return Ok(Vec::new());
-        }
-        let last = if matches!(self.phase, Phase::Ended) { u64::MAX } else { self.read_through() };
+        let Some(last) = self.listed_through() else { return Ok(Vec::new()) };
         let found = self.cache.list(first, last, limit)?.into_iter();
         Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
+    }
+
+    /// The addresses whose ids are in that list, each with the first snapshot in which it ended one.
+    /// None until the list has got as far as `place`.
+    pub fn list_sources(&self, place: Place) -> Option<Vec<(Address, Option<u64>)>> {
+        let first = |address| self.memory.notes.first_endings.get(address).copied();
+        let listed = self.accounts.iter().filter(|it| it.is_listed);
+        (self.listed_through()? >= place.snapshot)
+            .then(|| listed.map(|it| (it.address, first(&it.address))).collect())
+    }
+
+    fn listed_through(&self) -> Option<u64> {
+        let last = if matches!(self.phase, Phase::Ended) { u64::MAX } else { self.read_through() };
+        self.recheck.is_none().then_some(last)
     }
 
     pub(super) fn ask_feeds(&mut self) {
@@ -259,6 +270,10 @@ impl<R: Rows> Engine<R> {
         let mut ended = self.bookmark(spend.from).earmarks.read(spend);
         if ended.is_empty() {
             ended.extend(self.doubted_payment(spend));
+        }
+        if !ended.is_empty() {
+            let first = self.memory.notes.first_endings.entry(spend.from).or_insert(u64::MAX);
+            *first = spend.snapshot.min(*first);
         }
         for (key, record) in ended {
             if self.believes(index, key, &record)? {

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use headwater_client::api::ApiError;
-use headwater_format::{Address, HeadId, hash_of};
+use headwater_format::{Address, HeadId};
 use headwater_store::Cursor;
 use headwater_wallet_engine::MAX_FORMERS;
 
-use crate::cursors::{read_incoming, unreadable, write_incoming};
+use crate::cursors::{read_incoming, tag, unreadable, write_incoming};
 
 /// Each address in the feed, with its last snapshot there.
 pub type Sources = [(Address, u64)];
@@ -30,11 +30,6 @@ struct Place {
     /// A former address that the reader has not kept up with. It may have been another account's, and
     /// its payments credited there.
     is_stranger: bool,
-}
-
-fn tag(address: &Address) -> u32 {
-    let [a, b, c, d, ..] = hash_of("feed address", address).0;
-    u32::from_be_bytes([a, b, c, d])
 }
 
 impl Places {

@@ -8,17 +8,18 @@ use headwater_format::{Address, HeadId};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_store::Cursor;
-use headwater_wallet_engine::{Place, Refusal};
+use headwater_wallet_engine::Refusal;
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, unreadable};
+use crate::ended::Reader;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::{LONG_READ, PaymentJson};
 use crate::state::ServiceState;
-use crate::{Node, cursors, explain_refusal};
+use crate::{Node, explain_refusal};
 
 /// How long a list waits for the feeds to be read to their ends.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
@@ -78,20 +79,24 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
             .collect();
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
-    let first = query.from.map_or(Ok(Place::FIRST), |it| cursors::read_ended(&it, head))?;
+    let mut reader = Reader::read(query.from.as_deref().unwrap_or("0"), head)?;
     let is_read = read_feeds(&service).await?;
-    let (found, moved) =
-        service.inspect(move |it| (it.list(first, limit), it.moved_away())).await?;
+    let first = reader.place;
+    let look =
+        service.inspect(move |it| (it.list(first, limit), it.list_sources(first), it.moved_away()));
+    let (found, sources, moved) = look.await?;
     // Its cursor would pass the ids that end at the new address.
     if let Some(moved) = moved {
         return Err(explain_refusal("", &Refusal::Moved(moved.into())).into());
     }
     let found = found.map_err(unreadable)?;
-    let next = found.last().map_or(first, |(last, ..)| last.next());
+    if let Some(sources) = sources {
+        reader = reader.meet(&sources, head)?;
+    }
+    reader.place = found.last().map_or(first, |(last, ..)| last.next());
     let payments: Vec<_> =
         found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
-    let (next, caught_up) =
-        (Some(cursors::write_ended(next, head)), is_read && payments.len() < limit);
+    let (next, caught_up) = (Some(reader.write(head)), is_read && payments.len() < limit);
     Ok(Json(List { payments, next, caught_up }))
 }
 

@@ -129,29 +129,4 @@ mod known_issues {
         let resent = world.order_rent(SERVICE, MAIN);
         assert!(resent.is_ok(), "known issue: another account pays an id that a late crowd hides");
     }
-
-    #[test]
-    #[should_panic(expected = "known issue: the list skips a late former's ids")]
-    fn a_reader_of_ended_ids_gets_those_of_a_former_that_is_listed_late() {
-        use headwater_wallet_engine::Place;
-
-        let list = |world: &World, first| {
-            world.wallets[SERVICE].engine.as_ref().unwrap().list(first, 10).unwrap()
-        };
-        let mut world = paid_by_command().unwrap();
-        let old = world.replace_side_key(2);
-        world.sweep_to_side(&old).unwrap();
-        let side = Signer { formers: None, ..world.signers[SIDE].clone() };
-        world.start_with(SERVICE, Role::Service, vec![side.clone()]);
-        world.wait(5).unwrap();
-        assert!(world.order("water", SIDE, 7).unwrap().is_ok());
-        world.wait(5).unwrap();
-        let read = list(&world, Place::FIRST);
-        let side = Signer { formers: Some(vec![old.address]), ..side };
-        world.start_with(SERVICE, Role::Service, vec![side]);
-        world.wait(5).unwrap();
-        assert_eq!(list(&world, Place::FIRST).len(), 2);
-        let more = list(&world, read.last().unwrap().0.next());
-        assert!(read.len() + more.len() == 2, "known issue: the list skips a late former's ids");
-    }
 }
