@@ -16,13 +16,13 @@ use tokio::sync::watch;
 use crate::support::{DEPOSIT, Net, background, member, spec, text, try_run, wait_for_log};
 
 /// A URL that leads to one ledger process after another.
-struct Relay {
-    url: String,
+pub struct Relay {
+    pub url: String,
     target: watch::Sender<SocketAddr>,
 }
 
 impl Relay {
-    async fn to(url: &str) -> Result<Self> {
+    pub async fn to(url: &str) -> Result<Self> {
         let (listener, target) =
             (TcpListener::bind("127.0.0.1:0").await?, watch::Sender::new(address(url)));
         let (url, mut targets) = (format!("http://{}", listener.local_addr()?), target.subscribe());
@@ -42,7 +42,7 @@ impl Relay {
         Ok(Self { url, target })
     }
 
-    fn switch_to(&self, url: &str) {
+    pub fn switch_to(&self, url: &str) {
         self.target.send_replace(address(url));
     }
 }
@@ -52,15 +52,15 @@ fn address(url: &str) -> SocketAddr {
 }
 
 /// A ledger process that makes blocks only on command.
-struct OtherLedger {
-    url: String,
+pub struct OtherLedger {
+    pub url: String,
     _process: Process,
     folder: TempDir,
 }
 
 impl OtherLedger {
     /// A true prefix of the devnet's ledger.
-    async fn copy_of(net: &Net) -> Result<Self> {
+    pub async fn copy_of(net: &Net) -> Result<Self> {
         let folder = tempfile::tempdir()?;
         std::fs::copy(net.root().join("ledger/journal"), folder.path().join("journal"))?;
         Self::start(folder).await

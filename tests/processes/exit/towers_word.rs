@@ -1,71 +1,144 @@
 //! When a member goes by what its watchtower says, and when it must not.
 
 use headwater_client::api::CloseHold;
+use headwater_format::Transfer;
 use headwater_ledger_net::BY_HAND_BLOCK_MS;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
 
 use super::*;
+use crate::endpoints::{OtherLedger, Relay};
 
-async fn holds_nothing_after_a_hurried_window(spec: Spec) -> Result<()> {
-    let mut plan = Stage::plan_with(spec)?;
-    let tower = Watchtower::start(&mut plan).await?;
-    let (net, listener) = (Net::lay_out(plan), TcpListener::bind("127.0.0.1:0").await?);
-    let (direct, way) = (net.plan().ledger_url(), format!("http://{}", listener.local_addr()?));
-    for machine in net.plan().all_machines() {
-        let path = net.machine_folder(machine.id.machine(machine.machine)).join("node.toml");
-        std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &way))?;
-    }
-    let gateway = tokio::spawn(async move {
-        let mut links = JoinSet::new();
-        while let Ok((mut near, _)) = listener.accept().await {
-            let Ok(mut far) = TcpStream::connect(direct.replace("http://", "")).await else {
-                continue;
-            };
-            links.spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
-        }
-    });
-    net.start_ledger().await?;
-    net.start_members()?;
-    net.fund().await;
-    let stage = Stage { devnet: net };
-    let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
-    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
-    admin.mine(1).await?;
-    let height = net.ledger_client().info().await?.height;
-    for id in [CHEAT, HONEST] {
-        net.wait_for_status(id, |it| it.ledger.as_ref().is_some_and(|it| it.height >= height))
-            .await;
-    }
-    let (_, saved) = stage.pay(net.address(HONEST)).await?;
-    let last = net.client(CHEAT)?.latest_snapshot().await?;
-    let payment = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
-    gateway.abort();
-    let _ = gateway.await;
+/// A head whose window has passed, while its nodes were cut off from the ledger.
+struct Hurried {
+    stage: Stage,
+    tower: Watchtower,
+    /// The nodes' way to the ledger.
+    relay: Relay,
+    /// The ledger as it was before the close.
+    stuck: OtherLedger,
+    saved: u64,
+    unsent: Transfer,
+    _nowhere: TcpSocket,
+}
 
-    net.close_with(CHEAT, last).await?;
-    admin.mine(WINDOW_BLOCKS + 1).await?;
-    wait_for_log(&tower.process, "the head is closed").await;
-    let has_heard =
-        |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("seen a close"));
-    net.wait_for_status(HONEST, has_heard).await;
-    tokio::select! {
-        answer = net.save(CHEAT, &payment) => panic!("it was answered: {answer:?}"),
-        status = net.wait_for_status(HONEST, |it| it.condition == Condition::Stalled && it.certified > Some(saved)) => {
-            assert!(status.saved < status.certified.unwrap());
+impl Hurried {
+    async fn start(spec: Spec) -> Result<Self> {
+        let hurried = Self::start_with(spec, |_| {}).await?;
+        wait_for_log(&hurried.tower.process, "the head is closed").await;
+        let has_heard =
+            |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("seen a close"));
+        hurried.stage.devnet.wait_for_status(HONEST, has_heard).await;
+        Ok(hurried)
+    }
+
+    async fn start_with(spec: Spec, before_the_close: fn(&Watchtower)) -> Result<Self> {
+        let mut plan = Stage::plan_with(spec)?;
+        let tower = Watchtower::start(&mut plan).await?;
+        let (direct, net) = (plan.ledger_url(), Net::lay_out(plan));
+        let relay = Relay::to(&direct).await?;
+        for machine in net.plan().all_machines() {
+            let path = net.machine_folder(machine.id.machine(machine.machine)).join("node.toml");
+            std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &relay.url))?;
+        }
+        net.start_ledger().await?;
+        net.start_members()?;
+        net.fund().await;
+        let stage = Stage { devnet: net };
+        let (net, admin) = (&stage.devnet, stage.devnet.ledger_admin()?);
+        admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+        admin.mine(1).await?;
+        let height = net.ledger_client().info().await?.height;
+        for id in [CHEAT, HONEST] {
+            net.wait_for_status(id, |it| it.ledger.as_ref().is_some_and(|it| it.height >= height))
+                .await;
+        }
+        let (_, saved) = stage.pay(net.address(HONEST)).await?;
+        let last = net.client(CHEAT)?.latest_snapshot().await?;
+        let unsent = net.prepare(CHEAT, Output::new(PAYMENT, net.address(HONEST))).await?;
+        let stuck = OtherLedger::copy_of(net).await?;
+        // Bound and never listening, so that it refuses every connection.
+        let nowhere = TcpSocket::new_v4()?;
+        nowhere.bind(([127, 0, 0, 1], 0).into())?;
+        relay.switch_to(&nowhere.local_addr()?.to_string());
+
+        before_the_close(&tower);
+        net.close_with(CHEAT, last).await?;
+        admin.mine(WINDOW_BLOCKS + 1).await?;
+        Ok(Self { stage, tower, relay, stuck, saved, unsent, _nowhere: nowhere })
+    }
+
+    /// The new processes find their watchtower down, and a URL that is stuck before the close.
+    async fn restart_the_member(&self) -> Result<()> {
+        let nodes = || self.stage.devnet.machines().filter(|(id, _)| id.member == HONEST);
+        for (_, node) in nodes() {
+            node.stop().await?;
+        }
+        self.tower.process.kill();
+        self.relay.switch_to(&self.stuck.url);
+        nodes().try_for_each(|(_, node)| node.start())
+    }
+
+    async fn assert_nothing_is_saved(&self, meanwhile: impl Future<Output = ()>) {
+        let net = &self.stage.devnet;
+        let is_withheld =
+            |it: &Status| it.condition == Condition::Stalled && it.certified > Some(self.saved);
+        tokio::select! {
+            answer = net.save(CHEAT, &self.unsent) => panic!("it was answered: {answer:?}"),
+            status = async { meanwhile.await; net.wait_for_status(HONEST, is_withheld).await } => {
+                assert!(status.saved < status.certified.unwrap());
+            }
         }
     }
-    Ok(())
+}
+
+fn with_group() -> Spec {
+    Spec { groups: [HONEST].into(), ..spec(2) }
 }
 
 #[tokio::test]
 async fn a_member_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
-    holds_nothing_after_a_hurried_window(spec(2)).await
+    Hurried::start(spec(2)).await?.assert_nothing_is_saved(async {}).await;
+    Ok(())
 }
 
 #[tokio::test]
 async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
-    holds_nothing_after_a_hurried_window(Spec { groups: [HONEST].into(), ..spec(2) }).await
+    Hurried::start(with_group()).await?.assert_nothing_is_saved(async {}).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restart_gives_a_group_no_lease_that_its_watchtower_has_ended() -> Result<()> {
+    let hurried = Hurried::start(with_group()).await?;
+    hurried.restart_the_member().await?;
+    hurried.assert_nothing_is_saved(async {}).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restarted_lone_node_waits_for_its_watchtower_and_hears_of_the_close_again() -> Result<()>
+{
+    let hurried = Hurried::start(spec(2)).await?;
+    hurried.restart_the_member().await?;
+    let net = &hurried.stage.devnet;
+    let tower_returns = async {
+        net.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+        net.wait_for_status(CHEAT, |it| it.condition == Condition::Stalled).await;
+        hurried.tower.process.start().unwrap();
+    };
+    hurried.assert_nothing_is_saved(tower_returns).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bypass_gives_a_lone_node_no_lease_that_its_watchtower_has_ended() -> Result<()> {
+    let hurried = Hurried::start(spec(2)).await?;
+    let file = hurried.stage.devnet.folder(HONEST).join("node.toml");
+    let mut bypassed: toml::Table = std::fs::read_to_string(&file)?.parse()?;
+    bypassed.remove("tower");
+    std::fs::write(&file, bypassed.to_string())?;
+    hurried.restart_the_member().await?;
+    hurried.assert_nothing_is_saved(async {}).await;
+    Ok(())
 }
 
 #[derive(PartialEq)]
@@ -153,4 +226,15 @@ async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Resul
 async fn a_bypassed_watchtower_does_not_vouch_while_the_ledger_takes_no_header() -> Result<()> {
     assert_eq!(hold_after_a_bypass(Bypass::InAFlood).await?, Some(CloseHold::Unvouched));
     Ok(())
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "it was answered: Ok(")]
+    async fn a_lease_ends_before_a_window_that_is_mined_while_the_watchtower_is_down() {
+        let hurried = Hurried::start_with(with_group(), |tower| tower.process.kill());
+        hurried.await.unwrap().assert_nothing_is_saved(async {}).await;
+    }
 }
