@@ -4,6 +4,6 @@
 
 **Cause.** The event of the ledger's last `Sync` looked like waiting work, and nothing asked whether the node had its newest certificate.
 
-**Fix.** An empty or damaged log, or one behind a certificate, logs a doubt. Every peer, the watchtower's first reply, or the group's image ends it, which is logged too. A node in doubt tells its watchtower nothing: a new one would otherwise vouch, at the next start, for what it had been given.
+**Fix.** An empty or damaged log, or one behind a certificate, logs a doubt. Every peer or the group's image ends it, which is logged too. At first the watchtower's reply did as well, but now [no watchtower vouches](a-bypassed-watchtower-vouched.md).
 
-**Test.** In `crates/sim/tests/sim/holding_back.rs`, `a_node_on_a_new_disk_starts_no_close_before_every_peer_has_been_heard` and `its_watchtower_vouches_for_it_unless_that_is_new_too`. The random worlds check each close.
+**Test.** In `crates/sim/tests/sim/holding_back.rs`, `a_node_on_a_new_disk_starts_no_close_before_every_peer_has_been_heard` and `its_watchtower_does_not_vouch_for_it_and_its_operator_can_still_close`. The random worlds check each close.

@@ -8,4 +8,4 @@
 
 **Fix.** After 2 s a guard runs beside the start, on the ledger's thread. It reads the kit and the vault on a thread each, verifies what it finds, and ends when the start does. It acknowledges nothing.
 
-**Tests.** `a_watchtower_whose_vault_hangs_at_its_start_contests_with_its_kit`, and the same for the kit and the token. **Cost:** none in a usual start.
+**Tests.** `a_watchtower_whose_vault_hangs_at_its_start_contests_with_its_kit`, and the same for the kit and the token. With the early guard taken out, all three fail, as no contest comes. **Cost:** none in a usual start.

@@ -274,10 +274,14 @@ async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
     );
     let has_offered = || async { is_held.borrow().context("it has offered nothing") };
     wait_for(Some(&sending), has_offered).await.unwrap();
+    let unspent = net.ledger_client().all_entries(&new).await.unwrap();
     result_of(&net, deposit(&net, &order, &node)).await.unwrap();
     is_held.send_replace(Some(false));
     let ended = wait_for(None, || async { sending.exit_status().context("it runs") }).await;
     assert!(!ended.unwrap().success(), "{}", sending.log_tail());
     assert!(sending.log_tail().contains("has been used since"), "{}", sending.log_tail());
+    // A second deposit would be credited only later, but be in the next block.
+    net.ledger_admin().unwrap().mine(1).await.unwrap();
+    assert_eq!(net.ledger_client().all_entries(&new).await.unwrap(), unspent);
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 5000);
 }

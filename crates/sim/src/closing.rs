@@ -54,9 +54,13 @@ impl World {
         if self.nodes[node].lies || self.nodes[node].has_lost_data {
             return Ok(());
         }
-        let (blocks, height) =
-            (self.dice.within(10..=LONGEST_POSTPONEMENT), self.ledger.tip().height);
-        let machines = self.machines(node);
+        let blocks = self.dice.within(10..=LONGEST_POSTPONEMENT);
+        self.postpone(node, blocks)
+    }
+
+    /// The world then checks that the member starts no close for that long.
+    pub fn postpone(&mut self, node: usize, blocks: u64) -> Verdict {
+        let (machines, height) = (self.machines(node), self.ledger.tip().height);
         machines.iter().for_each(|&it| self.nodes[it].postponed_to = 0);
         let is_misled = machines.iter().any(|&it| {
             self.nodes[it].troubled_until_us.saturating_add(8 * self.setup.block_us())

@@ -399,6 +399,31 @@ async fn a_node_takes_up_a_kit_that_it_could_not_read_at_its_start_with_no_close
     Ok(())
 }
 
+/// Nothing shows that its log is old, so its start does not wait for the kit.
+#[tokio::test]
+async fn a_running_node_takes_up_a_better_kit_once_it_can_read_it_with_no_close() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (net, away) = (&stage.devnet, tempfile::tempdir()?);
+    let (node, data, own) = (net.member(HONEST), net.data_folder(HONEST), net.root().join("own"));
+    node.stop().await?;
+    std::fs::rename(&data, &own)?;
+    ensure!(std::process::Command::new("cp").arg("-a").args([&own, &data]).status()?.success());
+    node.start()?;
+    net.wait_until_all_saving().await?;
+    let (_, saved) = stage.pay(net.address(HONEST)).await?;
+    node.stop().await?;
+    stage.kill_nodes();
+    std::fs::copy(data.join("exit-kit.json"), own.join("exit-kit.json"))?;
+    std::fs::remove_dir_all(&data)?;
+    std::fs::rename(own, &data)?;
+    let mend = hide(&data.join("exit-kit.json"), away.path())?;
+    node.start()?;
+    assert!(net.wait_for_status(HONEST, |it| it.ledger.is_some()).await.certified < Some(saved));
+    mend();
+    net.wait_for_status(HONEST, |it| it.certified >= Some(saved)).await;
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_node_whose_kit_hangs_contests_with_its_log() -> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;

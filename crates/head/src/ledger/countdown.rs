@@ -4,6 +4,7 @@
 //! process or leader carries it on. Time in which nobody was there to count adds nothing.
 
 use headwater_lookout::LEASE_BLOCKS;
+use headwater_mutants::mutant;
 use headwater_store::{Postponement, Record, Stall, Summary};
 
 use super::view::LedgerView;
@@ -96,7 +97,9 @@ impl Countdown {
 
     /// Takes over what another process or leader has logged.
     pub fn copy(&mut self, facts: &Summary, ledger: &LedgerView, now_us: u64) {
-        self.postponed = facts.postponed;
+        if !mutant("forget-a-postponement") {
+            self.postponed = facts.postponed;
+        }
         if self.logged != facts.stall {
             self.logged.clone_from(&facts.stall);
             self.count = facts.stall.clone().map(|stall| Count {

@@ -28,7 +28,17 @@ async fn cover(stamps: &[Stamp], hours: Range<u64>) -> Cover {
     let (count, ms) = (stamps.len() as u64, |hour| (START + hour) * HOUR_MS);
     let stamp = async |number: u64| Ok(stamps[number as usize]);
     let timeline = Timeline::new(1..count, ms(count), stamp).await.unwrap();
-    timeline.widest_cover(ms(hours.start)..ms(hours.end)).await.unwrap()
+    widest(&timeline, ms(hours.start)..ms(hours.end)).await
+}
+
+/// A statement must get the same cover. It may be refused only if that has doubtful snapshots.
+async fn widest(timeline: &Timeline<impl AsyncFn(u64) -> Result<Stamp>>, ms: Range<u64>) -> Cover {
+    let widest = timeline.widest_cover(ms.clone()).await.unwrap();
+    match timeline.cover(ms).await {
+        Ok(cover) => assert_eq!(cover, widest),
+        Err(why) => assert!(widest.doubtful.is_some(), "{why}"),
+    }
+    widest
 }
 
 fn periods(count: u64) -> impl Iterator<Item = Range<u64>> {
@@ -100,7 +110,7 @@ async fn both_sides(steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
 
 async fn both_sides_in_version(version: u8, steps: &[(u64, u64)], cut: u64) -> [Cover; 2] {
     let (timeline, cut_ms) = (timeline_of(version, steps).await, (START + cut) * HOUR_MS);
-    let cover = async |period_ms| timeline.widest_cover(period_ms).await.unwrap();
+    let cover = async |period_ms| widest(&timeline, period_ms).await;
     [cover(0..cut_ms).await, cover(cut_ms..u64::MAX).await]
 }
 
@@ -223,7 +233,7 @@ async fn clocks_that_were_put_right_since_the_last_snapshot_are_named() {
     let stamp = async |number: u64| Ok(stamps[number as usize]);
     let mut timeline = Timeline::new(1..13, ms(20), stamp).await.unwrap();
     timeline.present = Some(Stamp::present(ms(20), 20 * BLOCKS_PER_HOUR));
-    assert_eq!(timeline.widest_cover(0..ms(13)).await.unwrap().doubtful, Some(10..=12));
+    assert_eq!(widest(&timeline, 0..ms(13)).await.doubtful, Some(10..=12));
 }
 
 #[tokio::test]

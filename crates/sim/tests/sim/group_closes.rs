@@ -2,6 +2,7 @@
 
 use headwater_format::{Answer, Phase};
 use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
+use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
 use crate::groups::{
@@ -104,6 +105,22 @@ fn a_postponement_given_at_any_node_binds_every_later_leader() -> Verdict {
         stays_open(&mut world)?;
     }
     Ok(())
+}
+
+#[test]
+fn the_world_notices_a_group_that_closes_within_its_postponement() {
+    let script = || {
+        let (mut world, leader, [asked, _]) = grouped(impatient())?;
+        world.run_blocks(8)?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        world.postpone(asked, 60)?;
+        world.pay(leader, 2)?;
+        world.crash(leader, false);
+        world.run_blocks(3 * STALL_LIMIT_BLOCKS)
+    };
+    script().unwrap();
+    let verdict = format!("{:?}", with_mutant("forget-a-postponement", script));
+    assert!(verdict.contains("within its group's postponement"), "{verdict}");
 }
 
 #[test]
