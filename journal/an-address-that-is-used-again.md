@@ -7,7 +7,7 @@
 **Cause.** A counted as a thief's from its first sweep on. Yet a wallet with no other account wrote its endings there.
 
 **Fix.** A sweep back from a listed address puts it into use until its next sweep away. No ending is written at an address that is not in use.
-A thief with two former keys can make such a sweep too. That only ends ids unpaid, as a forged payment can, and the feed never goes past the move to the present address.
+A thief with two former keys can make such a sweep too. That only ends ids unpaid, as a forged payment can, and past the move to the present address the feed has only money that got there.
 
 Another model tester found two holes in that. A sweep back was noted only if its sender was listed then; now all are, and the list is asked later. And a change of key that was undone and made again lost the feed in between.
 
@@ -19,8 +19,7 @@ Refusing to serve from such an address was dropped. It would force the very chan
 **Cost.** While only swept addresses have money, cancellations and failures stay `pending`. The same tester showed that for a wallet with a second, empty account, and it is a known issue.
 Lending that account a unit for each ending would mend it there, and was not built. The feed of an address that is used again with no sweep back still ends at its first sweep.
 
-**Still open.** If another former address is swept to the next key first, the reused one's feed ends there. Going on to its own sweep was dropped. A thief with both old keys can write the same history,
-and could then have payments credited that he takes back, long after the change of key. It is a known issue.
+If another former address is swept to the next key first, see [a late sweep of a reused address](a-reused-address-swept-last.md).
 
 **Tests.** `crates/sim/src/wallets/tests/reuses.rs`.
 

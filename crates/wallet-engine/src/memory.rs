@@ -45,8 +45,8 @@ pub(crate) struct Notes {
     pub latecomers: BTreeMap<Address, Option<u64>>,
     /// The accounts that were added to a journal in use, each with how far that had read.
     pub added: BTreeMap<Address, u64>,
-    /// For an address that was replaced: each snapshot with a sweep back to it, with its sender and the next sweep away.
-    pub reuses: BTreeMap<Address, BTreeMap<u64, (Address, Option<u64>)>>,
+    /// For an address that was replaced: each snapshot with a sweep back to it.
+    pub reuses: BTreeMap<Address, BTreeMap<u64, Reuse>>,
     /// The accounts that the partner was seen to pay from, and that the wallet did not list then.
     pub partners: BTreeSet<Address>,
     pub skimmed: BTreeMap<Address, Skimmed>,
@@ -56,6 +56,26 @@ pub(crate) struct Notes {
     pub last_place: u64,
     /// For each address that has ended an id, the first snapshot in which it may have.
     pub first_endings: BTreeMap<Address, u64>,
+}
+
+/// The time from a sweep back to an address until the next sweep away.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reuse {
+    pub sender: Address,
+    pub end: Option<u64>,
+    /// The last snapshot in which it may have spent before that sweep away.
+    pub last_spend: u64,
+    pub handover: Option<Handover>,
+}
+
+/// What the transfers of that sweep have taken along.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Handover {
+    pub to: Address,
+    /// All that came in after the last spend, through this snapshot.
+    pub through: u64,
+    /// The address may have spent in another way since.
+    pub is_over: bool,
 }
 
 /// When the addresses came that a wallet has no room to read.

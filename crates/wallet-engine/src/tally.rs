@@ -66,6 +66,11 @@ impl Tally {
         self.unspent.values().map(|(_, snapshot)| *snapshot).min()
     }
 
+    /// The same among those that were made after `snapshot`.
+    pub fn oldest_after(&self, snapshot: u64) -> Option<u64> {
+        self.unspent.values().map(|(_, made)| *made).filter(|it| *it > snapshot).min()
+    }
+
     pub fn restart(&mut self, start: Option<String>) {
         self.unspent.clear();
         (self.start, self.counted_through) = (start, 0);

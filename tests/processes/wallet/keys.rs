@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
+use super::feeds::{listed, names, pay_in};
 use super::firm::{Firm, Service, init};
 use super::liar::{Liar, Lie};
 use crate::support::*;
@@ -269,4 +270,20 @@ async fn a_reader_of_ended_ids_is_sent_back_only_for_an_address_that_ended_some_
         assert_eq!(again["payments"][0]["transfer"], paid["id"]);
         assert_eq!(read(wallet, text(&again["next"])).await["payments"], json!([]));
     }
+}
+
+#[tokio::test]
+async fn the_feed_has_what_a_reused_address_hands_over_after_another_was_swept_first() {
+    let (firm, keys @ [old, new]) = firm_with_keys().await;
+    let (mut config, desk) = (change_key(&firm, keys), Desk::new(&firm.net, firm.folder.path()));
+    desk.run(&format!("sweep --from {new} --to {old} --to-used --key new.key")).unwrap();
+    let third = desk.account("third", 0).await;
+    pay_in(&firm, new, "stray").await;
+    desk.run(&format!("sweep --from {new} --to {third} --key new.key")).unwrap();
+    pay_in(&firm, old, "between").await;
+    desk.run(&format!("sweep --from {old} --to {third} --to-used --key old.key")).unwrap();
+    pay_in(&firm, old, "thief").await;
+    config["accounts"]["desk"] = json!({ "key": "../third.key", "former": [old, new] });
+    let feed = listed(&firm.serve("first", &config, init).await, &mut "0".into()).await;
+    assert!(names(&feed).contains(&"between") && !names(&feed).contains(&"thief"), "{feed:?}");
 }

@@ -65,6 +65,8 @@ impl<R: Rows> Engine<R> {
             self.attempts.has_caught_up || matches!(self.phase, Phase::StandingBy { .. });
         let arrival = |it: &Address| self.memory.lineages.get(it)?.moved_to.get(present).copied();
         let arrival = formers.iter().filter_map(arrival).min();
+        let read = |it: &Address| read_through(self.memory.bookmarks.get(it)?.cursor.as_deref()?);
+        let is_arrival_first = formers.iter().all(|it| read(it) >= arrival);
         let end = |former: &Address| {
             // One that follows history that is gone may not be the first, unless its target was new.
             let is_first = |to| {
@@ -75,12 +77,11 @@ impl<R: Rows> Engine<R> {
             let own =
                 sweeps.filter(|(to, _)| *to != former && (*to == present || formers.contains(to)));
             let end = own.min_by_key(|it| it.1).filter(|it| is_first(it.0)).map(|it| *it.1);
-            // Never past the move to the present address, as a thief may have two former keys.
-            let reused =
-                arrival.and_then(|it| Some(self.last_reuse(*former, it)?.1.unwrap_or(it).min(it)));
-            // No thief can sweep back from the present address.
-            let retried = self.last_reuse(*former, u64::MAX).filter(|it| it.0 == *present);
-            let reused = reused.max(retried.and_then(|it| it.1));
+            let reused = self.end_of_reuse(*former, *present, arrival);
+            // A feed that lags may yet show an earlier sweep, after which this one was a thief's.
+            if reused.is_some() && !is_arrival_first {
+                return None;
+            }
             let end = end.map(|end| end.max(reused.unwrap_or(0)));
             (end.is_some() || (is_audited && self.has_read_all(1))).then_some((*former, end))
         };
@@ -138,10 +139,7 @@ impl<R: Rows> Engine<R> {
         let moved_to = spend.sends(Memo::Moved);
         let is_to_own = moved_to.is_some_and(|to| self.heir_of(to).is_some());
         let has_gap = self.memory.gone_until_ms.is_some();
-        let reuses = self.memory.notes.reuses.get_mut(&spend.from).filter(|_| moved_to.is_some());
-        for (_, (_, end)) in reuses.into_iter().flat_map(|it| it.range_mut(..=spend.snapshot)) {
-            end.get_or_insert(spend.snapshot);
-        }
+        self.note_spend_in_reuse(spend);
         let lineage = self.lineage(spend.from);
         let spent: u128 = spend.outputs.iter().map(|it| u128::from(it.amount)).sum();
         // An address that has only passed loans on is still new.
@@ -167,34 +165,6 @@ impl<R: Rows> Engine<R> {
             }
             let since = lineage.moved_to.entry(to).or_insert(spend.snapshot);
             *since = spend.snapshot.min(*since);
-        }
-    }
-
-    /// Whether another of the wallet's addresses replaces this one, as of `snapshot`.
-    fn is_replaced(&self, index: usize, snapshot: u64) -> bool {
-        let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
-        let reuse = self.last_reuse(self.accounts[index].address, snapshot);
-        moved_to.iter().any(|(to, since)| *since <= snapshot && self.heir_of(*to).is_some())
-            && reuse.is_none_or(|(_, end)| end.is_some_and(|end| end <= snapshot))
-    }
-
-    /// The sender and the end of the address's last reuse that began by `snapshot`. Only a listed
-    /// address can put a replaced one back into use, or its thief could.
-    fn last_reuse(&self, address: Address, snapshot: u64) -> Option<(Address, Option<u64>)> {
-        let is_listed = |from| self.accounts.iter().any(|it| it.address == from && it.is_listed);
-        let reuses = self.memory.notes.reuses.get(&address)?.range(..=snapshot);
-        reuses.map(|it| *it.1).rfind(|(from, _)| is_listed(*from))
-    }
-
-    /// Whoever sent it, as that address may be listed later.
-    pub(super) fn note_reuse(&mut self, index: usize, from: Address, snapshot: u64) {
-        let address = self.accounts[index].address;
-        let has_moved = self.lineage(address).moved_to.values().any(|since| *since <= snapshot);
-        if has_moved && from != address {
-            let reuses = self.memory.notes.reuses.entry(address).or_default();
-            if reuses.len() < MAX_FORMERS && !reuses.values().any(|it| *it == (from, None)) {
-                reuses.entry(snapshot).or_insert((from, None));
-            }
         }
     }
 

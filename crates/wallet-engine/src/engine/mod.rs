@@ -7,6 +7,7 @@ mod lineage;
 mod presence;
 mod reading;
 mod recheck;
+mod reuse;
 mod signing;
 mod sweeping;
 mod tasks;

@@ -191,26 +191,99 @@ fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() -> Verdict {
     resend_what_was_cancelled_after_a_sweep_back(true)
 }
 
+/// What becomes of two payments to a reused address, if its sweep does not hand both over.
+enum Meanwhile {
+    Nothing,
+    FirstIsSpent,
+    SecondIsLeftBehind,
+    SecondIsSpentDuringTheSweep,
+    SweptElsewhere,
+}
+
+/// The other former address is swept to the next key first. Gives which payments are ever in the feed,
+/// while a new journal reads that address more slowly than the reused one.
+fn feed_of_a_reused_address_that_is_swept_last(meanwhile: Meanwhile) -> Verdict<[bool; 2]> {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let other = world.move_side_to(SIDE)?;
+    (0..30).for_each(|_| world.deposit(Entry { amount: 1, address: other.address }));
+    world.wait(1)?;
+    let reused = world.replace_side_key(3);
+    world.sweep_to_side(&other)?;
+    let mut paid_in = [0; 2];
+    for (snapshot, amount) in paid_in.iter_mut().zip([7, 8]) {
+        world.deposit(Entry { amount, address: reused.address });
+        world.wait(1)?;
+        *snapshot = world.head.saved();
+    }
+    let (present, outsider) = (world.signers[SIDE].address, account(&world.owner, 9).address);
+    let mut send = |amounts: &[u64], address, reference| {
+        let mut coins = world.head.coins(reused.address);
+        coins.retain(|it| amounts.contains(&it.amount));
+        let output = Output { reference, ..Output::new(amounts.iter().sum(), address) };
+        let body = Body::new(coins.iter().map(|it| it.id).collect(), vec![output]);
+        world.offer(body.sign([&reused.key]));
+        world.wait(1)
+    };
+    let moved = Memo::Moved.reference([0; 7]);
+    match meanwhile {
+        Meanwhile::Nothing => {
+            [100, 8, 7].into_iter().try_for_each(|it| send(&[it], present, moved.clone()))?
+        }
+        Meanwhile::FirstIsSpent => {
+            send(&[7], outsider, Vec::new())?;
+            send(&[100, 8], present, moved)?
+        }
+        Meanwhile::SecondIsLeftBehind => send(&[100, 7], present, moved)?,
+        Meanwhile::SecondIsSpentDuringTheSweep => {
+            send(&[7], present, moved.clone())?;
+            send(&[8], outsider, Vec::new())?;
+            send(&[100], present, moved)?
+        }
+        Meanwhile::SweptElsewhere => send(&[100, 7, 8], other.address, moved)?,
+    }
+    world.page_items = 1;
+    let formers = Some(vec![reused.address, other.address]);
+    world.start_with(
+        SERVICE,
+        Role::Service,
+        vec![Signer { formers, ..world.signers[SIDE].clone() }],
+    );
+    let mut furthest = None;
+    for _ in 0..5000 {
+        world.run_us(1000)?;
+        let ends = world.wallets[SERVICE].engine.as_ref().unwrap().former_ends(0);
+        furthest = furthest.max(ends.and_then(|it| it[0].1));
+    }
+    assert_eq!(world.former_ends()[0], furthest, "the feed was too long for a while");
+    Ok(paid_in.map(|snapshot| furthest >= Some(snapshot)))
+}
+
+#[test]
+fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() -> Verdict {
+    assert_eq!(feed_of_a_reused_address_that_is_swept_last(Meanwhile::Nothing)?, [true; 2]);
+    Ok(())
+}
+
+/// A thief with both former keys could write each of these.
+#[test]
+fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -> Verdict {
+    let feed = feed_of_a_reused_address_that_is_swept_last;
+    assert!(!feed(Meanwhile::FirstIsSpent)?[0]);
+    assert_eq!(feed(Meanwhile::SecondIsLeftBehind)?, [true, false]);
+    assert_eq!(feed(Meanwhile::SecondIsSpentDuringTheSweep)?, [true, false]);
+    assert_eq!(feed(Meanwhile::SweptElsewhere)?, [false; 2]);
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "known issue: a reused address's feed ends at another's sweep")]
-    fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() {
-        let story = || -> Verdict<bool> {
-            let mut world = World::with_balances([0, 100])?;
-            world.move_side_to(2)?;
-            let second = world.move_side_to(SIDE)?;
-            world.deposit(Entry { amount: 1, address: second.address });
-            world.wait(1)?;
-            let first = world.replace_side_key(3);
-            world.sweep_to_side(&second)?;
-            world.sweep_to_side(&first)?;
-            let moved_on = world.head.saved();
-            world.serve_side_anew(&[&first, &second])?;
-            Ok(world.former_ends()[0] == Some(moved_on))
-        };
-        assert!(story().unwrap(), "known issue: a reused address's feed ends at another's sweep");
+    fn a_reused_address_that_goes_on_spending_is_in_the_feed_up_to_its_sweep() {
+        let feed = feed_of_a_reused_address_that_is_swept_last(Meanwhile::FirstIsSpent).unwrap();
+        assert!(feed[1], "known issue: a reused address's feed ends at another's sweep");
     }
 
     #[test]

@@ -1,0 +1,87 @@
+//! An address that was swept away counts as a thief's, except while a sweep back has put it into use.
+
+use headwater_format::Address;
+
+use super::Engine;
+use crate::memo::Spend;
+use crate::memory::{Handover, Reuse};
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    /// Whether another of the wallet's addresses replaces this one, as of `snapshot`.
+    pub(super) fn is_replaced(&self, index: usize, snapshot: u64) -> bool {
+        let moved_to = &self.memory.lineages[&self.accounts[index].address].moved_to;
+        let reuse = self.last_reuse(self.accounts[index].address, snapshot);
+        moved_to.iter().any(|(to, since)| *since <= snapshot && self.heir_of(*to).is_some())
+            && reuse.is_none_or(|it| it.end.is_some_and(|end| end <= snapshot))
+    }
+
+    /// The last snapshot of a former address that a reuse puts into its account's feed. `arrival` is
+    /// that of the first sweep to the present address.
+    pub(super) fn end_of_reuse(
+        &self,
+        former: Address,
+        present: Address,
+        arrival: Option<u64>,
+    ) -> Option<u64> {
+        let reused = arrival.and_then(|arrival| {
+            let Reuse { end, last_spend, handover, .. } = self.last_reuse(former, arrival)?;
+            // A thief may have two former keys. So later payments count only if their money has arrived.
+            let arrived = handover.filter(|it| it.to == present && last_spend <= arrival);
+            Some(end.unwrap_or(arrival).min(arrival).max(arrived.map_or(0, |it| it.through)))
+        });
+        // No thief can sweep back from the present address.
+        let retried = self.last_reuse(former, u64::MAX).filter(|it| it.sender == present);
+        reused.max(retried.and_then(|it| it.end))
+    }
+
+    /// The address's last reuse that began by `snapshot`. Only a listed address can put a replaced one
+    /// back into use, or its thief could.
+    fn last_reuse(&self, address: Address, snapshot: u64) -> Option<Reuse> {
+        let is_listed = |from| self.accounts.iter().any(|it| it.address == from && it.is_listed);
+        let reuses = self.memory.notes.reuses.get(&address)?.range(..=snapshot);
+        reuses.map(|it| *it.1).rfind(|it| is_listed(it.sender))
+    }
+
+    /// Whoever sent it, as that address may be listed later.
+    pub(super) fn note_reuse(&mut self, index: usize, sender: Address, snapshot: u64) {
+        let address = self.accounts[index].address;
+        let has_moved = self.lineage(address).moved_to.values().any(|since| *since <= snapshot);
+        if has_moved && sender != address {
+            let reuses = self.memory.notes.reuses.entry(address).or_default();
+            let is_open = reuses.values().any(|it| it.sender == sender && it.end.is_none());
+            if reuses.len() < MAX_FORMERS && !is_open {
+                let reuse = Reuse { sender, end: None, last_spend: snapshot, handover: None };
+                reuses.entry(snapshot).or_insert(reuse);
+            }
+        }
+    }
+
+    /// Call it once the tally has counted the spend.
+    pub(super) fn note_spend_in_reuse(&mut self, spend: Spend) {
+        let Some(reuses) = self.memory.notes.reuses.get_mut(&spend.from) else { return };
+        let tally = &self.memory.lineages[&spend.from].tally;
+        // History before the tally began may be gone.
+        let uncounted = tally.start.as_deref().and_then(read_through).unwrap_or(0);
+        let moved_to = spend.sends(Memo::Moved);
+        for (_, reuse) in reuses.range_mut(..=spend.snapshot) {
+            match (reuse.end, moved_to) {
+                (None, None) => reuse.last_spend = reuse.last_spend.max(spend.snapshot),
+                (None, Some(to)) => {
+                    reuse.last_spend = reuse.last_spend.max(uncounted);
+                    reuse.end = Some(spend.snapshot);
+                    reuse.handover = Some(Handover { to, through: 0, is_over: false });
+                }
+                (Some(_), _) => {}
+            }
+            let end = reuse.end.filter(|end| *end <= spend.snapshot);
+            let (Some(end), Some(handover)) = (end, &mut reuse.handover) else { continue };
+            handover.is_over |= moved_to != Some(handover.to) || uncounted > reuse.last_spend;
+            if !handover.is_over {
+                // More can come in after this transfer, in its own snapshot.
+                let left_behind = tally.oldest_after(reuse.last_spend).unwrap_or(spend.snapshot);
+                handover.through = handover.through.max(left_behind.saturating_sub(1).min(end));
+            }
+        }
+    }
+}
