@@ -101,6 +101,7 @@ impl Countdown {
             self.postponed = facts.postponed;
         }
         if self.logged != facts.stall {
+            facts.stall.iter().for_each(|stall| self.spare_a_jump_to(stall, ledger, now_us));
             self.logged.clone_from(&facts.stall);
             self.count = facts.stall.clone().map(|stall| Count {
                 tip: ledger.view().map_or(0, |view| view.tip.height.max(stall.height)),
@@ -110,6 +111,19 @@ impl Countdown {
                 is_counting_blocks: ledger.view().is_some(),
                 trial: Trial::Wanted,
             });
+        }
+    }
+
+    /// A leader is back from an outage that this node is still in. It sees no blocks, so the grace
+    /// that it may have to carry on goes by the clock.
+    fn spare_a_jump_to(&mut self, stall: &Stall, ledger: &LedgerView, now_us: u64) {
+        let known = ledger.tip().max(self.logged.as_ref().map_or(0, |it| it.height));
+        if let Some(block_us) = ledger.block_us()
+            && known + LEASE_BLOCKS < stall.height
+            && !mutant("spare-only-a-seen-jump")
+        {
+            let until_us = now_us + block_us.saturating_mul(LEASE_BLOCKS).max(RECONNECT_US);
+            self.spared_until_us = self.spared_until_us.max(until_us);
         }
     }
 

@@ -419,38 +419,66 @@ fn a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_t
     world.finish()
 }
 
-/// All lose the ledger for long while a payment waits. The leader is back first, its peers 3 blocks later.
+/// All lose the ledger for long while a payment waits. Returns the cuts of the group, its leader's
+/// first, and those of its peers.
+fn in_a_long_outage() -> Verdict<(World, [Fault; 3], [Fault; 2])> {
+    let mut setup = setup();
+    // Under this limit, 5 blocks are few enough for the turns before a close.
+    setup.terms.stall_limit_blocks = 40;
+    let (mut world, leader, [second, third]) = grouped(setup)?;
+    let cut = |node| Fault::LedgerCut { node };
+    let (peers, group) = ([0, 1].map(cut), [leader, second, third].map(cut));
+    peers.iter().try_for_each(|&cut| world.inject(cut))?;
+    world.run_blocks(8)?;
+    assert_eq!(world.pay(leader, 2)?, None);
+    group.iter().try_for_each(|&cut| world.inject(cut))?;
+    world.run_blocks(45)?;
+    assert_eq!(world.phase(0), Some(Phase::Open));
+    Ok((world, group, peers))
+}
+
+fn closes_unless_they_return(mut world: World, peers: Option<[Fault; 2]>) -> Verdict {
+    let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
+    let Some(peers) = peers else {
+        assert!(world.run_until(20, is_closed)?, "it never closed");
+        return Ok(());
+    };
+    peers.iter().try_for_each(|&cut| world.heal(cut))?;
+    assert!(!world.run_until(50, is_closed)?, "it closed on reconnecting");
+    world.trade(3)
+}
+
+/// The leader is back first, its peers 3 blocks later.
 #[test]
 fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
     for are_peers_back in [true, false] {
-        let mut setup = setup();
-        // Under this limit, 5 blocks are few enough for the turns before a close.
-        setup.terms.stall_limit_blocks = 40;
-        let (mut world, leader, [second, third]) = grouped(setup)?;
-        let cuts = |nodes: &[usize]| -> Vec<_> {
-            nodes.iter().map(|&node| Fault::LedgerCut { node }).collect()
-        };
-        let (peers, group) = (cuts(&[0, 1]), cuts(&[leader, second, third]));
-        peers.iter().try_for_each(|&cut| world.inject(cut))?;
-        world.run_blocks(8)?;
-        assert_eq!(world.pay(leader, 2)?, None);
-        group.iter().try_for_each(|&cut| world.inject(cut))?;
-        world.run_blocks(45)?;
-        assert_eq!(world.phase(0), Some(Phase::Open));
+        let (mut world, group, peers) = in_a_long_outage()?;
         for cut in group {
             world.heal(cut)?;
             world.run_blocks(1)?;
         }
-        let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
-        if are_peers_back {
-            peers.iter().try_for_each(|&cut| world.heal(cut))?;
-            assert!(!world.run_until(50, is_closed)?, "it closed on reconnecting");
-            world.trade(3)?;
-        } else {
-            assert!(world.run_until(20, is_closed)?, "it never closed");
-        }
+        closes_unless_they_return(world, are_peers_back.then_some(peers))?;
     }
     Ok(())
+}
+
+#[test]
+fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() {
+    assert_script_catches("spare-only-a-seen-jump", || {
+        for are_peers_back in [true, false] {
+            let (mut world, [first, mates @ ..], peers) = in_a_long_outage()?;
+            let leader = roles(&world).0;
+            world.heal(first)?;
+            world.run_blocks(1)?;
+            world.crash(leader, false);
+            world.run_blocks(2)?;
+            assert!(world.leader_of(GROUP).is_some(), "a mate leads by now");
+            mates.iter().try_for_each(|&cut| world.heal(cut))?;
+            world.start(leader)?;
+            closes_unless_they_return(world, are_peers_back.then_some(peers))?;
+        }
+        Ok(())
+    });
 }
 
 mod known_issues {
