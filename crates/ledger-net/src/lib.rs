@@ -8,6 +8,7 @@ mod endpoints;
 mod follow;
 mod journal;
 mod lease_file;
+mod leases;
 mod miner;
 mod offers;
 mod probe;

@@ -39,7 +39,8 @@ pub(crate) fn run(
             Ok(Signal::Stop) | Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => {}
         }
-        admission.check_and_mine(1)?;
+        admission.await_checks()?;
+        service.mine_on_time()?;
         let delay = due.elapsed();
         service.note_block_delay(delay);
         previous = if delay < interval / 2 { due } else { Instant::now() };

@@ -22,8 +22,9 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::journal::Journal;
+use crate::leases::Leases;
 use crate::wire::MAX_WAIT_MS;
-use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
+use crate::{ConfigChange, Info, RolledBack, ServerOptions, mono_us, now};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
@@ -46,6 +47,8 @@ enum Record {
     UpgradedToV2,
     /// The calls before this were made under older rules than [`Rules::V3`].
     UpgradedToV3,
+    /// No window ends for at most so many ms. 0 lets them end again.
+    WindowsHeld(u64),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,6 +74,7 @@ pub(crate) struct Service {
     /// Set once memory may be ahead of the disk. Nothing is served from then on.
     disk_error: watch::Sender<Option<String>>,
     slowest_block_ms: AtomicU64,
+    leases: Leases,
 }
 
 impl Service {
@@ -82,16 +86,29 @@ impl Service {
             let created = Record::Created { id, config, genesis: options.genesis.clone() };
             Journal::create(path, &encode(&created))?;
         }
-        let mut replayed = None;
-        let journal = Journal::open(path, |bytes| replay(&mut replayed, decode(bytes)?))?;
+        let (mut replayed, mut held_ms) = (None, 0);
+        let journal = Journal::open(path, |bytes| {
+            let record = decode(bytes)?;
+            if let Record::WindowsHeld(ms) = record {
+                held_ms = ms;
+            }
+            replay(&mut replayed, record)
+        })?;
         let (ledger, launched_with) = replayed.context("it has no records")?;
         let id = ledger.id();
         ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");
+        let leases = Leases::default();
+        leases.await_for(held_ms);
+        // An earlier process may just have given one. None comes from block 0.
+        if ledger.tip().height > 0 {
+            leases.give(mono_us(), ledger.config().block_ms);
+        }
         let service = Self {
             tip: watch::Sender::new(ledger.tip().hash),
             durable: RwLock::new(Durable { ledger, journal, tip_made: None }),
             disk_error: watch::Sender::new(None),
             slowest_block_ms: AtomicU64::new(0),
+            leases,
         };
         if service.read(Ledger::rules)? < Rules::V3 {
             service.commit(|ledger| Ok((ledger.upgrade(Rules::V3), vec![Record::UpgradedToV3])))?;
@@ -101,8 +118,9 @@ impl Service {
             service.commit(|ledger| {
                 let merged =
                     ConfigChange::between(launched_with, config).applied_to(ledger.config());
-                let records = vec![Record::Relaunched(config), Record::Configured(merged)];
-                Ok((ledger.configure(merged)?, records))
+                let mut records = service.set_config(ledger, merged)?;
+                records.insert(records.len() - 1, Record::Relaunched(config));
+                Ok(((), records))
             })?;
         }
         Ok(service)
@@ -118,6 +136,9 @@ impl Service {
     pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>), Failure> {
         let durable = self.durable.read();
         self.check_disk()?;
+        if let Some(made) = durable.tip_made {
+            self.leases.give(made.mono_us, durable.ledger.config().block_ms);
+        }
         Ok((durable.ledger.view(query), durable.tip_made.map(|made| now().ms_since(made))))
     }
 
@@ -163,9 +184,22 @@ impl Service {
         Ok(outcome)
     }
 
+    /// On the operator's order. Such blocks always count, as they serve to skip a window.
     pub fn mine(&self, blocks: u64) -> Result<(), Failure> {
-        let mine = |ledger: &mut Ledger| Record::Mined { hash: ledger.mine().hash };
-        self.commit(|ledger| Ok(((), (0..blocks).map(|_| mine(ledger)).collect())))
+        self.commit(|ledger| {
+            let mut records = Vec::from_iter(hold_windows(ledger, 0));
+            records.extend((0..blocks).map(|_| Record::Mined { hash: ledger.mine().hash }));
+            records.extend(hold_windows(ledger, self.leases.wait_ms()));
+            Ok(((), records))
+        })
+    }
+
+    pub fn mine_on_time(&self) -> Result<(), Failure> {
+        self.commit(|ledger| {
+            let mut records = Vec::from_iter(hold_windows(ledger, self.leases.wait_ms()));
+            records.push(Record::Mined { hash: ledger.mine().hash });
+            Ok(((), records))
+        })
     }
 
     pub fn note_block_delay(&self, delay: Duration) {
@@ -191,10 +225,24 @@ impl Service {
     }
 
     pub fn configure(&self, change: ConfigChange) -> Result<(), Failure> {
-        self.commit(|ledger| {
-            let config = change.applied_to(ledger.config());
-            Ok((ledger.configure(config)?, vec![Record::Configured(config)]))
-        })
+        self.commit(|ledger| Ok(((), self.set_config(ledger, change.applied_to(ledger.config()))?)))
+    }
+
+    /// The settings are in the last record, so that no torn write keeps them without their hold.
+    fn set_config(&self, ledger: &mut Ledger, config: Config) -> Result<Vec<Record>, ControlError> {
+        let is_faster = config.block_ms < ledger.config().block_ms;
+        ledger.configure(config)?;
+        let mut records = Vec::new();
+        if is_faster {
+            self.leases.await_all();
+            if let ms @ 1.. = self.leases.wait_ms() {
+                tracing::info!(ms, "no window ends until the leases of the longer block time have");
+                ledger.hold_windows(true);
+                records.push(Record::WindowsHeld(ms));
+            }
+        }
+        records.push(Record::Configured(config));
+        Ok(records)
     }
 
     pub fn flood(&self, flood: Flood) -> Result<(), Failure> {
@@ -229,6 +277,13 @@ impl Service {
     }
 }
 
+/// Holds them unless `ms` is 0. Returns a record if that is a change.
+fn hold_windows(ledger: &mut Ledger, ms: u64) -> Option<Record> {
+    let is_change = ledger.are_windows_held() != (ms > 0);
+    ledger.hold_windows(ms > 0);
+    is_change.then_some(Record::WindowsHeld(ms))
+}
+
 /// `replayed` is the ledger so far, and the settings that it was last started with.
 fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Result<()> {
     let Some((ledger, launched_with)) = replayed else {
@@ -254,6 +309,7 @@ fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Re
         Record::RolledBack(rollback) => _ = ledger.roll_back(&rollback)?,
         Record::UpgradedToV2 => ledger.upgrade(Rules::V2),
         Record::UpgradedToV3 => ledger.upgrade(Rules::V3),
+        Record::WindowsHeld(ms) => ledger.hold_windows(ms > 0),
     }
     Ok(())
 }

@@ -3,10 +3,11 @@
 use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use headwater_format::{
-    Body, Entry, EntryId, Invalid, LedgerId, Operation, Output, Phase, SecretKey, Transfer,
+    Body, Entry, EntryId, HeadId, Invalid, LedgerId, Operation, Output, Phase, SecretKey, Transfer,
     ViewQuery, encode,
 };
 use headwater_http::TlsFiles;
@@ -316,4 +317,82 @@ async fn a_torn_tail_is_cut_off_and_other_damage_is_refused() {
             assert_eq!(fs::read(journal(&folder)).unwrap(), damaged);
         }
     }
+}
+
+impl Running {
+    /// Opens a head, gives a lease at this block time, and closes the head. Returns its id, and a
+    /// time before that lease began.
+    async fn closed_under_a_lease(&self, block_ms: u64) -> (HeadId, Instant) {
+        let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+        let (id, key) = (head.manifest.head_id(), &head.members[0].head);
+        let began = Instant::now();
+        self.include(1, head.open()).await;
+        self.admin.set_block_ms(block_ms).await.unwrap();
+        let query = ViewQuery { head: id, fuel: key.public(), events_after: 0, known_final: None };
+        self.client.view(&query, None).await.unwrap();
+        let close = head.close(0, None);
+        let close = self.funded(key, testkit::terms().dispute_fee, Some(close)).await;
+        self.client.offer(&close).await.unwrap();
+        self.admin.mine(1).await.unwrap();
+        (id, began)
+    }
+
+    async fn blocks_left_after(&self, blocks: u64, head: HeadId) -> Option<u64> {
+        let later = self.client.info().await.unwrap().height + blocks;
+        while self.client.info().await.unwrap().height < later {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.client.head(head).await.unwrap().unwrap().blocks_left
+    }
+}
+
+#[tokio::test]
+async fn a_shorter_block_time_ends_no_window_under_a_lease_unless_the_operator_mines() {
+    for is_set_by_a_start in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut ledger = start(options(&folder)).await;
+        let (head, _) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS - 1).await;
+        let mut fast = options(&folder);
+        if is_set_by_a_start {
+            fast.config.block_ms = 5;
+            ledger.stop().await;
+            ledger = start(fast.clone()).await;
+        } else {
+            ledger.admin.set_block_ms(5).await.unwrap();
+        }
+        ledger.admin.mine(1).await.unwrap();
+        assert_eq!(
+            ledger.blocks_left_after(2 * testkit::terms().window_blocks, head).await,
+            Some(1)
+        );
+        ledger.admin.roll_back(Rollback::new(3, Erased::Requeue)).await.unwrap();
+        ledger.stop().await;
+        let ledger = start(fast.clone()).await;
+        assert_eq!(ledger.blocks_left_after(3, head).await, Some(1));
+
+        ledger.admin.mine(1).await.unwrap();
+        ledger.stop().await;
+        assert_eq!(start(fast).await.blocks_left_after(0, head).await, Some(0));
+    }
+}
+
+#[tokio::test]
+async fn a_held_window_ends_once_the_lease_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (head, began) = ledger.closed_under_a_lease(600).await;
+    ledger.admin.set_block_ms(5).await.unwrap();
+    while ledger.blocks_left_after(1, head).await != Some(0) {
+        assert!(began.elapsed() < Duration::from_secs(300), "it never ends");
+    }
+    assert!(began.elapsed() >= Duration::from_millis(5 * 600), "the lease may still run");
+}
+
+#[tokio::test]
+async fn no_window_waits_for_a_lease_from_blocks_by_hand() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = start(options(&folder)).await;
+    let (head, _) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS).await;
+    ledger.admin.set_block_ms(5).await.unwrap();
+    assert_eq!(ledger.blocks_left_after(testkit::terms().window_blocks, head).await, Some(0));
 }

@@ -32,6 +32,7 @@ pub struct Ledger {
     pub(crate) rules: Rules,
     pub(crate) config: Config,
     pub(crate) flood: Flood,
+    pub(crate) are_windows_held: bool,
     pub(crate) state: State,
     pub(crate) queue: Queue,
     pub(crate) orphans: VecDeque<Orphan>,
@@ -55,6 +56,7 @@ impl Ledger {
             rules,
             config,
             flood: Flood::default(),
+            are_windows_held: false,
             state: State::new(id),
             queue: Queue::default(),
             orphans: VecDeque::new(),
@@ -100,6 +102,15 @@ impl Ledger {
         self.flood = flood;
     }
 
+    pub fn are_windows_held(&self) -> bool {
+        self.are_windows_held
+    }
+
+    /// While they are, each window stops at its last block.
+    pub fn hold_windows(&mut self, are_held: bool) {
+        self.are_windows_held = are_held;
+    }
+
     pub fn tip(&self) -> BlockRef {
         self.blocks[self.blocks.len() - 1].reference()
     }
@@ -139,7 +150,7 @@ impl Ledger {
 
     /// Ends a block whose transactions have been applied.
     pub(crate) fn append(&mut self, mut block: Block) -> Arc<Block> {
-        run_windows(&mut self.state, &block, self.rules);
+        run_windows(&mut self.state, &block, self.rules, self.are_windows_held);
         block.hash = block.digest();
         self.undo.push_back(self.state.take_changes());
         if self.undo.len() as u64 > FINALITY_BLOCKS {

@@ -45,13 +45,16 @@ impl Window {
 }
 
 /// Moves every running window past `block`, but for those that it started.
-pub(crate) fn run_windows(state: &mut State, block: &Block, rules: Rules) {
+pub(crate) fn run_windows(state: &mut State, block: &Block, rules: Rules, are_held: bool) {
     for id in state.running_windows.clone() {
         let mut head = state.heads[&id].clone();
         if let Stage::Closed { height, window } = head.stage
             && height < block.height
         {
             let window = window.after(block, &head.manifest.terms, rules);
+            if are_held && window.blocks_left() == 0 {
+                continue;
+            }
             head.stage = Stage::Closed { height, window };
             state.set_head(id, head);
         }

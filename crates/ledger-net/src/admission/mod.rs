@@ -76,14 +76,19 @@ impl Admission {
         self.threads.run(move || check(&service, candidate, Unverified::verify)).await
     }
 
-    /// Makes blocks, once every dispute that has come so far is checked, or after half a block time.
-    /// This blocks the thread.
+    /// Makes blocks on the operator's order.
     pub fn check_and_mine(&self, blocks: u64) -> Result<(), Failure> {
+        self.await_checks()?;
+        self.service.mine(blocks)
+    }
+
+    /// Blocks the thread until every dispute that has come so far is checked, or for half a block time.
+    pub fn await_checks(&self) -> Result<(), Failure> {
         let block_ms = self.service.read(|ledger| ledger.config().block_ms)?;
         let (sender, earlier) = std::mem::replace(&mut *self.unchecked.lock(), mpsc::channel());
         drop(sender);
         let _ = earlier.recv_timeout(Duration::from_millis(block_ms) / 2);
-        self.service.mine(blocks)
+        Ok(())
     }
 
     async fn offer_dispute(&self, candidate: Candidate) -> Outcome {
