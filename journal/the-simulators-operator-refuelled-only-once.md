@@ -8,3 +8,8 @@ its own header. The operator paid member 1 at 221 s. Rounds then ran, member 2 [
 **Fix.** It pays each member once in a wait, where it paid once for all. An honest member is still paid only if its status asks for that, and one that asks twice still fails the seed.
 
 **Test.** The seed is in `failed-seeds.txt`.
+
+## Nor before an end by agreement
+
+The simulator found seeds 11210 and 16341. A member with meagre fuel paid for its header from the reserve just after the last transfer, and so [signed no more](owed-header-with-no-working-fuel.md), as designed.
+All then agreed to end, and nobody paid it. The operator now does, once, and only in such an ending: a close must still work with no refuelling. The bound on the payout is unchanged.

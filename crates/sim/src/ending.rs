@@ -44,6 +44,7 @@ impl World {
                 self.require_rest(head)?;
             }
         }
+        let mut agreeing = Vec::new();
         for head in 0..self.heads.len() {
             if self.heads[head].model.certificates.is_empty() {
                 self.paths.reach("ending: closed before it was opened");
@@ -52,6 +53,9 @@ impl World {
             if !self.heads[head].may_close && self.dice.percent(70) {
                 for node in self.heads[head].seats.clone() {
                     self.ask(node, Request::End);
+                }
+                if self.setup.fuel == Fuel::Meagre {
+                    agreeing.push((head, BTreeSet::new()));
                 }
             } else {
                 let closer = self.dice.pick(self.intact(head).collect::<Vec<_>>());
@@ -64,7 +68,11 @@ impl World {
                 }
             }
         }
-        self.await_payouts(0)?;
+        // Unlike a close, that takes a signature from one that has just paid from its reserve.
+        self.await_payouts_while(0, |world| {
+            agreeing.retain(|(head, _)| world.phase(*head) == Some(Phase::Open));
+            agreeing.iter_mut().try_for_each(|(head, paid)| world.refuel(*head, paid).map(drop))
+        })?;
         self.finish()
     }
 
