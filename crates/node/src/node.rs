@@ -73,6 +73,20 @@ fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
     Ok((ledger.context("`ledger`")?, config.tower.clone()))
 }
 
+/// For `work` on a disk that may hang.
+async fn unless_stopped<T: Send + 'static>(
+    stopping: &mut watch::Receiver<bool>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<Option<T>> {
+    tokio::select! {
+        done = spawn_blocking(work) => Ok(Some(done?)),
+        () = async { _ = stopping.wait_for(|it| *it).await; sleep(STOP_STEP_PATIENCE).await } => {
+            info!("stopped");
+            Ok(None)
+        }
+    }
+}
+
 /// Returns the future that drives the member until it is `stopping`. None if that comes while it
 /// waits for its disk.
 async fn start(
@@ -98,8 +112,15 @@ async fn start(
     let (ledger, tower) = clients(&config)?;
     let reloaded = ledger.clone();
     on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
+    let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
+    let guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let kit = config.data.join(headwater_files::KIT_FILE);
+    let Some(has_kit) = unless_stopped(&mut stopping, move || kit.exists()).await? else {
+        return Ok(None);
+    };
+    drop(guard);
     // A member with an exit kit has signed already, and its restart must not wait for the ledger.
-    if !config.data.join(headwater_files::KIT_FILE).exists()
+    if !has_kit
         && let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await?
     {
         tracing::warn!("{warning}");
@@ -114,12 +135,11 @@ async fn start(
         None => None,
     };
 
-    let (manifest, head) = (Arc::new(manifest.clone()), manifest.head_id());
+    let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
-    let folder = Folder { data: config.data.clone(), manifest: manifest.clone() };
     let _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
-    let opening = spawn_blocking({
+    let opening = unless_stopped(&mut stopping, {
         let (config, manifest, inputs) = (config.clone(), manifest.clone(), inputs.clone());
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
@@ -127,13 +147,7 @@ async fn start(
             anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
         }
     });
-    let (kit_file, stored) = tokio::select! {
-        opened = opening => opened??,
-        () = async { _ = stopping.wait_for(|it| *it).await; sleep(STOP_STEP_PATIENCE).await } => {
-            info!("stopped");
-            return Ok(None);
-        }
-    };
+    let Some((kit_file, stored)) = opening.await?.transpose()? else { return Ok(None) };
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.

@@ -2,6 +2,7 @@
 
 mod damage;
 mod fuel;
+mod hung_stat;
 mod towers_word;
 
 use std::collections::BTreeMap;
