@@ -24,3 +24,16 @@ A question to the ledger drops a request that is slow, to try the next URL. A dr
 Counting every dropped request was weighed, but that would move disputes off a good address that is only slow. Offers are not repeated, as a refusal must mean that no endpoint has the transfer.
 
 **Test.** `a_question_tries_each_address_once_also_past_those_that_hang`. **Cost:** a ledger that is silent at every address takes that many times as long to be reported.
+
+## An address that answers 502
+
+**Found by** a model tester, on real processes. The first of a name's two gateways had lost the ledger. A node never tried the second, and a stale close won.
+
+**Cause.** Any reply counted as a success of its address, also one that broke off after its header.
+
+**Fix.** An error that is not in the ledger's own form, and a broken reply, pass over the address. A question is repeated after a 5xx. A watchtower's client passes over an address after any error.
+A gateway may keep its connection open, and the HTTP client cannot be told to drop one. So for 30 s after such an error, a name with several addresses gets a new connection for each request.
+Building the client anew was weighed, but that reads the authorities from a disk that may hang.
+
+**Tests.** `a_gateway_with_no_ledger_hides_the_next_address_…` and `a_question_goes_on_past_a_gateway_…`, which failed first. The watchtower's part has none of its own.
+**Cost:** those connections. A gateway that answers with an old tip is not passed over: give each its own URL.

@@ -26,6 +26,7 @@ pub use connection::Connection;
 pub use dial::client_builder;
 pub use doorway::{Doorway, Visit};
 pub use expiry::{Dependency, Expiries, Expiry};
+pub use listener::IDLE_TIMEOUT;
 pub use listener::{Listener, next_connection};
 pub use names::{AddressOrder, look_up};
 pub use pool::{Pool, Share};

@@ -22,7 +22,7 @@ use crate::supervisor::report_health;
 use crate::{Connection, Expiries, TlsFiles};
 
 /// A connection that sends no whole request head for this long is closed.
-pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection whose other end takes no byte for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Finds a client that has vanished within 30 s, and asks nothing of one that is only idle.

@@ -91,9 +91,19 @@ pub struct AddressOrder {
     first: Arc<AtomicUsize>,
     /// How many the name had at the last connection.
     count: Arc<AtomicUsize>,
+    fixed: Option<Vec<SocketAddr>>,
 }
 
 impl AddressOrder {
+    /// For tests, as no name has two addresses on every machine.
+    pub fn among(addresses: Vec<SocketAddr>) -> Self {
+        Self { fixed: Some(addresses), ..Self::default() }
+    }
+
+    pub fn has_several(&self) -> bool {
+        self.count.load(Relaxed) > 1
+    }
+
     /// If `attempt` fails, later connections begin at the next address.
     pub async fn try_first<T, E>(
         &self,
@@ -143,7 +153,10 @@ impl Resolve for AddressOrder {
         let order = self.clone();
         Box::pin(async move {
             // The client puts the URL's port in.
-            let found = look_up(&format!("{}:0", name.as_str())).await?;
+            let found = match order.fixed.clone() {
+                Some(fixed) => fixed,
+                None => look_up(&format!("{}:0", name.as_str())).await?,
+            };
             Ok(Box::new(order.arrange(found).into_iter()) as Addrs)
         })
     }

@@ -11,7 +11,7 @@ use headwater_format::{
     HeadId, HeadView, LedgerId, PublicKey, Transfer, ViewQuery, decode, encode,
 };
 use headwater_http::failover::{Cause, Failover, REPLY_TIMEOUT};
-use headwater_http::{AddressOrder, ReadError, client_builder, read_reply};
+use headwater_http::{AddressOrder, IDLE_TIMEOUT, ReadError, client_builder, read_reply};
 use headwater_lookout::Stamp;
 use parking_lot::{Mutex, RwLock};
 use reqwest::{Method, RequestBuilder};
@@ -58,8 +58,29 @@ struct Endpoint {
     addresses: AddressOrder,
     /// One for each [`Way`].
     http: RwLock<[reqwest::Client; 3]>,
+    /// When a reply was last not the ledger's, as from a gateway that has lost it.
+    foreign_reply: Mutex<Option<Instant>>,
     /// A dispute for which no connection could be made.
     stranded: Mutex<Option<Arc<Transfer>>>,
+}
+
+impl Endpoint {
+    fn new(url: &str, ca_file: Option<&Path>, addresses: AddressOrder) -> anyhow::Result<Self> {
+        Ok(Self {
+            url: url.trim_end_matches('/').into(),
+            ca_file: ca_file.map(Path::to_owned),
+            http: http_clients(url, ca_file, &addresses)?.into(),
+            addresses,
+            foreign_reply: Mutex::default(),
+            stranded: Mutex::default(),
+        })
+    }
+
+    /// An open connection would stay with the address that gave that reply.
+    fn shuns_open_connections(&self) -> bool {
+        self.addresses.has_several()
+            && self.foreign_reply.lock().is_some_and(|at| at.elapsed() < IDLE_TIMEOUT)
+    }
 }
 
 fn http_clients(
@@ -94,16 +115,7 @@ impl Endpoints {
     pub fn new(urls: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
         let urls: Vec<_> = urls.split(',').map(str::trim).collect();
         anyhow::ensure!(urls.len() <= MAX_ENDPOINTS, "give at most {MAX_ENDPOINTS} ledger URLs");
-        let endpoint = |url: &str| {
-            let addresses = AddressOrder::default();
-            Ok(Endpoint {
-                url: url.trim_end_matches('/').into(),
-                ca_file: ca_file.map(Path::to_owned),
-                http: http_clients(url, ca_file, &addresses)?.into(),
-                addresses,
-                stranded: Mutex::default(),
-            })
-        };
+        let endpoint = |url| Endpoint::new(url, ca_file, AddressOrder::default());
         let failover = Failover::new(urls.len()).into();
         let all = urls.into_iter().map(endpoint).collect::<anyhow::Result<_>>()?;
         Ok(Self { all, only: None, way: Way::Shared, expected: None, failover })
@@ -201,7 +213,13 @@ impl Endpoints {
             answer.unwrap_or_else(|| Err(self.first().unreachable("it took too long")))
         };
         let names: Vec<_> = self.all.iter().map(|it| it.addresses.clone()).collect();
-        AddressOrder::try_each(&names, at_each_url, |it| cause_of(it) == Cause::Connection).await
+        let is_unanswered = |it: &LedgerError| {
+            matches!(
+                it,
+                LedgerError::Unreachable { .. } | LedgerError::Failed { status: 500.., .. }
+            )
+        };
+        AddressOrder::try_each(&names, at_each_url, is_unanswered).await
     }
 
     fn call(&self, place: usize) -> Call<'_> {
@@ -225,8 +243,9 @@ impl<'a> Call<'a> {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let http = &self.endpoints.all[self.place].http.read()[self.endpoints.way as usize];
-        http.request(method, format!("{}/v1/{path}", self.url()))
+        let endpoint = &self.endpoints.all[self.place];
+        let way = if endpoint.shuns_open_connections() { Way::Fresh } else { self.endpoints.way };
+        endpoint.http.read()[way as usize].request(method, format!("{}/v1/{path}", self.url()))
     }
 
     /// For a reply that may be longer than others.
@@ -268,22 +287,30 @@ impl<'a> Call<'a> {
 
     /// For replies that have no stamp.
     pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        self.endpoints.all[self.place].addresses.try_first(self.exchange(request)).await?
+    }
+
+    /// The inner error is the ledger's own, and the outer one speaks against the address.
+    async fn exchange(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<Result<Bytes, LedgerError>, LedgerError> {
         let unreachable = |error: anyhow::Error| self.unreachable(error.root_cause());
-        let response = self.endpoints.all[self.place].addresses.try_first(request.send()).await;
-        let response = response.map_err(|error| unreachable(error.into()))?;
+        let response = request.send().await.map_err(|error| unreachable(error.into()))?;
         let status = response.status();
         let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
             ReadError::TooLong => self.garbled("its reply is too long"),
             ReadError::Broken(error) => unreachable(error),
         })?;
         if status.is_success() {
-            return Ok(body);
+            return Ok(Ok(body));
         }
-        let message = match serde_json::from_slice(&body) {
-            Ok(ErrorBody { error }) => error,
-            Err(_) => String::from_utf8_lossy(&body).chars().take(200).collect(),
-        };
-        Err(LedgerError::Failed { status: status.as_u16(), message })
+        let failed = |message| LedgerError::Failed { status: status.as_u16(), message };
+        if let Ok(ErrorBody { error }) = serde_json::from_slice(&body) {
+            return Ok(Err(failed(error)));
+        }
+        *self.endpoints.all[self.place].foreign_reply.lock() = Some(Instant::now());
+        Err(failed(String::from_utf8_lossy(&body).chars().take(200).collect()))
     }
 
     fn check(&self, stamp: Stamp) -> Result<(), LedgerError> {
@@ -303,5 +330,49 @@ impl<'a> Call<'a> {
 
     pub fn garbled(&self, cause: impl ToString) -> LedgerError {
         LedgerError::Garbled { url: self.url().into(), cause: cause.to_string() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqwest::StatusCode;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The first address keeps its connections open, and answers every request with 502.
+    async fn behind_two_gateways() -> Endpoints {
+        let good = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let port = good.local_addr().unwrap().port();
+        let bad = TcpListener::bind(("127.0.0.2", port)).await.unwrap();
+        let order = AddressOrder::among([&bad, &good].map(|it| it.local_addr().unwrap()).into());
+        for (listener, status) in [(bad, StatusCode::BAD_GATEWAY), (good, StatusCode::OK)] {
+            let gateway = axum::Router::new().fallback(move || async move { status });
+            tokio::spawn(axum::serve(listener, gateway).into_future());
+        }
+        let url = format!("http://localhost:{port}");
+        let all = [Endpoint::new(&url, None, order).unwrap()].into();
+        Endpoints { all, ..Endpoints::new(&url, None).unwrap() }
+    }
+
+    async fn ask(call: Call<'_>) -> Result<Bytes, LedgerError> {
+        call.send(call.request(Method::GET, "info")).await
+    }
+
+    #[tokio::test]
+    async fn a_gateway_with_no_ledger_hides_the_next_address_for_one_request_only() {
+        for way in [Way::Shared, Way::Apart, Way::Fresh] {
+            let endpoints = behind_two_gateways().await.by(way);
+            let first = ask(endpoints.first()).await;
+            assert!(matches!(first, Err(LedgerError::Failed { status: 502, .. })), "{first:?}");
+            for _ in 0..3 {
+                ask(endpoints.first()).await.unwrap();
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_question_goes_on_past_a_gateway_with_no_ledger() {
+        behind_two_gateways().await.any(Duration::ZERO, ask).await.unwrap();
     }
 }

@@ -68,8 +68,11 @@ impl TowerClient {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        let response = self.addresses.try_first(request.send()).await;
-        let response = response.map_err(|error| self.silent(error))?;
+        self.addresses.try_first(self.exchange(request)).await
+    }
+
+    async fn exchange(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(|error| self.silent(error))?;
         match (response.status(), &self.url) {
             (StatusCode::NOT_FOUND, url) => {
                 bail!("{url} is not a watchtower of this version: check the URL, or upgrade it")
