@@ -22,3 +22,12 @@ The word goes no further than the time that the statement asks about, which is `
 
 **Still open.** A word over a day ahead of the clock is dropped, as no member can tell which of the two readings was right. That hides a payment only if the head was idle for as long, since time otherwise falls, which statements name.
 A word binds only an honest member that keeps its disk.
+
+A second reader weighed three ways to close it. Take head A, whose clocks go back by days, and head B, whose clocks were days ahead and are put right. A member sees the same in both.
+
+| Option | Verdict |
+|---|---|
+| Give no word over a day past the last stamp | After every idle weekend, statements by time would be refused. |
+| Keep the word for one more seal, or run an empty round when it is given | Time would fall, and A's statements would name that. But B would get a stamp that is days ahead, though it never sealed with a wrong clock. Its statement for that date would take in all snapshots since, and where history is gone its wallets would pay no new id until then. |
+
+B is the likelier: a clock that is unset goes back past the last stamp, which statements do name. So this stays as it is by choice, and `clocks_that_are_ahead_do_not_stop_the_heads_time` holds us to it.

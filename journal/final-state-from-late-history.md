@@ -18,4 +18,4 @@ segments that were set aside all fill it. That hole is never given up. Whenever 
 **Tests.** `an_empty_or_old_node_settles_on_a_snapshot_from_before_its_peers_logs` in the simulator, and `a_node_settles_once_the_store_that_its_final_state_needs_is_back`. Both were expected to fail before.
 `an_empty_node_settles_on_a_snapshot_that_only_its_peers_history_leads_to` shows the first on real processes.
 
-**Still open.** A node whose oldest history has expired, in `a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history`. Expired rounds are no hole, so it asks nobody for them.
+That left a node whose oldest history has expired: see [the-final-state-expired.md](the-final-state-expired.md).

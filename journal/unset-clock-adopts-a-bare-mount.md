@@ -17,5 +17,5 @@ and has no later certificate at that point. A folder that the operator has given
 
 **Cost.** A group's node that is away until snapshot 1, and has a store of its own, needs the marker.
 
-**Test.** `a_new_disk_that_gets_all_of_the_head_from_a_peer_adopts_only_a_marked_store`. It replaces one that edited the time in the marker's name, which has none now.
-The fault itself was run under `libfaketime`, before and after.
+**Tests.** `a_new_disk_that_gets_all_of_the_head_from_a_peer_adopts_only_a_marked_store`, and `a_new_disk_whose_first_start_had_an_unset_clock_adopts_no_bare_mount_point`.
+The second used to edit the time in the marker's name, which has none now. It now runs the first start with its clock in 1970.

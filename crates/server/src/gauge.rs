@@ -11,28 +11,21 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Default)]
-pub struct Kept {
-    history: HistoryStatus,
-    /// The newest snapshot on the disk.
-    newest: u64,
-}
-
-impl Kept {
-    /// A member that has fetched a state says so before its log has it, and so before history has a hole.
-    pub fn beside(mut self, member: &Status) -> HistoryStatus {
-        let certified = member.certified.unwrap_or(0);
-        if self.newest == 0 || certified > self.newest.max(member.saved) + MAX_OPEN_ROUNDS {
-            self.history.missing_snapshots += certified - self.newest;
-        }
-        self.history
-    }
+/// It needs no disk, so it is never old. Call it after `member` has answered.
+pub fn missing_snapshots(db: &Database, member: &Status) -> u64 {
+    let (logged, certified) = (db.certified(), member.certified.unwrap_or(0));
+    let newest = logged.unwrap_or(0).max(db.written_through());
+    let reached = if logged.is_some() { newest.max(member.saved) } else { newest };
+    // A member that has fetched a state says so before its log has it, and so before history has a hole.
+    let is_ahead = newest == 0 || certified > reached + MAX_OPEN_ROUNDS;
+    let unlogged = if is_ahead && db.final_snapshot().is_none() { certified - newest } else { 0 };
+    db.missing_snapshots() + unlogged
 }
 
 pub struct Gauge {
     /// Held until a measurement ends, so that a hung disk takes only one thread.
     source: Arc<tokio::sync::Mutex<(Database, PathBuf)>>,
-    last_history: Mutex<Kept>,
+    last_history: Mutex<HistoryStatus>,
 }
 
 impl Gauge {
@@ -40,7 +33,7 @@ impl Gauge {
         Self { source: Arc::new((db, folder).into()), last_history: Mutex::default() }
     }
 
-    pub async fn read(&self) -> (Option<DiskSpace>, Kept) {
+    pub async fn read(&self) -> (Option<DiskSpace>, HistoryStatus) {
         let measuring = async {
             let source = self.source.clone().lock_owned().await;
             spawn_blocking(move || measure(&source.0, &source.1)).await.ok()
@@ -56,19 +49,16 @@ impl Gauge {
             None => (None, "the disk does not answer".to_owned()),
         };
         let mut kept = last.clone();
-        kept.history.troubles.push(format!("these figures are old, as {why}"));
+        kept.troubles.push(format!("these figures are old, as {why}"));
         (disk, kept)
     }
 }
 
-fn measure(db: &Database, folder: &Path) -> (Option<DiskSpace>, std::io::Result<Kept>) {
+fn measure(db: &Database, folder: &Path) -> (Option<DiskSpace>, std::io::Result<HistoryStatus>) {
     let disk = rustix::fs::statvfs(folder).ok().map(|disk| DiskSpace {
         free_bytes: disk.f_bavail.saturating_mul(disk.f_frsize),
         total_bytes: disk.f_blocks.saturating_mul(disk.f_frsize),
     });
     let now_ms = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let logged = db.certified().unwrap_or(0);
-    let kept =
-        |history: HistoryStatus| Kept { newest: logged.max(history.written_through), history };
-    (disk, db.history_status(now_ms).map(kept))
+    (disk, db.history_status(now_ms))
 }

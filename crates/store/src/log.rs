@@ -103,6 +103,7 @@ impl Log {
         if kind == Kind::Rebase {
             // This may be the last copy of the rounds that it drops.
             self.flush()?;
+            self.db.revive_final_rounds();
             self.db.flush_history()?;
             let spans = self.db.catalog().logged.spans.clone();
             self.db.keep_uncopied(&spans, self.db.rounds_to_copy().end);

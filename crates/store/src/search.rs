@@ -120,7 +120,7 @@ impl Search<'_> {
             let read = db.outline(snapshot).and_then(|it| db.slice(&it, place.slice()));
             let Some(transfers) = HistoryError::if_here(read)? else {
                 seen.remove(snapshot..snapshot + 1);
-                if snapshot >= db.expired_before() && db.rounds_at_hand().contains(&snapshot) {
+                if db.keeps(snapshot) {
                     self.awaits_part.set(true);
                 }
                 continue;

@@ -167,6 +167,8 @@ impl Database {
     pub fn upkeep(&self, checkpoint: u64) -> io::Result<Usage> {
         let _alone = self.shared.upkeeping.lock();
         self.shared.upkeep_due.store(false, Ordering::Relaxed);
+        // One that a settlement has undone is no way to the final state.
+        let checkpoint = self.final_base().map_or(checkpoint, |base| base.min(checkpoint));
         self.prune(checkpoint);
         // Each step runs even if one before it failed: on a full disk, the later ones make room.
         let steps = [

@@ -2,6 +2,7 @@
 
 mod ends;
 mod gaps;
+mod new_disks;
 mod stores;
 
 use std::net::TcpListener;

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::IntoResponse;
 use headwater_devnet::Signal;
 use headwater_files::{ExitKit, KIT_FILE};
+use headwater_format::Certificate;
 
 use super::*;
 
@@ -39,7 +40,7 @@ impl Pair {
 }
 
 /// Leaves an empty folder in the store's place, and returns what puts the store back.
-fn unmount(net: &Net) -> impl FnOnce() + use<> {
+pub(super) fn unmount(net: &Net) -> impl FnOnce() + use<> {
     let [store, away] = ["store", "away"].map(|name| net.folder(member(0)).join(name));
     fs::rename(&store, &away).and_then(|()| fs::create_dir(&store)).unwrap();
     move || fs::remove_dir_all(&store).and_then(|()| fs::rename(away, store)).unwrap()
@@ -95,7 +96,11 @@ async fn settled_before_the_log() -> (Pair, u64) {
     let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
     pair.outgrow_the_logs().await;
     pair.trade_until(|pair| pair.has_first(0, ".stored") && !pair.has_first(0, ".part")).await;
-    let net = &pair.net;
+    exit_on(&pair.net, &old);
+    (pair, old.number())
+}
+
+fn exit_on(net: &Net, old: &Certificate) {
     net.members().for_each(|(_, process)| process.kill());
     let kit = ExitKit {
         certificate: old.clone(),
@@ -105,7 +110,22 @@ async fn settled_before_the_log() -> (Pair, u64) {
     std::fs::write(at.join("old.json"), serde_json::to_vec(&kit).unwrap()).unwrap();
     let ledger = net.plan().ledger_url();
     run(&at, &format!("exit old.json --key head.key --fuel-key fuel.key --ledger {ledger} --yes"));
-    (pair, old.number())
+}
+
+#[tokio::test]
+async fn a_node_whose_old_history_has_expired_settles_before_its_log_and_then_needs_no_peer() {
+    let mut pair = Pair::start(|_| "[history]\nkeep_days = 1e-8\n".into()).await;
+    let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    pair.outgrow_the_logs().await;
+    pair.trade_until(|pair| !pair.has_first(0, ".part")).await;
+    exit_on(&pair.net, &old);
+    pair.net.member(member(1)).start().unwrap();
+    for _ in 0..2 {
+        pair.restart();
+        let status = pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled);
+        assert_eq!(status.await.saved, old.number());
+        pair.net.member(member(1)).kill();
+    }
 }
 
 #[tokio::test]
@@ -360,36 +380,4 @@ async fn a_new_key_is_taken_at_a_hangup_and_objects_are_deleted_one_by_one() {
     pair.trade_until(|pair| pair.has_first(0, ".part")).await;
     pair.until(has_first).await;
     pair.trade_until(|_| !has_first()).await;
-}
-
-/// No clock has a say: this disk gets round 1 only after its certificate, whenever it was started.
-#[tokio::test]
-async fn a_new_disk_that_gets_all_of_the_head_from_a_peer_adopts_only_a_marked_store() {
-    let mut pair = Pair::start(store_in).await;
-    let (data, stored) = (pair.net.data_folder(member(0)), stored_folder(&pair.net));
-    pair.until(|| stored.exists()).await;
-    pair.net.member(member(0)).kill();
-    drop(unmount(&pair.net));
-    fs::remove_dir_all(&data).unwrap();
-    for _ in 0..2 {
-        pair.restart();
-        pair.net.wait_until_all_saving().await.unwrap();
-        pair.assert_remembers(0).await;
-        pair.trade(300).await;
-        pair.wait_for_trouble("not the store").await;
-        assert_eq!((pair.left(), stored.exists()), (vec![], false));
-    }
-
-    let files = files_in(&data.join("history"), "");
-    let marker = files.iter().map(|it| name(it)).find(|it| it.starts_with("store-")).unwrap();
-    fs::create_dir_all(&stored).and_then(|()| fs::write(stored.join(marker), "")).unwrap();
-    pair.restart();
-    pair.trade_until(|pair| !pair.left().is_empty()).await;
-
-    // It now relies on that store, so another that merely is not empty will not do.
-    pair.net.member(member(0)).kill();
-    fs::remove_dir_all(&stored).and_then(|()| fs::create_dir(&stored)).unwrap();
-    fs::write(stored.join("manifest.json"), "").unwrap();
-    pair.restart();
-    pair.wait_for_trouble("not the store").await;
 }

@@ -10,7 +10,7 @@ use headwater_format::Manifest;
 
 use crate::app::{App, Routes, Shared};
 use crate::problem::{Problem, Result};
-use crate::{access::Grant, limited};
+use crate::{access::Grant, gauge, limited};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -31,12 +31,12 @@ async fn status(
 }
 
 pub async fn node_status(app: &App) -> Result<NodeStatus> {
-    let (disk, kept) = app.gauge.read().await;
+    let (disk, mut history) = app.gauge.read().await;
     let (member, version) = (app.status().await?, env!("CARGO_PKG_VERSION").into());
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
     let is_leaderless = member.group.as_ref().is_some_and(GroupStatus::is_leaderless);
-    let history = kept.beside(&member);
+    history.missing_snapshots = gauge::missing_snapshots(&app.backend.db, &member);
     Ok(NodeStatus {
         member,
         names: app.backend.names.clone(),

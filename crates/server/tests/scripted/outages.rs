@@ -13,7 +13,7 @@ use headwater_http::Scope;
 use headwater_ledger::testkit::TestHead;
 use headwater_ledger_net::LedgerClient;
 use headwater_server::Call;
-use headwater_store::{Disk, DiskFile, FakeDisk, StoreConfig};
+use headwater_store::{Disk, DiskFile, FakeDisk, Record, StoreConfig};
 
 use crate::rig::Rig;
 
@@ -55,20 +55,55 @@ async fn a_hung_disk_takes_one_thread_however_often_the_status_is_asked() {
     }
 }
 
+/// What the status says beside a member with that certified and that saved snapshot.
+async fn missing_snapshots(rig: &mut Rig, certified: u64, saved: u64) -> u64 {
+    let (client, mut status) = (rig.client(Scope::Read), new_member(&rig.head).status());
+    (status.certified, status.saved) = (Some(certified), saved);
+    let member = async {
+        let Some(Call::Request { reply, .. }) = rig.calls.recv().await else { panic!() };
+        let _ = reply.send(Reply::Status(status.into()));
+    };
+    tokio::join!(client.status(), member).0.unwrap().history.missing_snapshots
+}
+
 #[tokio::test]
 async fn history_is_not_called_whole_before_a_fetched_state_is_in_the_log() {
     let mut rig = Rig::start(|_| {}).await;
-    let client = rig.client(Scope::Read);
     for (logged, certified, missing) in [(0, 0, 0), (0, 40, 40), (1, 2, 0), (0, 7001, 7000)] {
         (0..logged).for_each(|_| rig.log_round(true));
-        let mut status = new_member(&rig.head).status();
-        status.certified = Some(certified);
-        let member = async {
-            let Some(Call::Request { reply, .. }) = rig.calls.recv().await else { panic!() };
-            let _ = reply.send(Reply::Status(status.into()));
-        };
-        let (status, ()) = tokio::join!(client.status(), member);
-        assert_eq!(status.unwrap().history.missing_snapshots, missing, "{certified}");
+        assert_eq!(missing_snapshots(&mut rig, certified, 0).await, missing, "{certified}");
+    }
+}
+
+#[tokio::test]
+async fn snapshots_that_a_settlement_has_undone_are_not_missing() {
+    let mut rig = Rig::start(|_| {}).await;
+    rig.log_round(true);
+    let last = rig.db.certificate(1).unwrap().unwrap();
+    rig.log.append(&[Record::Closing, Record::Settled(last)]).unwrap();
+    assert_eq!(missing_snapshots(&mut rig, 315, 1).await, 0);
+}
+
+#[tokio::test]
+async fn missing_snapshots_are_counted_rightly_while_the_disk_cannot_be_measured() {
+    for was_measured in [true, false] {
+        let hang = Arc::new(Hang { until: Mutex::new(mpsc::channel().1), calls: 0.into() });
+        let disk = Arc::new(Hanging(Arc::new(FakeDisk::new(1)), hang.clone()));
+        let (log, db, _) =
+            headwater_store::open(disk, HeadId([1; 32]), StoreConfig::default()).unwrap();
+        let mut rig = Rig::start_with(|_| {}, |backend| backend.db = db).await;
+        rig.log = log;
+        rig.log_round(true);
+        if was_measured {
+            assert_eq!(missing_snapshots(&mut rig, 1, 1).await, 0);
+            (2..=10).for_each(|_| _ = rig.head.certify());
+            rig.log.append(&[Record::Rebase(10)]).unwrap();
+            rig.log_round(true);
+        }
+        let (_end_the_hang, until) = mpsc::channel();
+        *hang.until.lock().unwrap() = until;
+        let (newest, missing) = if was_measured { (11, 9) } else { (1, 0) };
+        assert_eq!(missing_snapshots(&mut rig, newest, newest).await, missing);
     }
 }
 

@@ -29,6 +29,30 @@ impl Database {
         *self.history().saved.lock()
     }
 
+    /// The one that the head has settled on, once the log has been told.
+    pub fn final_snapshot(&self) -> Option<u64> {
+        self.shared.last.get().map(|last| last.number())
+    }
+
+    /// The checkpoint from which each start rebuilds the final state. 0 is the empty head.
+    pub(crate) fn final_base(&self) -> Option<u64> {
+        let last = self.final_snapshot()?;
+        let checkpoints = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+        Some(checkpoints.filter(|number| *number <= last).max().unwrap_or(0))
+    }
+
+    /// The first round that history must keep for that, as the log does not lead all the way.
+    pub(super) fn final_state_needs_from(&self) -> Option<u64> {
+        let (first, last) = (self.final_base()? + 1, self.final_snapshot()?);
+        let logged = self.certified_rounds();
+        (first <= last && !(logged.contains(&first) && logged.contains(&last))).then_some(first)
+    }
+
+    /// Call it before the log is dropped, so that history copies those rounds even if they had expired.
+    pub(crate) fn revive_final_rounds(&self) {
+        self.final_base().inspect(|base| self.history().holdings.lock().revive_from(base + 1));
+    }
+
     /// Makes a part end at the saved snapshot, if the head has settled or that part is overdue.
     /// False if it made none.
     pub fn end_part_if_due(&self, now_ms: u64) -> io::Result<bool> {

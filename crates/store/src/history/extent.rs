@@ -20,8 +20,15 @@ impl Database {
         let logged = self.certified_rounds();
         let holdings = self.history().holdings.lock();
         let last_gone = holdings.gone_before().saturating_sub(1);
+        let is_undone = self.final_snapshot().is_some_and(|last| last < last_gone);
         let has_turned_up = holdings.held().contains(&last_gone) || logged.contains(&last_gone);
-        holdings.expired_before().max(if has_turned_up { 1 } else { last_gone + 1 })
+        holdings.expired_before().max(if has_turned_up || is_undone { 1 } else { last_gone + 1 })
+    }
+
+    /// Whether a part has that round, if only in an object store that fails.
+    pub(crate) fn keeps(&self, number: u64) -> bool {
+        let holdings = self.history().holdings.lock();
+        number >= holdings.expired_before() && holdings.held().contains(&number)
     }
 
     /// Why history cannot give that round.
@@ -42,7 +49,8 @@ impl Database {
     /// clock alone is not enough, as half of the members can hold it back.
     ///
     /// One part that starts before the limit always stays. So every start finds the same limit
-    /// again, and a new disk is filled in only that far back.
+    /// again, and a new disk is filled in only that far back. What the final state is rebuilt from
+    /// stays too, and is filled in again if it had gone.
     pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
         let history = self.history();
         *history.keep_ms.lock() = Some(keep_ms);
@@ -63,7 +71,9 @@ impl Database {
         };
         let oldest_kept = old.iter().find(is_recent).filter(|_| !mutant("expire-by-header-time"));
         let oldest_kept = oldest_kept.or(old.last());
-        let Some(first) = oldest_kept.map(|part| part.rounds().start) else { return };
+        let needed = self.final_state_needs_from().unwrap_or(u64::MAX);
+        history.holdings.lock().revive_from(needed);
+        let Some(first) = oldest_kept.map(|part| needed.min(part.rounds().start)) else { return };
         history.holdings.lock().expire_before(first);
         old.into_iter()
             .filter(|it| it.rounds().end <= first)
@@ -102,10 +112,20 @@ impl Database {
         Some(format!("snapshots {start} to {} are lost, and nobody has sent them again", end - 1))
     }
 
-    pub fn history_status(&self, now_ms: u64) -> io::Result<HistoryStatus> {
-        let (history, kept) = (self.history(), self.history_from()..u64::MAX);
+    /// How many are still to be filled in. Like the next, it never waits for the disk.
+    pub fn missing_snapshots(&self) -> u64 {
+        let kept = self.history_from()..u64::MAX;
         let holes = self.holes().into_iter().map(|hole| intersection(&hole, &kept));
-        let missing_snapshots = holes.map(|hole| hole.end.saturating_sub(hole.start)).sum();
+        holes.map(|hole| hole.end.saturating_sub(hole.start)).sum()
+    }
+
+    /// The newest round in a part, or 0.
+    pub fn written_through(&self) -> u64 {
+        self.history().holdings.lock().held().last().map_or(0, |newest| newest.end - 1)
+    }
+
+    pub fn history_status(&self, now_ms: u64) -> io::Result<HistoryStatus> {
+        let (history, missing_snapshots) = (self.history(), self.missing_snapshots());
         let index_bytes: u64 = history.index().runs().iter().map(|run| run.bytes()).sum();
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
@@ -133,10 +153,7 @@ impl Database {
         let index_share = index_bytes as f64 / local_bytes.max(stored_bytes).max(1) as f64;
         let bytes_per_ms = part_rate * (part_share + index_share);
         let full_in_ms = room as f64 / bytes_per_ms;
-        let (written_through, oldest) = (
-            holdings.held().last().map_or(0, |newest| newest.end - 1),
-            holdings.parts_from(0).next(),
-        );
+        let oldest = holdings.parts_from(0).next();
         drop(holdings);
         // Under a limit, nothing goes until the oldest part's file is that old. History then settles
         // at what this rate writes in that time.
@@ -150,7 +167,7 @@ impl Database {
         let will_fill = full_in_ms.is_finite() && !is_bounded;
         Ok(HistoryStatus {
             since_ms,
-            written_through,
+            written_through: self.written_through(),
             missing_snapshots,
             bytes: local_bytes + index_bytes,
             stored_bytes: has_store.then_some(stored_bytes),

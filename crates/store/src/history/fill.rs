@@ -45,24 +45,25 @@ pub struct Filling {
 }
 
 impl Database {
-    /// With those that have expired.
+    /// With those that have expired, and without those that a settlement has undone.
     pub(crate) fn rounds_at_hand(&self) -> RangeSet<u64> {
         // In this order, a round that moves from the log to a part is seen in one of them.
         let logged = self.certified_rounds();
-        with(self.history().holdings.lock().at_hand(), logged)
+        let mut rounds = with(self.history().holdings.lock().at_hand(), logged);
+        self.final_snapshot().inspect(|last| rounds.remove(last + 1..u64::MAX));
+        rounds
     }
 
     /// The holes in history, oldest first. Each ends at a round that it has, or with the final one.
     pub fn holes(&self) -> Vec<Range<u64>> {
         let held = self.rounds_at_hand();
         let end = held.last().map_or(1, |newest| newest.end);
-        let end = self.shared.last.get().map_or(end, |last| end.max(last.number() + 1));
-        held.gaps(&(1..end)).collect()
+        held.gaps(&(1..self.final_snapshot().map_or(end, |last| last + 1))).collect()
     }
 
     /// The first round of the unbroken history that leads to the snapshot that the head settled on.
     pub fn final_history_from(&self) -> Option<u64> {
-        let last = self.shared.last.get()?.number();
+        let last = self.final_snapshot()?;
         self.held_history().into_iter().find(|it| it.contains(&last)).map(|it| it.start)
     }
 

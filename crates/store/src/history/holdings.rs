@@ -207,6 +207,10 @@ impl Holdings {
     pub fn expire_before(&mut self, round: u64) {
         self.expired_before = self.expired_before.max(round);
     }
+
+    pub fn revive_from(&mut self, round: u64) {
+        self.expired_before = self.expired_before.min(round);
+    }
 }
 
 pub fn intersection(a: &Range<u64>, b: &Range<u64>) -> Range<u64> {

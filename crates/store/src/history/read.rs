@@ -140,7 +140,11 @@ impl Database {
             return Ok(Source::Log(round));
         }
         // The log may also have been cut meanwhile, behind a new part.
-        from_part(true)?.map(Source::Part).ok_or_else(|| self.lack_of(number))
+        match from_part(true)? {
+            Some(block) => Ok(Source::Part(block)),
+            None if self.keeps(number) => Err(HistoryError::NotHereYet),
+            None => Err(self.lack_of(number)),
+        }
     }
 
     fn logged_round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {

@@ -42,6 +42,10 @@ impl Filed {
     pub fn open(data: &dyn Disk) -> io::Result<Self> {
         let disk = data.folder(FOLDER);
         let names = disk.list()?;
+        if !names.is_empty() {
+            // A killed process may have named a file. A disk that refuses this takes no append either.
+            let _ = disk.sync_directory();
+        }
         let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok()).map(u64::from);
         let files = Mutex::new(numbers.clone().map(|number| number..number + 1).collect());
         let index = Index::open(disk.clone(), &names)?;
@@ -249,6 +253,19 @@ mod tests {
             assert_has(&filed, 7);
             copy(&filed, 0..7);
             assert!(is_whole(&filed) && names(&disk, false).len() == 7);
+        }
+    }
+
+    #[test]
+    fn a_file_that_a_killed_process_named_is_relied_on_only_once_its_name_lasts() {
+        for (seed, writes) in (0..8).flat_map(|seed| (0..8).map(move |writes| (seed, writes))) {
+            let (disk, all) = (FakeDisk::new(seed), [skipped(0)]);
+            disk.fail_after_writes(writes);
+            let _ = Filed::open(&disk).and_then(|filed| filed.copy(&all));
+            disk.kill();
+            Filed::open(&disk).unwrap().copy(&all).unwrap();
+            disk.crash();
+            assert!(Filed::open(&disk).unwrap().get(&all[0].id).unwrap().is_some(), "{writes}");
         }
     }
 

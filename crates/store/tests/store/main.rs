@@ -16,5 +16,6 @@ mod object_store;
 mod other_files;
 mod payments;
 mod recycling;
+mod settled;
 mod stored_format;
 mod unreadable;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use headwater_format::{Answer, Chunk};
-use headwater_store::{Database, Disk, Filled, Offer, PartName, Record};
+use headwater_store::{Database, Disk, Filled, HistoryError, Offer, PartName, Record};
 
 use crate::head::Head;
 use crate::history::{NOT_HERE_YET, Past, files, fill, take_offer};
@@ -85,6 +85,32 @@ fn peers_stand_in_for_just_the_blocks_that_a_store_fails_to_give() {
     fill(&past.head.db, &own.db);
     assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
     assert_eq!((own.db.wanted_history(), own.db.take_downloads()), (None, vec![]));
+}
+
+#[test]
+fn an_outage_of_the_store_makes_nothing_below_a_gap_gone() {
+    let past = Past::new(Head::busy(), 200);
+    let own = past.head.copy();
+    let (mut bucket, (transfer, snapshot)) = (upload(&own.db), &past.paid[0]);
+    let lost = *bucket.keys().nth(1).unwrap();
+    bucket.remove(&lost);
+    assert!(!own.db.on_examined(lost, &[]).unwrap());
+    own.db.object_store_cannot_give(lost.rounds(), true);
+    own.db.pause_filling(lost.rounds().end, true).unwrap();
+    assert_eq!(own.db.history_from(), lost.rounds().end);
+    for _ in 0..2 {
+        let read = own.db.applied_round(*snapshot);
+        let offer = own.db.offer_history(1..snapshot + 1).unwrap();
+        assert_eq!(
+            (past.answer(&own.db, transfer), matches!(read, Err(HistoryError::NotHereYet)), offer),
+            (NOT_HERE_YET, true, Offer::Later)
+        );
+        download(&own.db, &Bucket::new());
+    }
+    assert_eq!(past.answer(&own.db, transfer), NOT_HERE_YET);
+    download(&own.db, &bucket);
+    assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
+    assert!(matches!(own.db.applied_round(lost.rounds().start), Err(HistoryError::Gone { .. })));
 }
 
 #[test]

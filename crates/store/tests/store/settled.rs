@@ -1,0 +1,87 @@
+//! History after the head has settled on an old snapshot.
+
+use headwater_format::Answer;
+use headwater_store::{Backlog, Horizon, Record};
+
+use crate::head::Head;
+use crate::history::{Past, fill};
+use crate::model::{certificate, saved};
+
+const KEEP_MS: u64 = 300;
+
+fn settle(head: &mut Head, past: &Past, snapshot: u64) {
+    let last = certificate(past.head.db.saved_header(snapshot).unwrap());
+    head.log.append(&[Record::Closing, Record::Settled(last)]).unwrap();
+}
+
+#[test]
+fn rounds_that_a_settlement_has_undone_are_no_hole() {
+    let past = Past::new(Head::busy(), 200);
+    let (mut own, (transfer, snapshot)) = (past.head.copy(), &past.paid[3]);
+    settle(&mut own, &past, *snapshot);
+    own.db.note_saved(Horizon { settled: true, ..saved(*snapshot) });
+    while own.db.end_part_if_due(0).unwrap() {}
+    own.db.pause_filling(own.db.rounds().start, true).unwrap();
+    assert_eq!((own.db.holes(), own.db.history_from()), (vec![], 1));
+    assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
+}
+
+#[test]
+fn history_does_not_start_after_the_final_snapshot() {
+    let past = Past::new(Head::busy(), 200);
+    let mut own = past.newcomer();
+    own.db.pause_filling(own.db.rounds().start, true).unwrap();
+    assert!(own.db.history_from() > 200);
+    settle(&mut own, &past, 50);
+    assert_eq!((own.db.history_from(), own.db.wanted_history()), (1, Some(1..51)));
+}
+
+#[test]
+fn history_that_the_final_state_needs_is_fetched_again_and_stays_in_spite_of_a_limit() {
+    let past = Past::new(Head::busy(), 600);
+    let mut own = past.head.copy();
+    own.db.expire_history(u64::MAX, KEEP_MS);
+    let last = own.db.history_from() + 5;
+    assert!(last > 100);
+    settle(&mut own, &past, last);
+    for _ in 0..2 {
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        fill(&past.head.db, &own.db);
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        assert_eq!(own.db.final_history_from(), Some(1));
+        let (transfer, snapshot) = &past.paid[0];
+        assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *snapshot });
+        own.restart();
+    }
+}
+
+#[test]
+fn history_still_expires_if_a_checkpoint_and_the_log_lead_to_the_final_state() {
+    let past = Past::new(Head::busy(), 600);
+    let mut own = past.head.copy();
+    let base = own.db.rounds().start;
+    own.db.begin_checkpoint(base, &[]).unwrap();
+    own.db.put_pieces(base, &[[1]]).unwrap();
+    own.db.finish_checkpoint(base).unwrap();
+    settle(&mut own, &past, 600);
+    own.db.expire_history(u64::MAX, KEEP_MS);
+    assert!(own.db.history_from() > 100 && own.db.holes().is_empty());
+}
+
+#[test]
+fn expired_rounds_that_led_to_the_final_state_outlast_the_log() {
+    for is_rebased in [true, false] {
+        let write = |head: &Head| while head.db.write_history().unwrap() != Backlog::None {};
+        let past = Past::with_pauses(Head::busy(), 600, write);
+        let mut own = past.head.copy();
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        assert!(own.db.history_from() > 100 && own.db.rounds().start == 1);
+        settle(&mut own, &past, 500);
+        match is_rebased {
+            true => own.log.append(&[Record::Rebase(500)]).unwrap(),
+            false => own.keep_up(),
+        }
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        assert!((1..=500).all(|number| own.db.applied_round(number).is_ok()), "{is_rebased}");
+    }
+}
