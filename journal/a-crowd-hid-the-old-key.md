@@ -21,6 +21,7 @@ So does a look-up or cancellation that names no account, as `cancelled` might be
 
 **What is left.** Another journal's key can be swept to a running wallet's unused account, behind a crowd. Its id is paid again if the resend names another account.
 The wallet sees just what it would of 65 strangers, so ending this would let them halt it at any time. It is a known issue.
+Only the history of the last address tells the two apart, and strangers can add addresses for a unit each. So a fix must read them all while every account waits, which is that halt again.
 
 **Cost.** For 65 units, strangers can make a new account need `no_other_former`. A new journal, or one with a gap, then takes no id in any account until that is set.
 

@@ -42,3 +42,5 @@ After the next change of key it did not believe a cancellation that another wall
 **Test.** `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone`.
 
 **Still open.** That journal writes no cancellation at A, as one with all of history might not believe it. `a_cancellation_ends_although_the_sweep_back_is_gone` is expected to fail.
+It sees just what it would if A had never been swept back, so this is the stop under **Cost** above. There, a later journal cannot tell the owner's verdict at A from a thief's.
+To end the id, a wallet must either tell an ending that the next key may pay against, or believe thieves. Staying `pending` breaks neither.

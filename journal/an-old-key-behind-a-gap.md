@@ -16,5 +16,7 @@
 
 **Tests.** `tests/processes/wallet/late_keys.rs`, with the known issue.
 
-**Left to try.** Only an unspent entry outlasts history. `sweep` could pay one unit to an address that no key spends, derived from the old key's secret so that no stranger can forge the sign.
+**A sign that outlasts history.** Only an unspent entry outlasts history. `sweep` could pay one unit to an address that no key spends, derived from the old key's secret so that no stranger can forge the sign.
 It was not built. It burns a unit, a limited token cannot list that address, a sweep back cannot take the sign away, and earlier sweeps have none.
+Nor can a sweep that the owner key signs, as for a lost key, derive it. An address that needs no secret would let any stranger stop a wallet with a gap, for good, and a sign that can be spent, the thief would spend.
+With no sign, the wallet sees just what it would if its key were still good, where it must serve its feed.

@@ -43,6 +43,8 @@ pub(crate) struct Notes {
     /// Those of them that were swept to an account that was in use already, with a journal that lacked
     /// nothing. Each has how late its history reaches that is gone, which counts only once it is listed.
     pub latecomers: BTreeMap<Address, Option<u64>>,
+    /// For each account that a standby has followed while a service paid: from which snapshot on.
+    pub followed: BTreeMap<Address, u64>,
     /// The accounts that were added to a journal in use, each with how far that had read.
     pub added: BTreeMap<Address, u64>,
     /// For an address that was replaced: each snapshot with a sweep back to it.
@@ -66,6 +68,10 @@ pub(crate) struct Reuse {
     /// The last snapshot in which it may have spent before that sweep away.
     pub last_spend: u64,
     pub handover: Option<Handover>,
+    /// Verdicts from that time are kept apart, until the sender is listed.
+    pub has_doubted_verdicts: bool,
+    /// A wallet service has left a memo in that time.
+    pub is_served: bool,
 }
 
 /// What the transfers of that sweep have taken along.
@@ -211,6 +217,7 @@ impl Memory {
     pub(crate) fn rewind(&mut self) {
         self.bookmarks.values_mut().for_each(Bookmark::rewind);
         self.notes.skimmed.clear();
+        self.notes.followed.clear();
         for lineage in self.lineages.values_mut() {
             (lineage.was_swept, lineage.lenders, lineage.tally) = Default::default();
         }

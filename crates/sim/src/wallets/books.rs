@@ -148,6 +148,7 @@ impl Books {
                 });
                 // A verdict whose sweep is gone passes for a service's. No real command writes one.
                 let is_due = is_due || (is_command && head.shows_a_verdict_first(**address));
+                let is_due = is_due || head.has_verdict_after_sweep_back(**address, IdHash::of(id));
                 require!(W3, is_due, "{id} is refused for an address that has not ended it");
                 paths.reach("wallet: an id is refused for an unlisted address");
                 return Ok(());

@@ -7,7 +7,7 @@ use headwater_format::{
     Address, Answer, Entry, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, Venue,
     check_shape, check_spend, hash_of,
 };
-use headwater_wallet_engine::{Basis, Coin, Item, ItemKind, Memo, Page};
+use headwater_wallet_engine::{Basis, Coin, IdHash, Item, ItemKind, Memo, Page};
 
 #[derive(Default)]
 pub struct Head {
@@ -161,6 +161,21 @@ impl Head {
         let mut early = kept.take_while(|it| !matches!(it, Memo::Sweep { .. }));
         self.gone_through > 0
             && early.any(|it| matches!(it, Memo::Cancelled(_) | Memo::TooLittle(_)))
+    }
+
+    /// Whether `sender` has swept to an address that was swept away, which then ended the id unpaid.
+    pub fn has_verdict_after_sweep_back(&self, sender: Address, id: IdHash) -> bool {
+        let verdicts = [Memo::Cancelled(id), Memo::TooLittle(id), Memo::Stopped(id)];
+        self.feeds.iter().any(|(&address, feed)| {
+            let is_back =
+                |it: &&Item| matches!(it.kind, ItemKind::MovedIn(_, from) if from == sender);
+            feed.iter().filter(is_back).any(|back| {
+                let moves =
+                    |after| self.memos_after(address, after).filter(|it| *it == Memo::Moved);
+                moves(0).count() > moves(back.snapshot).count()
+                    && self.memos_after(address, back.snapshot - 1).any(|it| verdicts.contains(&it))
+            })
+        })
     }
 
     /// How many entries have come with the memo of a change of key.

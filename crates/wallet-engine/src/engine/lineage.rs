@@ -103,6 +103,10 @@ impl<R: Rows> Engine<R> {
         index >= self.signers.len()
     }
 
+    pub(super) fn is_listed(&self, address: Address) -> bool {
+        self.accounts.iter().any(|it| it.address == address && it.is_listed)
+    }
+
     pub(super) fn heir_of(&self, address: Address) -> Option<usize> {
         self.accounts.iter().find(|it| it.address == address).map(|it| it.heir)
     }
@@ -150,8 +154,7 @@ impl<R: Rows> Engine<R> {
             lineage.lenders.remove(at);
         }
         lineage.was_swept |= matches!(memo, Some(Memo::Sweep { .. }));
-        lineage.is_served |= match memo {
-            _ if may_be_a_thief => false,
+        let is_served = match memo {
             Some(Memo::Sweep { is_service, .. }) => is_service,
             // Every command sweeps first. A service of 0.4.0 never did, and one of 0.5.0 only once.
             Some(Memo::Paid(_) | Memo::Cancelled(_) | Memo::TooLittle(_)) => !lineage.was_swept,
@@ -159,6 +162,7 @@ impl<R: Rows> Engine<R> {
             Some(Memo::Earmarked { .. }) => !lineage.was_swept && !has_gap,
             _ => repaid.is_some(),
         };
+        lineage.is_served |= is_served && !may_be_a_thief;
         if let Some(to) = moved_to.filter(|_| is_to_own || lineage.moved_to.len() < MAX_FORMERS) {
             if lineage.moved_to.is_empty() {
                 lineage.tally.note_move();
@@ -166,6 +170,7 @@ impl<R: Rows> Engine<R> {
             let since = lineage.moved_to.entry(to).or_insert(spend.snapshot);
             *since = spend.snapshot.min(*since);
         }
+        self.reuses_at(spend).for_each(|it| it.is_served |= is_served);
     }
 
     /// Not where they will not be believed.
@@ -214,8 +219,7 @@ impl<R: Rows> Engine<R> {
     /// A sweep from a signer's address to one that the wallet does not list, as far as it has read.
     pub fn move_of(&self, signer: usize) -> Option<Move> {
         let from = self.signers[signer].address;
-        let is_listed = |to| self.accounts.iter().any(|it| it.address == to && it.is_listed);
-        let to = *self.memory.lineages[&from].moved_to.keys().find(|to| !is_listed(**to))?;
+        let to = *self.memory.lineages[&from].moved_to.keys().find(|to| !self.is_listed(**to))?;
         Some(Move { from, to })
     }
 
@@ -233,7 +237,9 @@ impl<R: Rows> Engine<R> {
         if self.role != Role::Command {
             return moved;
         }
-        let served = self.accounts.iter().find(|account| lineage(account).is_served);
+        let is_served =
+            |it: &&Account| lineage(it).is_served || self.was_served_in_reuse(it.address);
+        let served = self.accounts.iter().find(is_served);
         let served = served.filter(|_| !mutant("wallet-command-pays-for-a-service")).map(|it| {
             if it.is_listed { Refusal::Served } else { Refusal::Unlisted(it.address.into()) }
         });

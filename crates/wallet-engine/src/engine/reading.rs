@@ -121,6 +121,11 @@ impl<R: Rows> Engine<R> {
             .then(|| listed.map(|it| (it.address, first(&it.address))).collect())
     }
 
+    pub(super) fn note_ending(&mut self, address: Address, snapshot: u64) {
+        let first = self.memory.notes.first_endings.entry(address).or_insert(snapshot);
+        *first = snapshot.min(*first);
+    }
+
     fn listed_through(&self) -> Option<u64> {
         let last = if matches!(self.phase, Phase::Ended) { u64::MAX } else { self.read_through() };
         self.recheck.is_none().then_some(last)
@@ -202,6 +207,7 @@ impl<R: Rows> Engine<R> {
         if page.is_last || mutant("wallet-reads-one-page") {
             feed.read = read;
             self.rest(index, read);
+            self.note_following(index, page.through);
         } else if is_stuck {
             feed.not_before_ms = self.now_ms + STUCK_PAUSE_MS;
         } else {
@@ -272,8 +278,7 @@ impl<R: Rows> Engine<R> {
             ended.extend(self.doubted_payment(spend));
         }
         if !ended.is_empty() {
-            let first = self.memory.notes.first_endings.entry(spend.from).or_insert(u64::MAX);
-            *first = spend.snapshot.min(*first);
+            self.note_ending(spend.from, spend.snapshot);
         }
         for (key, record) in ended {
             if self.believes(index, key, &record)? {
@@ -287,9 +292,8 @@ impl<R: Rows> Engine<R> {
                 } else if !(is_own || (is_stop && mutant("wallet-ignores-stops"))) {
                     self.end(key, record, false)?;
                 }
-            } else if !record.is_paid() && self.memory.gone_until_ms.is_some() {
-                // Kept apart, for `repeat_doubted_verdict`.
-                self.cache.add_unlisted(key, spend.from, record)?;
+            } else if !record.is_paid() {
+                self.doubt_verdict(spend, key, record)?;
             }
         }
         self.note_lineage(index, spend);

@@ -1,5 +1,7 @@
 //! An address that was swept away counts as a thief's, except while a sweep back has put it into use.
 
+use std::io;
+
 use headwater_format::Address;
 
 use super::Engine;
@@ -38,9 +40,76 @@ impl<R: Rows> Engine<R> {
     /// The address's last reuse that began by `snapshot`. Only a listed address can put a replaced one
     /// back into use, or its thief could.
     fn last_reuse(&self, address: Address, snapshot: u64) -> Option<Reuse> {
-        let is_listed = |from| self.accounts.iter().any(|it| it.address == from && it.is_listed);
         let reuses = self.memory.notes.reuses.get(&address)?.range(..=snapshot);
-        reuses.map(|it| *it.1).rfind(|it| is_listed(it.sender))
+        reuses.map(|it| *it.1).rfind(|it| self.is_listed(it.sender))
+    }
+
+    /// Whoever began them.
+    pub(super) fn reuses_at(&mut self, spend: Spend) -> impl Iterator<Item = &mut Reuse> {
+        let reuses = self.memory.notes.reuses.get_mut(&spend.from).into_iter();
+        let begun = reuses.flat_map(move |it| it.range_mut(..=spend.snapshot)).map(|it| it.1);
+        begun.filter(move |it| it.end.is_none_or(|end| end > spend.snapshot))
+    }
+
+    fn reuses_of(&self, address: Address) -> impl Iterator<Item = &Reuse> {
+        self.memory.notes.reuses.get(&address).into_iter().flat_map(|it| it.values())
+    }
+
+    pub(super) fn was_served_in_reuse(&self, address: Address) -> bool {
+        self.reuses_of(address).any(|it| it.is_served && self.is_listed(it.sender))
+    }
+
+    /// For a verdict that is not believed. It is kept apart if a sweep back may yet make it true: one
+    /// whose sender the user has only forgotten to list, or one in history that is gone.
+    pub(super) fn doubt_verdict(
+        &mut self,
+        spend: Spend,
+        key: IdHash,
+        record: Record,
+    ) -> io::Result<()> {
+        let mut senders: Vec<_> = self.reuses_at(spend).map(|it| it.sender).collect();
+        senders.retain(|it| !self.is_listed(*it));
+        if senders.is_empty() && self.memory.gone_until_ms.is_none() {
+            return Ok(());
+        }
+        self.reuses_at(spend)
+            .for_each(|it| it.has_doubted_verdicts |= senders.contains(&it.sender));
+        senders.into_iter().for_each(|sender| self.note_ending(sender, spend.snapshot));
+        self.cache.add_unlisted(key, spend.from, record)?;
+        if self.open.get(&key).is_some_and(|open| open.flight.is_none())
+            && let Some(why) = self.reuse_doubt(key)?
+        {
+            self.hold(key, why);
+        }
+        Ok(())
+    }
+
+    /// Names the sender that must be listed or disowned, before an id with such a verdict can go on.
+    pub(super) fn reuse_doubt(&self, key: IdHash) -> io::Result<Option<Refusal>> {
+        for account in &self.accounts {
+            let Signer { strangers, has_no_other_former, .. } = &self.signers[account.heir];
+            let is_open = |it: &&Reuse| {
+                it.has_doubted_verdicts && !has_no_other_former && !strangers.contains(&it.sender)
+            };
+            if let Some(reuse) = self.reuses_of(account.address).find(is_open)
+                && self.cache.unlisted_record(key, account.address)?.is_some()
+            {
+                return Ok(Some(Refusal::Unlisted(reuse.sender.into())));
+            }
+        }
+        Ok(None)
+    }
+
+    /// True, once, if verdicts were kept apart for a sender that is listed now.
+    pub(super) fn end_doubts_of_reuse(&mut self, address: Address) -> bool {
+        let doubted = self.reuses_of(address).filter(|it| it.has_doubted_verdicts);
+        let listed: Vec<_> = doubted.map(|it| it.sender).filter(|it| self.is_listed(*it)).collect();
+        for reuse in
+            self.memory.notes.reuses.get_mut(&address).into_iter().flat_map(|it| it.values_mut())
+        {
+            reuse.has_doubted_verdicts &= !listed.contains(&reuse.sender);
+        }
+        !listed.is_empty()
     }
 
     /// Whoever sent it, as that address may be listed later.
@@ -51,7 +120,10 @@ impl<R: Rows> Engine<R> {
             let reuses = self.memory.notes.reuses.entry(address).or_default();
             let is_open = reuses.values().any(|it| it.sender == sender && it.end.is_none());
             if reuses.len() < MAX_FORMERS && !is_open {
-                let reuse = Reuse { sender, end: None, last_spend: snapshot, handover: None };
+                let (end, handover, has_doubted_verdicts, is_served) = Default::default();
+                let last_spend = snapshot;
+                let reuse =
+                    Reuse { sender, end, last_spend, handover, has_doubted_verdicts, is_served };
                 reuses.entry(snapshot).or_insert(reuse);
             }
         }

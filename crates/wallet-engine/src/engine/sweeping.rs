@@ -153,6 +153,15 @@ impl<R: Rows> Engine<R> {
         self.attempts.newest_sweep = self.attempts.newest_sweep.max(Some((snapshot, wallet)));
     }
 
+    /// For a feed that is read to its end. A standby has no sweep to show since when it uses an account.
+    pub(super) fn note_following(&mut self, index: usize, through: u64) {
+        if matches!(self.phase, Phase::StandingBy { .. })
+            && self.attempts.newest_sweep.is_some_and(|(snapshot, _)| snapshot <= through)
+        {
+            self.memory.notes.followed.entry(self.accounts[index].address).or_insert(through);
+        }
+    }
+
     /// Two that sweep at once can each see the other's sweep, and give way. The last to sweep then
     /// goes on. One with a partner asks that.
     fn has_given_way_in_vain(&self) -> bool {

@@ -53,8 +53,10 @@ impl<R: Rows> Engine<R> {
             return;
         }
         let is_known = self.heir_of(from).is_some();
+        let followed = self.memory.notes.followed.get(&to).copied().unwrap_or(0);
+        let in_use_at = [self.bookmark(to).known_through, followed];
         let was_in_use =
-            !self.is_former(index) && (1..snapshot).contains(&self.bookmark(to).known_through);
+            !self.is_former(index) && in_use_at.iter().any(|it| (1..snapshot).contains(it));
         let is_late = (was_in_use && self.memory.gone_until_ms.is_none())
             || self.memory.notes.latecomers.contains_key(&to);
         let swept_in = self.memory.notes.swept_in.entry(to).or_default();
@@ -87,6 +89,9 @@ impl<R: Rows> Engine<R> {
                 return Ok(Some(Refusal::Unlisted((*address).into())));
             }
         }
+        if let Some(why) = self.reuse_doubt(key)? {
+            return Ok(Some(why));
+        }
         let heir = from.and_then(|from| self.heir_of(from));
         let crowded = self.paying_accounts().iter().find(|it| match it.crowd {
             Some(Crowd::Late) => heir.is_none_or(|heir| it.heir == heir),
@@ -107,13 +112,17 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// Makes an address's endings the account's, once the user has listed it. Its history may be gone by now.
+    /// Makes an address's endings the account's, once the user has listed it, or the sender of a sweep
+    /// back to it. Its history may be gone by now.
     pub(super) fn take_over_listed_endings(&mut self) -> io::Result<()> {
         for index in 0..self.accounts.len() {
             let Account { address, is_listed, .. } = self.accounts[index];
-            if is_listed && self.memory.notes.unlisted.remove(&address) {
+            let is_newly_listed = is_listed && self.memory.notes.unlisted.remove(&address);
+            if is_newly_listed {
                 let gone_until_ms = self.memory.notes.latecomers.remove(&address).flatten();
                 gone_until_ms.into_iter().for_each(|until_ms| self.note_gap(until_ms));
+            }
+            if (is_listed && self.end_doubts_of_reuse(address)) || is_newly_listed {
                 for (key, record) in self.cache.unlisted_records(address)? {
                     if self.believes(index, key, &record)? {
                         self.end(key, record, false)?;

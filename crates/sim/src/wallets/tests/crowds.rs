@@ -100,6 +100,52 @@ fn strangers_stop_no_account_that_has_spent() -> Verdict {
     Ok(())
 }
 
+/// It has followed a partner that paid, and has died.
+fn standby_with_an_unused_account() -> Verdict<World> {
+    let mut world = World::with_balances([1000, 0])?;
+    world.start(COMMAND, Role::Service);
+    world.start(SERVICE, Role::Standby);
+    world.wait(2)?;
+    world.wallets[COMMAND].engine = None;
+    Ok(world)
+}
+
+fn takes_over_and_pays(mut world: World) -> Verdict<bool> {
+    world.wait(5)?;
+    world.start(SERVICE, Role::Service);
+    world.wait(5)?;
+    let is_taken = world.order("rent", MAIN, 7)?.is_ok();
+    world.wait(2)?;
+    Ok(is_taken && world.balances()[MAIN] == 993)
+}
+
+#[test]
+fn a_crowd_at_an_unused_account_stops_no_other_at_a_standby() -> Verdict {
+    let mut world = standby_with_an_unused_account()?;
+    world.sweep_in_strangers(MAX_FORMERS + 1)?;
+    assert!(takes_over_and_pays(world)?);
+    Ok(())
+}
+
+#[test]
+fn a_stranger_whose_history_is_gone_puts_no_id_in_doubt_at_a_standby() -> Verdict {
+    let mut world = standby_with_an_unused_account()?;
+    world.forget_all();
+    world.sweep_in_strangers(1)?;
+    assert!(takes_over_and_pays(world)?);
+    Ok(())
+}
+
+#[test]
+fn a_crowd_that_came_before_a_standby_stops_all_its_accounts() -> Verdict {
+    let mut world = standby_with_an_unused_account()?;
+    world.sweep_in_strangers(MAX_FORMERS + 1)?;
+    world.replace_journal(SERVICE, Disk::default());
+    world.start(SERVICE, Role::Standby);
+    assert!(!takes_over_and_pays(world)?);
+    Ok(())
+}
+
 #[test]
 fn an_id_that_a_crowd_hides_is_not_paid_from_another_account() -> Verdict {
     let mut world = overtaken()?;

@@ -131,7 +131,7 @@ impl World {
     }
 
     /// Opens an order that is newer than all history that is gone. Gives it, and its cancellation.
-    fn open_rent(&mut self) -> [Request; 2] {
+    pub(super) fn open_rent(&mut self) -> [Request; 2] {
         let payee = account(&self.owner, 9).address;
         let output = Output { reference: "rent".into(), ..Output::new(5, payee) };
         let order = Order { from: self.books.origin(self.signers[SIDE].address), output };
@@ -144,7 +144,7 @@ impl World {
         })
     }
 
-    fn ends(&mut self, wallet: usize, request: Request) -> Verdict<bool> {
+    pub(super) fn ends(&mut self, wallet: usize, request: Request) -> Verdict<bool> {
         assert!(self.request(wallet, request.clone())?.expect("it runs").is_ok());
         self.wait(60)?;
         Ok(has_ended(self.request(wallet, request)?.expect("it runs")))
@@ -189,6 +189,68 @@ fn a_journal_that_was_stopped_over_a_sweep_back_reads_it_later() -> Verdict {
 #[test]
 fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() -> Verdict {
     resend_what_was_cancelled_after_a_sweep_back(true)
+}
+
+/// An id is cancelled at a reused address. The service reads that under a third key, while it does not list
+/// the sweep back's sender. Gives the order, and both former keys.
+fn cancelled_after_an_unlisted_sweep_back(world: &mut World) -> Verdict<(Request, [Signer; 2])> {
+    world.move_side_to(2)?;
+    let second = world.move_side_to(SIDE)?;
+    world.serve_side_anew(&[&second])?;
+    world.stop_service();
+    world.serve_side_on(COMMAND, &[&second])?;
+    let [order, cancellation] = world.open_rent();
+    assert!(world.ends(COMMAND, cancellation)?);
+    world.wallets[COMMAND].engine = None;
+    let first = world.move_side_to(3)?;
+    world.serve_side_on(SERVICE, &[&first])?;
+    Ok((order, [first, second]))
+}
+
+#[test]
+fn a_cancelled_id_waits_until_the_sender_of_a_sweep_back_is_listed_and_then_stays_cancelled()
+-> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    let (order, [first, second]) = cancelled_after_an_unlisted_sweep_back(&mut world)?;
+    let doubt = Refusal::Unlisted(second.address.into());
+    assert_eq!(world.request(SERVICE, order.clone())?, Some(Err(doubt)));
+    world.forget_all();
+    world.serve_side_on(SERVICE, &[&first, &second])?;
+    assert!(has_ended(world.request(SERVICE, order)?.expect("it runs")));
+    assert_eq!(world.balances()[SIDE], 100);
+    Ok(())
+}
+
+#[test]
+fn a_verdict_after_a_strangers_sweep_back_holds_no_id_once_he_is_disowned() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    let (order, [first, second]) = cancelled_after_an_unlisted_sweep_back(&mut world)?;
+    let (formers, strangers) = (Some(vec![first.address]), vec![second.address]);
+    let side = Signer { formers, strangers, ..world.signers[SIDE].clone() };
+    world.start_with(SERVICE, Role::Service, vec![side]);
+    world.wait(5)?;
+    let look = Request { action: Action::Look, ..order };
+    assert_eq!(world.request(SERVICE, look)?, Some(Err(Refusal::NotFound)));
+    Ok(())
+}
+
+#[test]
+fn a_command_sees_the_service_of_a_reused_address_whose_sweep_back_is_listed_late() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let (second, third) = (world.move_side_to(3)?, world.move_side_to(SIDE)?);
+    world.serve_side_anew(&[&second, &third])?;
+    world.stop_service();
+    let first = world.move_side_to(4)?;
+    for formers in [&[&first, &second][..], &[&first, &second, &third]] {
+        let formers = Some(formers.iter().map(|it| it.address).collect());
+        let side = Signer { formers, ..world.signers[SIDE].clone() };
+        world.start_with(COMMAND, Role::Command, vec![side]);
+        world.wait(5)?;
+    }
+    let [order, _] = world.open_rent();
+    assert_eq!(world.request(COMMAND, order)?, Some(Err(Refusal::Served)));
+    Ok(())
 }
 
 /// What becomes of two payments to a reused address, if its sweep does not hand both over.
