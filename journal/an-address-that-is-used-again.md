@@ -39,7 +39,9 @@ After the next change of key it did not believe a cancellation that another wall
 
 **Cost.** Where a journal has a gap, a thief with a former key can have an id that he guesses end unpaid. A look-up finds no such id until it is sent again.
 
-**Test.** `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone`.
+A model tester then undid that change of key too, on real processes, and the id was paid: such verdicts were looked for only at former addresses. Now they are at every listed one.
+
+**Tests.** `a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone` and `a_cancelled_id_is_not_paid_although_its_address_is_the_present_one_again`.
 
 **Still open.** That journal writes no cancellation at A, as one with all of history might not believe it. `a_cancellation_ends_although_the_sweep_back_is_gone` is expected to fail.
 It sees just what it would if A had never been swept back, so this is the stop under **Cost** above. There, a later journal cannot tell the owner's verdict at A from a thief's.

@@ -199,8 +199,9 @@ impl<R: Rows> Engine<R> {
         if self.memory.gone_until_ms.is_none() {
             return Ok(());
         }
-        for former in self.accounts[self.signers.len()..].iter().filter(|it| it.is_listed) {
-            let doubted = self.cache.unlisted_record(key, former.address)?;
+        // That address may be the present one again.
+        for account in self.accounts.iter().filter(|it| it.is_listed) {
+            let doubted = self.cache.unlisted_record(key, account.address)?;
             if let Some(Ending::Unpaid(why)) = doubted.map(|it| it.ending) {
                 self.open.entry(key).and_modify(|open| open.task.verdict = Some(why));
             }

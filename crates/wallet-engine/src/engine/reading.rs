@@ -296,7 +296,11 @@ impl<R: Rows> Engine<R> {
                 self.doubt_verdict(spend, key, record)?;
             }
         }
+        let was_idle = self.is_idle_former(index);
         self.note_lineage(index, spend);
+        if was_idle {
+            self.take_in_unlisted();
+        }
         if let Some(Memo::Sweep { wallet, is_service: true }) = spend.memo()
             && !self.is_former(index)
         {

@@ -21,16 +21,21 @@ impl<R: Rows> Engine<R> {
             if self.signers[heir].has_no_other_former {
                 continue;
             }
-            let mut crowd = self.memory.notes.crowded.get(&address).copied();
+            let is_idle = self.is_idle_former(index);
+            let crowd = self.memory.notes.crowded.get(&address).copied();
+            let mut crowd = crowd.filter(|it| !is_idle || *it == Crowd::Early);
             let swept_in = self.memory.notes.swept_in.get(&address).cloned().unwrap_or_default();
             for from in &swept_in | &self.lineage(address).formers {
                 if self.heir_of(from).is_some() || self.signers[heir].strangers.contains(&from) {
                     continue;
                 }
+                let is_late = self.memory.notes.latecomers.contains_key(&from);
+                if is_idle && is_late && !self.memory.notes.unlisted.contains(&from) {
+                    continue;
+                }
                 // A stranger's own formers must not take the place of the account's.
                 let unlisted = self.accounts.iter().filter(|it| it.heir == heir && !it.is_listed);
                 if self.is_former(index) && unlisted.count() >= MAX_FORMERS {
-                    let is_late = self.memory.notes.latecomers.contains_key(&from);
                     crowd = crowd.max(Some(if is_late { Crowd::Late } else { Crowd::Early }));
                 } else {
                     self.add_account(from, heir, false);
@@ -46,6 +51,20 @@ impl<R: Rows> Engine<R> {
         is_news
     }
 
+    /// A listed former address that has not spent, of an account that has. It may stay so for good, as in
+    /// the next head. So late sweeps to it count only once it spends, which no stranger can make it do.
+    pub(super) fn is_idle_former(&self, index: usize) -> bool {
+        let Account { address, heir, is_listed, .. } = self.accounts[index];
+        let has_spent = |address| self.memory.lineages[&address].has_spent;
+        is_listed && !has_spent(address) && has_spent(self.signers[heir].address)
+    }
+
+    pub(super) fn take_in_unlisted(&mut self) {
+        if self.add_unlisted() && self.has_swept() {
+            self.start_again();
+        }
+    }
+
     /// It counts only for an address that is still new, or strangers could block ids at any time.
     pub(super) fn on_moved_in(&mut self, index: usize, from: Address, snapshot: u64) {
         let to = self.accounts[index].address;
@@ -53,11 +72,13 @@ impl<R: Rows> Engine<R> {
             return;
         }
         let is_known = self.heir_of(from).is_some();
-        let followed = self.memory.notes.followed.get(&to).copied().unwrap_or(0);
-        let in_use_at = [self.bookmark(to).known_through, followed];
+        let present = self.present(to);
+        let followed = self.memory.notes.followed.get(&present).copied().unwrap_or(0);
+        let in_use_at = [self.bookmark(present).known_through, followed];
         let was_in_use =
-            !self.is_former(index) && in_use_at.iter().any(|it| (1..snapshot).contains(it));
-        let is_late = (was_in_use && self.memory.gone_until_ms.is_none())
+            self.accounts[index].is_listed && in_use_at.iter().any(|it| (1..snapshot).contains(it));
+        let is_late = (was_in_use
+            && (self.memory.gone_until_ms.is_none() || self.is_idle_former(index)))
             || self.memory.notes.latecomers.contains_key(&to);
         let swept_in = self.memory.notes.swept_in.entry(to).or_default();
         let is_noted = if is_known || swept_in.len() < MAX_FORMERS {
@@ -72,8 +93,8 @@ impl<R: Rows> Engine<R> {
             self.memory.notes.crowded.extend(is_new.then_some((to, crowd)));
             is_new
         };
-        if is_noted && self.add_unlisted() && self.has_swept() {
-            self.start_again();
+        if is_noted {
+            self.take_in_unlisted();
         }
         self.memory.lineages.entry(from).and_modify(|it| it.tally.was_moved = true);
     }

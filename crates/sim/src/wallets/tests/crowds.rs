@@ -100,6 +100,55 @@ fn strangers_stop_no_account_that_has_spent() -> Verdict {
     Ok(())
 }
 
+/// The side account lists a former address that has never spent. `meanwhile` has that as the side
+/// account's address, while the service runs.
+fn sweep_to_an_idle_former(
+    world: &mut World,
+    meanwhile: impl FnOnce(&mut World) -> Verdict,
+) -> Verdict<Signer> {
+    let (idle, mut signers) = (account(&world.owner, 2), world.signers.clone());
+    signers[SIDE].formers = Some(vec![idle.address]);
+    world.start_with(SERVICE, Role::Service, signers.clone());
+    world.wait(5)?;
+    let side = std::mem::replace(&mut world.signers[SIDE], idle);
+    meanwhile(world)?;
+    let idle = std::mem::replace(&mut world.signers[SIDE], side);
+    world.wait(5)?;
+    world.start_with(SERVICE, Role::Service, signers);
+    world.wait(5).map(|()| idle)
+}
+
+#[test]
+fn strangers_stop_no_account_through_a_former_address_that_has_never_spent() -> Verdict {
+    for (count, is_gone) in [(1, true), (MAX_FORMERS + 1, false)] {
+        let mut world = World::with_balances([1000, 1000])?;
+        sweep_to_an_idle_former(&mut world, |world| {
+            if is_gone {
+                world.forget_all();
+            }
+            world.sweep_in_strangers(count)
+        })?;
+        assert!(world.order("rent", MAIN, 7)?.is_ok() && world.order("water", SIDE, 7)?.is_ok());
+        world.wait(2)?;
+        assert_eq!(world.balances(), [993, 993]);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_former_address_that_is_swept_after_all_brings_in_the_ids_of_its_own() -> Verdict {
+    let mut world = paid_by_command()?;
+    let forgotten = world.replace_side_key(3);
+    world.fund(SIDE, 100)?;
+    let idle = sweep_to_an_idle_former(&mut world, |world| world.sweep_to_side(&forgotten))?;
+    world.sweep_to_side(&idle)?;
+    world.wait(5)?;
+    let before = world.balances();
+    world.order_rent(SERVICE, SIDE)?;
+    assert_eq!(world.balances(), before);
+    Ok(())
+}
+
 /// It has followed a partner that paid, and has died.
 fn standby_with_an_unused_account() -> Verdict<World> {
     let mut world = World::with_balances([1000, 0])?;

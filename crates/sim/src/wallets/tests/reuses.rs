@@ -163,7 +163,7 @@ fn cancels_after_a_sweep_back(is_gone: bool) -> Verdict<bool> {
 }
 
 /// Another wallet cancels an id, whose memo stays in history. The service gets it under a third key.
-fn resend_what_was_cancelled_after_a_sweep_back(is_gone: bool) -> Verdict {
+fn resend_what_was_cancelled_after_a_sweep_back(is_gone: bool, is_undone: bool) -> Verdict {
     let mut world = World::with_balances([0, 100])?;
     let second = world.sweep_back_unread()?;
     let swept_back = world.head.saved();
@@ -176,6 +176,11 @@ fn resend_what_was_cancelled_after_a_sweep_back(is_gone: bool) -> Verdict {
         world.head.forget_through(swept_back);
     }
     world.serve_side_on(SERVICE, &[&first, &second])?;
+    if is_undone {
+        world.stop_service();
+        let third = world.move_side_to(SIDE)?;
+        world.serve_side_on(SERVICE, &[&second, &third])?;
+    }
     assert!(world.ends(SERVICE, order)?);
     Ok(())
 }
@@ -183,12 +188,17 @@ fn resend_what_was_cancelled_after_a_sweep_back(is_gone: bool) -> Verdict {
 #[test]
 fn a_journal_that_was_stopped_over_a_sweep_back_reads_it_later() -> Verdict {
     assert!(cancels_after_a_sweep_back(false)?);
-    resend_what_was_cancelled_after_a_sweep_back(false)
+    resend_what_was_cancelled_after_a_sweep_back(false, false)
 }
 
 #[test]
 fn a_cancelled_id_is_not_paid_although_the_sweep_back_is_gone() -> Verdict {
-    resend_what_was_cancelled_after_a_sweep_back(true)
+    resend_what_was_cancelled_after_a_sweep_back(true, false)
+}
+
+#[test]
+fn a_cancelled_id_is_not_paid_although_its_address_is_the_present_one_again() -> Verdict {
+    resend_what_was_cancelled_after_a_sweep_back(true, true)
 }
 
 /// An id is cancelled at a reused address. The service reads that under a third key, while it does not list
