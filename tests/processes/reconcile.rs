@@ -62,6 +62,25 @@ fn doctor(sound: &[u8], change: impl Fn(&mut AppliedRound)) -> Vec<u8> {
 }
 
 #[tokio::test]
+async fn of_last_files_with_the_same_rounds_the_one_that_ends_with_a_certificate_counts() {
+    let net = Net::funded(spec(2)).await;
+    let (at, node, desk) = desk_of(&net);
+    spend(&net, net.address(member(0)), vec![Output::new(1000, desk)]).await;
+    run(&at, &format!("archive save books {node}"));
+    let newest = files_of(&at.join("books")).pop().unwrap();
+    let mut rounds = decode_part(&std::fs::read(newest).unwrap()).unwrap().1;
+    rounds.iter_mut().for_each(|round| round.certificate = None);
+    let (name, bytes) = encode_part(&rounds).unwrap();
+    // So many that one of them is likely to be listed first.
+    for digest in 0..50 {
+        let name = format!("{}-{digest:016x}.part", name.to_string().rsplit_once('-').unwrap().0);
+        std::fs::write(at.join("books").join(name), &bytes).unwrap();
+    }
+    let statement = run(&at, &format!("statement {desk} --archive books"));
+    assert_eq!(text(&statement["closing"]["balance"]), "1000");
+}
+
+#[tokio::test]
 async fn statements_archives_and_the_payout_agree() {
     let net = Net::funded(spec(2)).await;
     let ((at, node, desk), own, peer) =

@@ -34,7 +34,7 @@ impl Archive {
             found.extend(rounds_of(&name).map(|rounds| (rounds, name)));
         }
         found.sort_by_key(|(rounds, _)| (rounds.start, rounds.end));
-        let mut files: Vec<(Range<u64>, String)> = Vec::new();
+        let (mut files, mut twins) = (Vec::<(Range<u64>, String)>::new(), Vec::new());
         for (rounds, file) in found {
             let end = files.last().map_or(rounds.start, |(before, _)| before.end);
             ensure!(
@@ -44,9 +44,22 @@ impl Archive {
                 end - 1,
                 rounds.start
             );
-            files.extend((rounds.end > end).then_some((rounds, file)));
+            if rounds.end > end {
+                files.push((rounds, file));
+                twins.clear();
+            } else if files.last().is_some_and(|(before, _)| *before == rounds) {
+                twins.push((rounds, file));
+            }
         }
         let mut archive = Self { folder: folder.into(), manifest, files, last: None };
+        // A member writes its last part anew if the final round came with no certificate.
+        let is_whole = |file: &(_, _)| {
+            archive.read(file).is_ok_and(|it| it.last().is_some_and(|it| it.certificate.is_some()))
+        };
+        if let Some(whole) = twins.into_iter().find(is_whole) {
+            archive.files.pop();
+            archive.files.push(whole);
+        }
         for file in archive.files.iter().rev() {
             let certified = archive.read(file)?.into_iter().rfind(|it| it.certificate.is_some());
             if let Some(round) = certified {

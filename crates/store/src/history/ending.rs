@@ -53,7 +53,7 @@ impl Database {
         self.final_base().inspect(|base| self.history().holdings.lock().revive_from(base + 1));
     }
 
-    /// Makes a part end at the saved snapshot, if the head has settled or that part is overdue.
+    /// Makes a part end with the saved snapshot's certificate, if the head has settled or that part is overdue.
     /// False if it made none.
     pub fn end_part_if_due(&self, now_ms: u64) -> io::Result<bool> {
         let (history, Horizon { saved, settled }) = (self.history(), self.saved());
@@ -65,7 +65,8 @@ impl Database {
         let written = history.holdings.lock().part_of(saved);
         let open = writing.as_ref().map(|open| open.extent()).filter(|it| it.0.contains(&saved));
         let unended = match written {
-            Some(part) => (part.rounds().end > saved + 1).then(|| (part.rounds(), part.first_ms())),
+            Some(part) => (part.rounds().end > saved + 1 || self.lacks_final_certificate(saved)?)
+                .then(|| (part.rounds(), part.first_ms())),
             None => open,
         };
         let is_due = |(_, first_ms): &(_, u64)| settled || first_ms + OVERDUE_MS <= now_ms;
@@ -93,7 +94,18 @@ impl Database {
         file.append(&packer.finish()?)?;
         let part = file.finish(&*history.disk, rounds.start..saved + 1, first_ms)?;
         writing.take_if(|_| written.is_none());
-        self.publish_part(part, "draft-ended-index", postings).map(|()| true)
+        self.publish_part(part, "draft-ended-index", postings)?;
+        if let Some(old) = written.filter(|old| old.rounds() == part.rounds() && *old != part) {
+            history.remove_part(old);
+        }
+        Ok(true)
+    }
+
+    /// Whether that is the final snapshot, and its part has it without the certificate that it could have.
+    fn lacks_final_certificate(&self, saved: u64) -> io::Result<bool> {
+        Ok(self.final_snapshot() == Some(saved)
+            && self.history().has_certificate(saved)? == Some(false)
+            && HistoryError::if_here(self.saved_certificate(saved))?.flatten().is_some())
     }
 
     /// Once other parts have all that was saved. They are kept, as they show what all members signed.

@@ -192,6 +192,12 @@ impl History {
         self.cache.lock().parts.pop(&part);
     }
 
+    /// In that round's part. None if that is not at hand.
+    pub(super) fn has_certificate(&self, number: u64) -> io::Result<Option<bool>> {
+        let Some(block) = self.block_with(number, 0, true)? else { return Ok(None) };
+        Ok(Some(slice_in(&block, Place::new(number, 0))?.opening()?.1.is_some()))
+    }
+
     /// None if no part has it whole and at hand.
     fn block_with(
         &self,

@@ -1,11 +1,12 @@
 //! History after the head has settled on an old snapshot.
 
 use headwater_format::Answer;
-use headwater_store::{Backlog, Horizon, Record};
+use headwater_store::{Backlog, Horizon, Record, decode_part};
 
 use crate::head::Head;
 use crate::history::{Past, fill};
 use crate::model::{certificate, saved};
+use crate::object_store::upload;
 
 const KEEP_MS: u64 = 300;
 
@@ -84,4 +85,21 @@ fn expired_rounds_that_led_to_the_final_state_outlast_the_log() {
         own.db.expire_history(u64::MAX, KEEP_MS);
         assert!((1..=500).all(|number| own.db.applied_round(number).is_ok()), "{is_rebased}");
     }
+}
+
+#[test]
+fn a_final_round_that_was_filled_in_with_no_certificate_is_stored_with_one() {
+    let past = Past::new(Head::busy(), 200);
+    let is_thinned = |number: &u64| past.head.db.saved_certificate(*number).unwrap().is_none();
+    let (mut own, last) = (past.newcomer(), (50..).find(is_thinned).unwrap());
+    settle(&mut own, &past, last);
+    fill(&past.head.db, &own.db);
+    own.db.note_saved(Horizon { settled: true, ..saved(last) });
+    for is_first in [true, false] {
+        assert_eq!(own.db.end_part_if_due(0).unwrap(), is_first);
+    }
+    let bucket = upload(&own.db);
+    let newest = bucket.values().map(|bytes| decode_part(bytes).unwrap().1.pop().unwrap());
+    let finals = newest.filter(|round| round.header.number == last);
+    assert_eq!(finals.map(|round| round.certificate.is_some()).collect::<Vec<_>>(), [true]);
 }
