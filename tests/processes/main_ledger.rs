@@ -7,8 +7,9 @@ use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use headwater_devnet::{Process, wait_for};
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Entry, HeadId};
-use headwater_ledger_net::{BY_HAND_BLOCK_MS, Flood};
+use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, Rollback};
 use serde_json::Value;
 
 use crate::support::{BINARY, DEPOSIT, Net, background, member, spec, try_run, wait_for_log};
@@ -284,4 +285,49 @@ async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
     net.ledger_admin().unwrap().mine(1).await.unwrap();
     assert_eq!(net.ledger_client().all_entries(&new).await.unwrap(), unspent);
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 5000);
+}
+
+#[tokio::test]
+async fn a_run_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() -> Result<()> {
+    let net = with_money().await?;
+    let (old, new, admin) = (net.address(member(0)), net.address(member(1)), net.ledger_admin()?);
+    admin.faucet(&[Entry { amount: 10_000_000, address: new }]).await?;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    admin.mine(FINALITY_BLOCKS + 1).await?;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await?;
+    let order = deposit(&net, &format!("5000 --id march --to {new}"), &node);
+    let by_new_key = |name: &str, ledger: &str| {
+        let key = |of| net.folder(member(of)).join("funds.key").display().to_string();
+        let order = order.replace(&key(0), &key(1)).replace("/journal", &format!("/{name}"));
+        let order = format!("{} --former {old}", order.replace(&direct, ledger));
+        let log = net.root().join(format!("{name}.log"));
+        background(&order.split_whitespace().collect::<Vec<_>>(), &log)
+    };
+
+    let by_old_key = start(&net, &order);
+    wait_for_log(&by_old_key, "its fee").await;
+    by_old_key.kill();
+    admin.mine(1).await?;
+    let first = by_new_key("first", &slow);
+    wait_for_log(&first, "locked on").await;
+    admin.roll_back(Rollback { depth: 1, erased: Erased::Drop, fork: vec![Vec::new(); 2] }).await?;
+    wait_for(Some(&first), || async { is_held.borrow().context("it has offered nothing") }).await?;
+    let second = by_new_key("second", &direct);
+    wait_for_log(&second, "its fee").await;
+    admin.mine(1).await?;
+    is_held.send_replace(Some(false));
+    wait_for(Some(&first), || async {
+        let log = first.log_tail();
+        ensure!(log.contains("not in a block") || log.contains("still trying"), "it waits");
+        Ok(())
+    })
+    .await?;
+    admin.set_block_ms(200).await?;
+    for run in [first, second] {
+        let ended = wait_for(None, || async { run.exit_status().context("it runs") }).await?;
+        assert!(ended.success(), "{}", run.log_tail());
+    }
+    assert_eq!(net.balance(member(1)).await?, DEPOSIT + 5000);
+    Ok(())
 }

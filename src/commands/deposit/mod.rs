@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, Operation, SecretKey, Transfer,
+    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
@@ -83,7 +83,7 @@ impl Order {
         let mut purse = Purse::new(Views::new(&ledger, &manifest, from.owner), key, from, args.fee);
         args.payer.check_from(manifest.head_id())?;
         if let Some(id) = args.payer.id() {
-            purse.note_formers(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
+            purse.note_id(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
         }
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
@@ -226,7 +226,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     let transfer = match earlier {
         Some(earlier) if !purse.is_dead(&earlier, &view).await? => {
             ensure!(
-                matches!(earlier.body.operation.as_deref(), Some(Operation::Deposit(it)) if it.refund == from),
+                purse.pays_for(&earlier),
                 "a former address has made this deposit, {}: there is nothing to sign or send",
                 earlier.id()
             );

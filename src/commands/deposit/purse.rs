@@ -39,14 +39,17 @@ pub struct Purse {
     fee: Option<u64>,
     /// Each former address, with the tag that this deposit's id has there.
     pub former_tags: Vec<(Address, PublicKey)>,
+    /// Its tag at this address, which a former address's deposit does not show.
+    own_tag: Option<PublicKey>,
 }
 
 impl Purse {
     pub fn new(views: Views, key: Option<SecretKey>, address: Address, fee: Option<u64>) -> Self {
-        Self { views, key, address, fee, former_tags: Vec::new() }
+        Self { views, key, address, fee, former_tags: Vec::new(), own_tag: None }
     }
 
-    pub fn note_formers(&mut self, head: HeadId, formers: &[Address], id: &str) {
+    pub fn note_id(&mut self, head: HeadId, formers: &[Address], id: &str) {
+        self.own_tag = Some(Self::tag(head, self.address, id).public());
         self.former_tags =
             formers.iter().map(|&it| (it, Self::tag(head, it, id).public())).collect();
     }
@@ -117,7 +120,7 @@ impl Purse {
     /// The ledger's deposits under this transfer's id, itself among them if it is there.
     async fn namesakes(&self, transfer: &Transfer) -> Result<Vec<Transfer>> {
         let last = transfer.witnesses.last().map(|witness| witness.key);
-        match last.filter(|key| !self.address.is_spendable_by(key)) {
+        match self.own_tag.or(last.filter(|key| !self.address.is_spendable_by(key))) {
             Some(tag) => self.tagged(tag).await,
             None => Ok(Vec::new()),
         }
@@ -143,14 +146,24 @@ impl Purse {
         Ok(())
     }
 
-    /// Unchanged if the key is offline.
+    pub fn pays_for(&self, transfer: &Transfer) -> bool {
+        let operation = transfer.body.operation.as_deref();
+        matches!(operation, Some(Operation::Deposit(it)) if it.refund == self.address)
+    }
+
+    /// Unchanged if the key is offline, or the deposit is a former address's.
     pub fn signed(&self, mut transfer: Transfer) -> Transfer {
-        self.key.iter().for_each(|key| add_witness(&mut transfer, key));
+        if let Some(key) = self.key.as_ref().filter(|_| self.pays_for(&transfer)) {
+            add_witness(&mut transfer, key);
+        }
         transfer
     }
 
     pub async fn offer(&self, deposit: &Transfer) -> Result<Offered, LedgerError> {
-        self.ledger().offer_unless_tagged(deposit, &self.former_tags).await
+        let all = self.own_tag.map(|it| (self.address, it)).into_iter();
+        let all = all.chain(self.former_tags.iter().copied());
+        let others: Vec<_> = all.filter(|it| !deposit.is_witnessed_by(&it.1)).collect();
+        self.ledger().offer_unless_tagged(deposit, &others).await
     }
 
     /// Journals and offers a new deposit.
