@@ -128,6 +128,10 @@ impl Sentry {
         stored
     }
 
+    pub fn take_up(&self, kit: ExitKit) {
+        self.raise((kit.manifest == self.manifest).then(|| kit.certificate.into()).as_ref());
+    }
+
     fn raise(&self, found: Option<&Arc<Certificate>>) {
         self.best.send_if_modified(|best| {
             let is_higher = found.map(|it| it.number()) > best.as_ref().map(|it| it.number());

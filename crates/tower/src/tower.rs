@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_files::KIT_FILE;
+use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::{HeadView, Manifest, SecretKey};
 use headwater_guard::Guard;
 use headwater_http::retry::Retry;
@@ -81,7 +81,9 @@ impl Tower {
         let router = routes::router(sentry.clone(), token);
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
-            () = keep_folder_current(&sentry, &kit_path) => {}
+            _ = async {
+                tokio::join!(keep_folder_current(&sentry, &kit_path), take_up_kit(&sentry, &kit_path))
+            } => {}
             () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
         write_kit(&sentry, &kit_path).await
@@ -96,6 +98,19 @@ async fn keep_folder_current(sentry: &Arc<Sentry>, kit_path: &Path) {
     while best.changed().await.is_ok() {
         if retry.check(write_kit(sentry, kit_path).await).await.is_none() {
             best.mark_changed();
+        }
+        tokio::time::sleep(KIT_INTERVAL).await;
+    }
+}
+
+/// An error may have hidden it at the start, and it may be better than the vault.
+async fn take_up_kit(sentry: &Arc<Sentry>, kit_path: &Path) {
+    loop {
+        let (sentry, path) = (sentry.clone(), kit_path.to_owned());
+        if let Ok(Ok(())) =
+            spawn_blocking(move || ExitKit::read(&path).map(|it| sentry.take_up(it))).await
+        {
+            return;
         }
         tokio::time::sleep(KIT_INTERVAL).await;
     }

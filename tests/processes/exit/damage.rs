@@ -97,6 +97,25 @@ async fn a_watchtower_with_a_damaged_vault_contests_with_its_kit() -> Result<()>
     stage.see_the_tower_alone_win(stale, saved).await
 }
 
+#[tokio::test]
+async fn a_watchtower_with_no_vault_takes_up_a_kit_that_it_could_not_read_at_its_start()
+-> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    let (data, away) = (tower.folder.path().join("data"), tempfile::tempdir()?);
+    wait_for_kit(&data, saved).await?;
+    tower.process.kill();
+    std::fs::remove_file(data.join("vault"))?;
+    let mend = hide(&data.join("exit-kit.json"), away.path())?;
+    tower.process.start()?;
+    let (url, token) = stage.devnet.plan().member(HONEST).tower.as_ref().context("it has one")?;
+    let client = TowerClient::new(url, token, None)?;
+    assert!(wait_for(Some(&tower.process), || client.best()).await?.is_none());
+    mend();
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
 async fn contests_although_a_file_hangs(name: &str) -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
     let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;

@@ -1,0 +1,12 @@
+# A watchtower read its kit only at its start
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** Its vault was lost, and its kit gave read errors for 3 s. It started with no certificate, and a stale close won, although the kit could be read throughout the window.
+
+**Cause.** Any error counted as no kit.
+
+**Fix.** It reads the kit again each second, until that has worked once. Refusing to start was weighed, but a kit with a bad block would then stop the head, where the member's next contact replaces it.
+It costs a look at one file each second, while there is none.
+
+**Test.** `a_watchtower_with_no_vault_takes_up_a_kit_that_it_could_not_read_at_its_start`, which failed first.
