@@ -1,5 +1,6 @@
 //! The watchtower's HTTP interface. Errors are plain text.
 
+use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +18,15 @@ use headwater_http::websocket::{Allowance, Message, Served, Upgrade};
 use headwater_http::{Connection, Pool, Token, bearer};
 use headwater_marks::Contact;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::sentry::{NotStored, Sentry};
 use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 
 /// A member makes contact every second, so after this its connection is dead.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// After this, the contacts behind a write are read, and no longer left to wait for it.
+const SLOW_WRITE: Duration = Duration::from_millis(100);
 /// A member needs one for each of its nodes, and a few dead ones may linger.
 const MAX_CONTACTS: usize = 32;
 /// A member sends none, but a proxy may ping.
@@ -90,14 +92,35 @@ async fn contact(
     })
 }
 
-async fn answer_contacts(
-    mut socket: Served,
-    sentry: &Arc<Sentry>,
-) -> Result<std::convert::Infallible> {
+async fn answer_contacts(mut socket: Served, sentry: &Arc<Sentry>) -> Result<Infallible> {
+    let mut waiting = None;
+    loop {
+        let contact = match waiting.take() {
+            Some(contact) => contact,
+            None => newest_contact(&mut socket).await?,
+        };
+        // A contest waits for no disk, and nor does the end of a connection.
+        let read_on = async {
+            sleep(SLOW_WRITE).await;
+            loop {
+                match newest_contact(&mut socket).await {
+                    Ok(next) => sentry.glance_at(waiting.insert(next)),
+                    Err(error) => return error,
+                }
+            }
+        };
+        let (reply, _) = tokio::select! {
+            compared = sentry.clone().answer(contact) => compared??,
+            error = read_on => return Err(error),
+        };
+        timeout(LONGEST_SILENCE, socket.send(Message::Binary(encode(&reply).into()))).await??;
+    }
+}
+
+/// Each contact has all of the one before, so of those that wait only the newest counts. Cancel-safe.
+async fn newest_contact(socket: &mut Served) -> Result<Contact> {
     loop {
         let mut next = Some(timeout(LONGEST_SILENCE, socket.recv()).await?);
-        // Each contact has all of the one before. So of those that came during the last sync, only
-        // the newest is written.
         let mut newest = None;
         while let Some(message) = next {
             match message.context("the member closed it")?? {
@@ -106,12 +129,9 @@ async fn answer_contacts(
             }
             next = socket.recv().now_or_never();
         }
-        let Some(bytes) = newest else { continue };
-        let (contact, sentry) = (decode::<Contact>(&bytes)?, sentry.clone());
-        sentry.glance_at(&contact);
-        let reply =
-            spawn_blocking(move || sentry.compare(&contact).map(|it| encode(&it.0))).await??;
-        timeout(LONGEST_SILENCE, socket.send(Message::Binary(reply.into()))).await??;
+        if let Some(bytes) = newest {
+            return Ok(decode(&bytes)?);
+        }
     }
 }
 
@@ -120,8 +140,7 @@ async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (Status
         decode(&body).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
     let contact = Contact::of(certificate);
     let unavailable = |why: String| (StatusCode::SERVICE_UNAVAILABLE, why);
-    sentry.glance_at(&contact);
-    let compared = spawn_blocking(move || sentry.compare(&contact)).await;
+    let compared = sentry.answer(contact).await;
     let compared = compared.map_err(|_| unavailable("the watchtower is stopping".into()))?;
     match compared.map_err(|why| unavailable(format!("its disk fails: {why:#}")))? {
         (_, Err(NotStored::Unwanted(why))) => {

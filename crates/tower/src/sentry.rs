@@ -10,6 +10,7 @@ use headwater_ledger_net::{Lookout, now};
 use headwater_marks::{Contact, Reply};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::{JoinError, spawn_blocking};
 
 use crate::vault::{Folder, Vault};
 use crate::{Best, describe};
@@ -37,6 +38,8 @@ pub(crate) enum NotStored {
     Disk(#[from] std::io::Error),
 }
 
+type Compared = anyhow::Result<(Reply, Result<(), NotStored>)>;
+
 /// What the ledger last showed.
 struct LedgerSeen {
     height: u64,
@@ -53,6 +56,8 @@ pub(crate) struct Sentry {
     folder: Mutex<Folder>,
     /// Until it has been written anew, the watchtower guards, but tells its member nothing.
     vault: OnceLock<Mutex<Vault>>,
+    /// Of the one contact that may use the disk. So a disk that hangs takes one thread.
+    turn: Arc<tokio::sync::Mutex<()>>,
     /// The highest verified certificate, for those who must not wait for a write.
     best: watch::Sender<Best>,
     /// Why the vault lacks what the member last sent, if it does.
@@ -74,6 +79,7 @@ impl Sentry {
             manifest,
             folder: Mutex::new(folder),
             vault: OnceLock::new(),
+            turn: Arc::default(),
             write_failure: watch::Sender::new(None),
             writing_since: Mutex::default(),
             ledger: watch::Sender::new(None),
@@ -96,15 +102,28 @@ impl Sentry {
         Ok(self.vault.get_or_init(|| Mutex::new(vault)))
     }
 
-    /// Takes the certificate for the guard at once, if a write would not. Never blocks.
+    /// Takes the certificate for the guard at once. Never blocks.
     pub fn glance_at(&self, contact: &Contact) {
-        let is_free = self.vault.get().is_some_and(|vault| vault.try_lock().is_ok());
-        let offered = contact.memory.certificate().filter(|_| !is_free);
+        let best = self.best.borrow().as_deref().map(Certificate::number);
+        let offered = contact.memory.certificate().filter(|it| Some(it.number()) > best);
         self.raise(offered.filter(|it| it.verify(&self.manifest).is_ok()));
     }
 
-    /// Blocks until all that `contact` adds is on disk. A watchtower that is not ready stores too.
-    pub fn compare(&self, contact: &Contact) -> anyhow::Result<(Reply, Result<(), NotStored>)> {
+    /// Returns once all that `contact` adds is on disk. A watchtower that is not ready stores too.
+    pub async fn answer(self: Arc<Self>, contact: Contact) -> Result<Compared, JoinError> {
+        let turn = self.turn.clone().try_lock_owned();
+        // A write that begins at once takes the certificate itself.
+        if turn.is_err() || self.vault.get().is_none() {
+            self.glance_at(&contact);
+        }
+        let turn = match turn {
+            Ok(turn) => turn,
+            Err(_) => self.turn.clone().lock_owned().await,
+        };
+        spawn_blocking(move || (self.compare(&contact), turn).0).await
+    }
+
+    fn compare(&self, contact: &Contact) -> Compared {
         let mut vault = lock(self.open_vault()?);
         let stored = self.store(&mut vault, contact);
         let obstacle = stored.as_ref().err().map(ToString::to_string);
