@@ -28,7 +28,7 @@ pub use doorway::{Doorway, Visit};
 pub use expiry::{Dependency, Expiries, Expiry};
 pub use listener::IDLE_TIMEOUT;
 pub use listener::{Listener, next_connection};
-pub use names::{AddressOrder, look_up};
+pub use names::{AddressOrder, look_up, outlast_look_ups};
 pub use pool::{Pool, Share};
 pub use reply::{ReadError, read_reply};
 pub use server::{Server, raise_open_file_limit};

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -36,6 +37,15 @@ struct Known {
 /// answers there must still prove who it is.
 pub async fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
     NAMES.look_up(address).await
+}
+
+/// For a first request that must not fail just because the name server is slow: a look-up outlasts
+/// the connection that asked for it. Repeats an `attempt` that got no answer, if a new name has been found.
+pub async fn outlast_look_ups<T, E, F: Future<Output = Result<T, E>>>(
+    attempt: impl Fn() -> F,
+    is_unanswered: impl Fn(&E) -> bool,
+) -> Result<T, E> {
+    NAMES.outlast(attempt, is_unanswered).await
 }
 
 impl Names {
@@ -77,6 +87,29 @@ impl Names {
             answer.send_replace(Some(found));
         })?;
         Ok(name.under_way.insert(answered).clone())
+    }
+
+    async fn outlast<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        attempt: impl Fn() -> F,
+        is_unanswered: impl Fn(&E) -> bool,
+    ) -> Result<T, E> {
+        let found = || self.known().values().filter(|it| it.last_found.is_some()).count();
+        loop {
+            let before = found();
+            let outcome = attempt().await;
+            if !outcome.as_ref().is_err_and(&is_unanswered) {
+                return outcome;
+            }
+            let mut firsts: FuturesUnordered<_> = (self.known().values())
+                .filter_map(|it| it.under_way.clone().filter(|_| it.last_found.is_none()))
+                .map(|mut answer| async move { _ = answer.wait_for(Option::is_some).await })
+                .collect();
+            while found() == before && firsts.next().await.is_some() {}
+            if found() == before {
+                return outcome;
+            }
+        }
     }
 
     fn known(&self) -> MutexGuard<'_, BTreeMap<String, Known>> {
@@ -238,6 +271,23 @@ mod tests {
         assert_eq!(NAMES.look_up("ledger:1").await.unwrap_err().to_string(), "no such name");
         for _ in 0..2 {
             assert_eq!(NAMES.look_up("ledger:1").await.unwrap(), [FOUND]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_first_request_outlasts_a_slow_look_up_and_ends_if_that_fails() {
+        static SLOW: Names = Names::new(|address| {
+            std::thread::sleep(Duration::from_millis(200));
+            if address == "known:1" { Ok(Vec::new()) } else { Err(io::Error::other("unknown")) }
+        });
+        for (name, is_found) in [("known:1", true), ("unknown:1", false)] {
+            // It gives up at once, unless the name has been found before.
+            let attempt = || async {
+                let was_found = SLOW.known().get(name).is_some_and(|it| it.last_found.is_some());
+                let _ = SLOW.look_up(name).now_or_never();
+                was_found.then_some(()).ok_or("timed out")
+            };
+            assert_eq!(SLOW.outlast(attempt, |_| true).await.is_ok(), is_found);
         }
     }
 }
