@@ -11,7 +11,7 @@ use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::Call;
-use headwater_store::{ReadOnlyDisk, Summary, read_log_alone};
+use headwater_store::{ReadOnlyDisk, Summary, read_log_in_steps};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -26,9 +26,15 @@ const FIRST_KIT_INTERVAL: Duration = Duration::from_millis(500);
 const UNREAD_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What a node's log has, such as the best certificate, which its kit lags. Changes nothing, and takes
-/// no lock. A folder that is no node's has nothing.
-pub fn read_log(data: &Path, manifest: &Manifest) -> Result<Summary> {
-    Ok(read_log_alone(&ReadOnlyDisk::new(data), manifest.head_id())?)
+/// no lock. A folder that is no node's has nothing. The best certificate goes to `found` as soon as it is
+/// read, as a later file may hang.
+pub fn read_log(
+    data: &Path,
+    manifest: &Manifest,
+    found: impl Fn(&Arc<Certificate>),
+) -> Result<Summary> {
+    let mut show = |so_far: &Summary| so_far.best.iter().for_each(&found);
+    Ok(read_log_in_steps(&ReadOnlyDisk::new(data), manifest.head_id(), &mut show)?)
 }
 
 pub struct KitFile {

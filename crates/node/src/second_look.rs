@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
-use headwater_format::Manifest;
+use headwater_format::{Certificate, Manifest};
 use headwater_head::Event;
 use headwater_tower::Best;
 use tokio::sync::watch;
@@ -40,11 +40,8 @@ impl Folder {
             async move {
                 while until.is_none_or(|end| Instant::now() < end) || window.changed().await.is_ok()
                 {
-                    let folder = self.clone();
-                    let read = spawn_blocking(move || folder.read(kit)).await.ok().flatten();
-                    found.send_modify(|best| {
-                        *best = best.take().into_iter().chain(read).max_by_key(|it| it.number())
-                    });
+                    let (folder, found) = (self.clone(), found.clone());
+                    let _ = spawn_blocking(move || folder.read(kit, &found)).await;
                     sleep(PAUSE).await;
                 }
             }
@@ -52,11 +49,19 @@ impl Folder {
         tokio::join!(follow(None), follow(Some(KIT_FILE)), follow(Some(UNREAD_KIT_FILE)));
     }
 
-    /// The certificate of this kit, or else the log's best.
-    fn read(&self, kit: Option<&str>) -> Best {
-        let Some(name) = kit else { return read_log(&self.data, &self.manifest).ok()?.best };
-        let kit = ExitKit::read(&self.data.join(name)).ok()?;
-        (kit.manifest == *self.manifest).then(|| kit.certificate.into())
+    /// Adds the certificate of this kit, or else the log's best.
+    fn read(&self, kit: Option<&str>, found: &watch::Sender<Best>) {
+        let add = |read: &Arc<Certificate>| {
+            found.send_modify(|best| {
+                *best = best.iter().chain([read]).max_by_key(|it| it.number()).cloned()
+            })
+        };
+        let Some(name) = kit else { return drop(read_log(&self.data, &self.manifest, add)) };
+        if let Ok(kit) = ExitKit::read(&self.data.join(name))
+            && kit.manifest == *self.manifest
+        {
+            add(&kit.certificate.into());
+        }
     }
 
     /// `window` changes at each view that shows one running.

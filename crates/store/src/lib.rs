@@ -40,7 +40,7 @@ pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
 pub use record::{Postponement, Record, Stall, Summary, Vouched};
-pub use recover::{open, open_patiently, read_log_alone};
+pub use recover::{open, open_patiently, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use upkeep::Usage;
 pub use verdict::Horizon;

@@ -48,7 +48,7 @@ pub fn open_patiently(
             break (recovery, tails);
         }
     };
-    recovery.look_beyond(&*disk, head, &names);
+    recovery.look_beyond(&*disk, head, &names, &mut |_| {});
     let unreadable = std::mem::take(&mut recovery.unreadable);
     let written = tails.iter().map(|tail| tail.id).chain(unreadable.iter().map(|(id, _)| *id));
     let written: Vec<_> = written.collect();
@@ -89,11 +89,20 @@ pub fn open_patiently(
 /// The facts of whatever can be read of the log, for the guard of a folder that does not open.
 /// Changes nothing, and needs no other file.
 pub fn read_log_alone(disk: &dyn Disk, head: HeadId) -> io::Result<Summary> {
+    read_log_in_steps(disk, head, &mut |_| {})
+}
+
+/// The same, and `show`s the facts so far before each other file, whose read may hang.
+pub fn read_log_in_steps(
+    disk: &dyn Disk,
+    head: HeadId,
+    show: &mut dyn FnMut(&Summary),
+) -> io::Result<Summary> {
     use io::ErrorKind::{InvalidInput, Unsupported};
     let is_unreadable = |error: &io::Error| !matches!(error.kind(), InvalidInput | Unsupported);
     let (mut recovery, names) = (Recovery::default(), disk.list()?);
     recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
-    recovery.look_beyond(disk, head, &names);
+    recovery.look_beyond(disk, head, &names, show);
     let Recovery { facts, repairs, is_damaged, .. } = recovery;
     Ok(Summary { repairs, is_damaged, ..facts })
 }
@@ -201,12 +210,15 @@ impl Recovery {
     }
 
     /// Other files can show that the log has lost its end, or have the certificates that it lost.
-    fn look_beyond(&mut self, disk: &dyn Disk, head: HeadId, names: &[String]) {
-        if let Some((id, _)) = rest::recall(disk).filter(|rested| Some(*rested) > self.end) {
-            self.repairs.push(format!("{id} has lost its last records"));
-            self.is_damaged = true;
-        }
+    fn look_beyond(
+        &mut self,
+        disk: &dyn Disk,
+        head: HeadId,
+        names: &[String],
+        show: &mut dyn FnMut(&Summary),
+    ) {
         for (id, name) in aside::segments(names).take(NEWEST_ASIDE) {
+            show(&self.facts);
             let Ok((opening, contents)) = read_segment(disk, head, id, name) else { continue };
             let logged = contents.frames.into_iter().filter_map(|(_, record)| match record? {
                 Record::Certified(certificate) | Record::Best(certificate) => Some(certificate),
@@ -216,6 +228,11 @@ impl Recovery {
             for certificate in opened.flatten().chain(logged).filter(|it| it.header.head == head) {
                 self.facts.salvage(&Record::Best(certificate));
             }
+        }
+        show(&self.facts);
+        if let Some((id, _)) = rest::recall(disk).filter(|rested| Some(*rested) > self.end) {
+            self.repairs.push(format!("{id} has lost its last records"));
+            self.is_damaged = true;
         }
     }
 

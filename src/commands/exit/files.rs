@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -42,7 +42,6 @@ impl Found {
         let mut reads = Reads::start(paths, read_kit);
         let mut kits = reads.wait(|kit| matches!(kit, Some(Kit::Sound(_))));
         kits.sort_by_key(|(path, _)| paths.iter().position(|given| given == path));
-        let answered: Vec<_> = kits.iter().map(|(path, _)| path.clone()).collect();
         let mut failed = reads.unanswered.clone();
         let (mut sound, mut fallback, mut troubles) = (Vec::new(), None, reads.complaints(""));
         for (path, kit) in kits {
@@ -70,7 +69,7 @@ impl Found {
         let (of_kits, of_folders) = (found.clone(), found.clone());
         std::thread::spawn(move || of_kits.take_late(reads.results));
 
-        let mut reads = Reads::start(&answered, move |kit| of_folders.read_beside(kit));
+        let mut reads = Reads::start(paths, move |kit| of_folders.read_beside(kit));
         let read = reads.wait(|_| found.best.borrow().is_some());
         let troubled = read.iter().filter(|(_, trouble)| trouble.is_some()).map(|it| &it.0);
         found.keep_trying(&failed, troubled.chain(&reads.unanswered));
@@ -131,22 +130,13 @@ impl Found {
 
     /// A kit lags the node or watchtower in whose folder it lies. Returns what went wrong.
     fn read_beside(&self, kit: &Path) -> Option<String> {
-        let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
+        // Any call on the kit itself may hang, so this comes first.
+        let given = kit.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+        let of_given = self.read_folder(given);
         let read = || -> Result<()> {
             let kit = kit.canonicalize()?;
             let folder = kit.parent().context("it is in no folder")?;
-            let of_tower = stored_certificate(folder, &self.manifest).and_then(consider);
-            let aside = folder.join(UNREAD_KIT_FILE);
-            let of_aside = aside.exists().then(|| ExitKit::read(&aside)).transpose();
-            let of_aside = of_aside.and_then(|kit| consider(kit.map(|it| it.certificate)));
-            let log = read_log(folder, &self.manifest)?;
-            consider(log.best.map(Arc::unwrap_or_clone))?;
-            ensure!(
-                !log.is_damaged && log.repairs.is_empty(),
-                "its log is damaged, or was cut short: {}",
-                log.repairs.join("; ")
-            );
-            of_tower.and(of_aside).map(drop)
+            if given.canonicalize()? == folder { of_given } else { self.read_folder(folder) }
         };
         // A kit may come through a pipe.
         let error = kit.is_file().then(read)?.err()?;
@@ -154,6 +144,28 @@ impl Found {
         Some(format!(
             "the folder of {kit} may have a newer certificate, but some of it cannot be used: {error:#}"
         ))
+    }
+
+    fn read_folder(&self, folder: &Path) -> Result<()> {
+        let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
+        std::thread::scope(|scope| {
+            let of_tower =
+                scope.spawn(|| stored_certificate(folder, &self.manifest).and_then(consider));
+            let of_aside = scope.spawn(|| {
+                let aside = folder.join(UNREAD_KIT_FILE);
+                let kit = aside.exists().then(|| ExitKit::read(&aside)).transpose()?;
+                consider(kit.map(|it| it.certificate))
+            });
+            let log = read_log(folder, &self.manifest, |it| _ = self.consider((**it).clone()))?;
+            consider(log.best.map(Arc::unwrap_or_clone))?;
+            ensure!(
+                !log.is_damaged && log.repairs.is_empty(),
+                "its log is damaged, or was cut short: {}",
+                log.repairs.join("; ")
+            );
+            let mut others = [of_tower, of_aside].into_iter();
+            others.try_for_each(|it| it.join().expect("a read does not panic").map(drop))
+        })
     }
 }
 
@@ -180,11 +192,13 @@ impl<T: Send + 'static> Reads<T> {
             if will_do(read.last().map(|(_, result)| result)) {
                 deadline.get_or_insert_with(|| Instant::now() + PATIENCE);
             }
-            let next = match deadline {
-                Some(at) => self.results.recv_timeout(at.duration_since(Instant::now())).ok(),
-                None => self.results.recv().ok(),
+            // A read may find what will do, and then hang.
+            let wait = deadline.map_or(REREAD_PAUSE, |at| at.duration_since(Instant::now()));
+            let next = match self.results.recv_timeout(wait) {
+                Ok(next) => next,
+                Err(RecvTimeoutError::Timeout) if deadline.is_none() => continue,
+                Err(_) => return read,
             };
-            let Some(next) = next else { return read };
             self.unanswered.remove(&next.0);
             read.push(next);
         }

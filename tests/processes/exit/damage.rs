@@ -18,7 +18,7 @@ fn spoil(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(std::fs::write(path, all)?)
 }
 
-async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
+pub async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
     let has_it = || async {
         let kit = ExitKit::read(&folder.join("exit-kit.json"))?;
         ensure!(kit.certificate.number() >= saved, "its kit is behind");
@@ -28,7 +28,7 @@ async fn wait_for_kit(folder: &Path, saved: u64) -> Result<ExitKit> {
 }
 
 /// As on a full disk. Also returns what it says at its start.
-async fn start_with_no_room(
+pub async fn start_with_no_room(
     stage: &Stage,
     tower: &Watchtower,
 ) -> Result<(tokio::process::Child, Value)> {

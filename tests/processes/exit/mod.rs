@@ -2,6 +2,7 @@
 
 mod damage;
 mod fuel;
+mod hangs;
 mod hung_stat;
 mod towers_word;
 
