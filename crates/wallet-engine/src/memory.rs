@@ -47,8 +47,8 @@ pub(crate) struct Notes {
     pub followed: BTreeMap<Address, u64>,
     /// The accounts that were added to a journal in use, each with how far that had read.
     pub added: BTreeMap<Address, u64>,
-    /// For an address that was replaced: each snapshot with a sweep back to it.
-    pub reuses: BTreeMap<Address, BTreeMap<u64, Reuse>>,
+    /// For an address that was replaced: each sweep back to it, by its snapshot and sender.
+    pub reuses: BTreeMap<Address, BTreeMap<(u64, Address), Reuse>>,
     /// The accounts that the partner was seen to pay from, and that the wallet did not list then.
     pub partners: BTreeSet<Address>,
     pub skimmed: BTreeMap<Address, Skimmed>,

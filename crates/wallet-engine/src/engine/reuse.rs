@@ -40,14 +40,14 @@ impl<R: Rows> Engine<R> {
     /// The address's last reuse that began by `snapshot`. Only a listed address can put a replaced one
     /// back into use, or its thief could.
     fn last_reuse(&self, address: Address, snapshot: u64) -> Option<Reuse> {
-        let reuses = self.memory.notes.reuses.get(&address)?.range(..=snapshot);
+        let reuses = self.memory.notes.reuses.get(&address)?.iter().filter(|it| it.0.0 <= snapshot);
         reuses.map(|it| *it.1).rfind(|it| self.is_listed(it.sender))
     }
 
     /// Whoever began them.
     pub(super) fn reuses_at(&mut self, spend: Spend) -> impl Iterator<Item = &mut Reuse> {
         let reuses = self.memory.notes.reuses.get_mut(&spend.from).into_iter();
-        let begun = reuses.flat_map(move |it| it.range_mut(..=spend.snapshot)).map(|it| it.1);
+        let begun = reuses.flatten().filter(move |it| it.0.0 <= spend.snapshot).map(|it| it.1);
         begun.filter(move |it| it.end.is_none_or(|end| end > spend.snapshot))
     }
 
@@ -117,14 +117,16 @@ impl<R: Rows> Engine<R> {
         let address = self.accounts[index].address;
         let has_moved = self.lineage(address).moved_to.values().any(|since| *since <= snapshot);
         if has_moved && sender != address {
+            // Strangers must not take the room of the account's own addresses.
+            let room = MAX_FORMERS * if self.heir_of(sender).is_some() { 2 } else { 1 };
             let reuses = self.memory.notes.reuses.entry(address).or_default();
             let is_open = reuses.values().any(|it| it.sender == sender && it.end.is_none());
-            if reuses.len() < MAX_FORMERS && !is_open {
+            if reuses.len() < room && !is_open {
                 let (end, handover, has_doubted_verdicts, is_served) = Default::default();
                 let last_spend = snapshot;
                 let reuse =
                     Reuse { sender, end, last_spend, handover, has_doubted_verdicts, is_served };
-                reuses.entry(snapshot).or_insert(reuse);
+                reuses.entry((snapshot, sender)).or_insert(reuse);
             }
         }
     }
@@ -136,7 +138,7 @@ impl<R: Rows> Engine<R> {
         // History before the tally began may be gone.
         let uncounted = tally.start.as_deref().and_then(read_through).unwrap_or(0);
         let moved_to = spend.sends(Memo::Moved);
-        for (_, reuse) in reuses.range_mut(..=spend.snapshot) {
+        for (_, reuse) in reuses.iter_mut().filter(|it| it.0.0 <= spend.snapshot) {
             match (reuse.end, moved_to) {
                 (None, None) => reuse.last_spend = reuse.last_spend.max(spend.snapshot),
                 (None, Some(to)) => {

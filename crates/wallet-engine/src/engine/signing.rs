@@ -201,8 +201,12 @@ impl<R: Rows> Engine<R> {
         let flight = self.flights.get(number).expect("a pending id's flight is open");
         let (index, body) = (flight.account, flight.first.transfer.body.clone());
         let all = body.outputs.iter().map(|output| output.amount).sum();
-        let outputs = self.split(index, all, &[Some(Memo::Cancelled(key))]);
-        self.flights.cancel(number, self.sign(index, Body { outputs, ..body }));
+        let memo = self.takes_verdicts(index).then_some(Memo::Cancelled(key));
+        let outputs = self.split(index, all, &[memo]);
+        // With no memo, it can be the same as a payment to the account itself.
+        if outputs != body.outputs {
+            self.flights.cancel(number, self.sign(index, Body { outputs, ..body }));
+        }
     }
 
     fn move_head_clock(&mut self) {
@@ -323,6 +327,13 @@ impl<R: Rows> Engine<R> {
             earmarks.read(Spend { from, transfer: saved.id, snapshot, inputs, outputs })
         {
             self.end(key, record, true)?;
+        }
+        // A cancellation with no memo has won, and the verdict is yet to be written.
+        if let Some(Pays { key, .. }) = flight.pays
+            && let Some(open) = self.open.get_mut(&key).filter(|_| cancellation.is_some())
+        {
+            open.flight = None;
+            self.enqueue(key);
         }
         if self.clock.pause_ms <= FIRST_NUDGE_PAUSE_MS {
             // The head's time has moved, and there is no sign yet that it lags.

@@ -13,7 +13,7 @@ impl World {
         self.run_us(SECOND_US / 10)
     }
 
-    fn sweep_in_strangers(&mut self, count: usize) -> Verdict {
+    pub(super) fn sweep_in_strangers(&mut self, count: usize) -> Verdict {
         for number in 0..count {
             let stranger = account(&self.owner, 100 + number);
             self.deposit(Entry { amount: 1, address: stranger.address });

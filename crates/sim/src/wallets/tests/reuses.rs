@@ -1,6 +1,6 @@
 //! An address that was swept away is used again.
 
-use headwater_wallet_engine::Signer;
+use headwater_wallet_engine::{MAX_FORMERS, Signer};
 
 use super::stops::has_ended;
 use super::*;
@@ -263,6 +263,61 @@ fn a_command_sees_the_service_of_a_reused_address_whose_sweep_back_is_listed_lat
     Ok(())
 }
 
+#[test]
+fn a_cancellation_that_beats_a_payment_at_a_swept_address_is_written_where_it_is_believed()
+-> Verdict {
+    let mut world = World::with_balances([100, 100])?;
+    world.move_side_to(2)?;
+    let second = world.replace_side_key(SIDE);
+    world.fund(SIDE, 100)?;
+    let serve = |world: &mut World, formers: &[&Signer]| {
+        let mut signers = world.signers.clone();
+        signers[SIDE].formers = Some(formers.iter().map(|it| it.address).collect());
+        world.replace_journal(SERVICE, Disk::default());
+        world.start_with(SERVICE, Role::Service, signers);
+        world.wait(5)
+    };
+    serve(&mut world, &[&second])?;
+    // The head holds up a withdrawal, so that the cancellation wins.
+    world.head.takes_no_withdrawals = true;
+    let (from, payee) = (world.signers[SIDE].address, account(&world.owner, 9).address);
+    let output = Output { reference: "rent".into(), to_main_ledger: true, ..Output::new(5, payee) };
+    world.books.open("rent".into(), Order { from, output: output.clone() }, None);
+    let request = |action| Request { id: "rent".into(), action, created_at_ms: None };
+    let order = request(Action::Pay(Order { from, output }));
+    world.request(SERVICE, order.clone())?;
+    world.wait(1)?;
+    assert!(world.ends(SERVICE, request(Action::Cancel(None)))?);
+    world.stop_service();
+    world.head.takes_no_withdrawals = false;
+
+    let first = world.move_side_to(3)?;
+    serve(&mut world, &[&first, &second])?;
+    assert!(world.ends(SERVICE, order)?);
+    assert_eq!(world.balances(), [100, 100]);
+    Ok(())
+}
+
+/// Strangers sweep to the first address before the account comes back to it from a third. Gives the
+/// second and the third key.
+fn sweep_back_behind_a_crowd(world: &mut World) -> Verdict<[Signer; 2]> {
+    world.move_side_to(2)?;
+    let second = world.move_side_to(3)?;
+    let third = world.replace_side_key(SIDE);
+    world.sweep_in_strangers(MAX_FORMERS)?;
+    world.sweep_to_side(&third).map(|()| [second, third])
+}
+
+#[test]
+fn strangers_leave_room_for_a_sweep_back() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    let [second, third] = sweep_back_behind_a_crowd(&mut world)?;
+    world.serve_side_anew(&[&second, &third])?;
+    let [_, cancellation] = world.open_rent();
+    assert!(world.ends(SERVICE, cancellation)?);
+    Ok(())
+}
+
 /// What becomes of two payments to a reused address, if its sweep does not hand both over.
 enum Meanwhile {
     Nothing,
@@ -350,6 +405,26 @@ fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a crowd hides a sweep back that is listed late")]
+    fn a_cancelled_id_is_not_paid_although_a_crowd_hid_the_sweep_back() {
+        let mut world = World::with_balances([0, 100]).unwrap();
+        let [second, third] = sweep_back_behind_a_crowd(&mut world).unwrap();
+        world.serve_side_on(COMMAND, &[&second, &third]).unwrap();
+        let [order, cancellation] = world.open_rent();
+        assert!(world.ends(COMMAND, cancellation).unwrap());
+        world.wallets[COMMAND].engine = None;
+        let first = world.move_side_to(4).unwrap();
+        for formers in [&[&first, &second][..], &[&first, &second, &third]] {
+            let formers = Some(formers.iter().map(|it| it.address).collect());
+            let side = Signer { formers, has_no_other_former: true, ..world.signers[SIDE].clone() };
+            world.start_with(SERVICE, Role::Service, vec![side]);
+            world.wait(5).unwrap();
+        }
+        let resent = world.ends(SERVICE, order);
+        assert!(resent.is_ok(), "known issue: a crowd hides a sweep back that is listed late");
+    }
 
     #[test]
     #[should_panic(expected = "known issue: a reused address's feed ends at another's sweep")]
