@@ -11,26 +11,29 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// It needs no disk, so it is never old. Call it after `member` has answered.
-pub fn missing_snapshots(db: &Database, member: &Status) -> u64 {
-    let (logged, certified) = (db.certified(), member.certified.unwrap_or(0));
-    let newest = logged.unwrap_or(0).max(db.written_through());
-    let reached = if logged.is_some() { newest.max(member.saved) } else { newest };
-    // A member that has fetched a state says so before its log has it, and so before history has a hole.
-    let is_ahead = newest == 0 || certified > reached + MAX_OPEN_ROUNDS;
-    let unlogged = if is_ahead && db.final_snapshot().is_none() { certified - newest } else { 0 };
-    db.missing_snapshots() + unlogged
-}
-
 pub struct Gauge {
     /// Held until a measurement ends, so that a hung disk takes only one thread.
     source: Arc<tokio::sync::Mutex<(Database, PathBuf)>>,
     last_history: Mutex<HistoryStatus>,
+    newest_at_start: u64,
 }
 
 impl Gauge {
     pub fn new(db: Database, folder: PathBuf) -> Self {
-        Self { source: Arc::new((db, folder).into()), last_history: Mutex::default() }
+        let (newest_at_start, last_history) = (newest_on_disk(&db), Mutex::default());
+        Self { source: Arc::new((db, folder).into()), last_history, newest_at_start }
+    }
+
+    /// It needs no disk, so it is never old. Call it after `member` has answered.
+    pub fn missing_snapshots(&self, db: &Database, member: &Status) -> u64 {
+        let (newest, certified) = (newest_on_disk(db), member.certified.unwrap_or(0));
+        // History has no hole until the log has a later round. A busy log is always a little behind,
+        // which counts only if it has got nothing since the start, or a state was fetched past it.
+        let is_behind = newest == self.newest_at_start
+            || db.checkpoints().iter().any(|checkpoint| checkpoint.number > newest)
+            || certified > newest + MAX_OPEN_ROUNDS;
+        let counts = is_behind && db.final_snapshot().is_none();
+        db.missing_snapshots() + if counts { certified.saturating_sub(newest) } else { 0 }
     }
 
     pub async fn read(&self) -> (Option<DiskSpace>, HistoryStatus) {
@@ -52,6 +55,10 @@ impl Gauge {
         kept.troubles.push(format!("these figures are old, as {why}"));
         (disk, kept)
     }
+}
+
+fn newest_on_disk(db: &Database) -> u64 {
+    db.certified().unwrap_or(0).max(db.written_through())
 }
 
 fn measure(db: &Database, folder: &Path) -> (Option<DiskSpace>, std::io::Result<HistoryStatus>) {

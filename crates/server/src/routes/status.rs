@@ -10,7 +10,7 @@ use headwater_format::Manifest;
 
 use crate::app::{App, Routes, Shared};
 use crate::problem::{Problem, Result};
-use crate::{access::Grant, gauge, limited};
+use crate::{access::Grant, limited};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -36,7 +36,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     let (recent, link_bytes_sent) =
         (app.metrics.recent(), app.backend.link_bytes_sent.load(Relaxed));
     let is_leaderless = member.group.as_ref().is_some_and(GroupStatus::is_leaderless);
-    history.missing_snapshots = gauge::missing_snapshots(&app.backend.db, &member);
+    history.missing_snapshots = app.gauge.missing_snapshots(&app.backend.db, &member);
     Ok(NodeStatus {
         member,
         names: app.backend.names.clone(),

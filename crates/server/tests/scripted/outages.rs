@@ -76,6 +76,28 @@ async fn history_is_not_called_whole_before_a_fetched_state_is_in_the_log() {
 }
 
 #[tokio::test]
+async fn a_followers_disk_is_not_called_whole_because_its_group_has_saved() {
+    let mut counted = Vec::new();
+    // Far behind; a little behind a fetched state; and on a backup that has got nothing yet.
+    for (is_backup, checkpoint, saved) in
+        [(false, None, 96), (false, Some(30), 32), (true, None, 40)]
+    {
+        let mut rig = Rig::start(|_| {}).await;
+        rig.log_round(true);
+        let backup = rig.db.clone();
+        let mut restored = Rig::start_with(|_| {}, |backend| backend.db = backup).await;
+        if let Some(number) = checkpoint {
+            rig.db.begin_checkpoint(number, &[]).unwrap();
+            rig.db.put_pieces(number, &[[1]]).unwrap();
+            rig.db.finish_checkpoint(number).unwrap();
+        }
+        let rig = if is_backup { &mut restored } else { &mut rig };
+        counted.push(missing_snapshots(rig, saved, saved).await);
+    }
+    assert_eq!(counted, [95, 31, 39]);
+}
+
+#[tokio::test]
 async fn snapshots_that_a_settlement_has_undone_are_not_missing() {
     let mut rig = Rig::start(|_| {}).await;
     rig.log_round(true);
@@ -113,6 +135,29 @@ fn new_member(head: &TestHead) -> Member {
     let (manifest, tuning) = (head.manifest.clone(), Default::default());
     let config = Config { manifest, head_key, fuel_key, incarnation, has_tower: false, tuning };
     Member::new(config, Default::default(), Now { mono_us: 1, wall_ms: 1 })
+}
+
+mod known_issues {
+    use headwater_format::{Answer, Refusal};
+
+    use super::*;
+
+    /// As at a follower, whose leader has begun the download.
+    #[tokio::test]
+    #[should_panic(expected = "known issue: ")]
+    async fn a_look_up_waits_for_a_download_at_another_node() {
+        let mut rig = Rig::start(|_| {}).await;
+        let (client, saved) = (rig.client(Scope::Read), Answer::Saved { snapshot: 1 });
+        let leader = async {
+            let mut answer = Answer::Refused(Refusal::NotHereYet);
+            while let Some(Call::Request { reply, .. }) = rig.calls.recv().await {
+                let _ = reply.send(Reply::Lookup(std::mem::replace(&mut answer, saved)));
+            }
+        };
+        let lookup = client.lookup(TransferId([1; 32]));
+        let told = tokio::select! { told = lookup => told.unwrap(), () = leader => panic!() };
+        assert!(told == saved, "known issue: it says `not_here_yet` at once");
+    }
 }
 
 struct Hang {
