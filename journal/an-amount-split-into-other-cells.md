@@ -17,3 +17,6 @@ Decimals and a currency sign count, and so do a split into an id's cell and a ro
 **Cost.** A true amount of up to three digits can be refused beside a number of up to three. Quotes around either, or another order of columns, say what is meant.
 
 **Test.** `an_amount_is_not_split_into_a_cell_that_its_row_left_out`.
+
+Another model tester got past that with an id before the amount, a no-break space, and a currency's code. The two sides now share one rule, and ten common codes count. The new rows of the test failed first.
+No list of words is whole: `1,500 dollars` with its reference left out reads just like 1 with the reference `500 dollars`. `--check` shows the total.

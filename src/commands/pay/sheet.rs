@@ -173,12 +173,12 @@ impl Header {
     /// Such as `1,500` in a row that leaves out a reference or an ignored cell, and so has the right
     /// number of cells.
     fn may_split_amount(&self, cells: &StringRecord, written: &str) -> bool {
-        let is_optional = |at: usize| at < self.cells && ![self.id, self.to].contains(&at);
         let at = self.amount;
-        let before = (0..at).rev().take(2).take_while(|it| is_optional(*it)).count();
-        // An id moves on into a cell that was left out after it, which an address would show.
-        let after = (at + 1..self.cells).take_while(|it| *it != self.to);
-        let after = after.filter(|it| is_optional(*it)).take(2).count();
+        // An id moves into a cell that was left out beyond it, which an address would show.
+        let room = |side: &mut dyn Iterator<Item = usize>| {
+            side.take_while(|it| *it != self.to).filter(|it| *it != self.id).take(2).count()
+        };
+        let (before, after) = (room(&mut (0..at).rev()), room(&mut (at + 1..self.cells)));
         let is_one = |(first, last)| {
             let joined = (first..=last).map(|it| &cells[it]).collect::<Vec<_>>().join(",");
             has_thousands_commas(&joined) && written.contains(&joined)
@@ -226,7 +226,11 @@ impl Header {
 
 /// Such as `1,500`, `1,50,000` or `-$1,500.00`.
 fn has_thousands_commas(text: &str) -> bool {
-    let number = text.trim_matches(|it| " +-()$€£¥₹".contains(it));
+    // Any three letters would also be a reference such as `INV 7`.
+    const CURRENCIES: [&str; 13] =
+        ["USD", "EUR", "GBP", "CHF", "JPY", "CNY", "INR", "CAD", "AUD", "BRL", "US$", "R$", "Rs"];
+    let text = CURRENCIES.iter().fold(text.to_owned(), |text, it| text.replace(it, ""));
+    let number = text.trim_matches(|it: char| it.is_whitespace() || "+-/()$€£¥₹".contains(it));
     let (whole, decimals) = number.split_once('.').unwrap_or((number, ""));
     let groups: Vec<_> = whole.split(',').collect();
     let [first, middle @ .., last] = &groups[..] else { return false };
@@ -302,6 +306,11 @@ mod tests {
             ("id,to,name,amount,reference", "a,@,12,500,rent"),
             ("id,to,amount,reference", "a,@,1,500.00"),
             ("id,to,amount,reference", "a,@,1,500 €"),
+            ("id,to,amount,reference", "a,@,1,500\u{a0}€"),
+            ("id,to,amount,reference", "a,@,1,500 EUR"),
+            ("id,to,reference,amount", "a,@,USD 1,500"),
+            ("id,to,reference,amount", "a,@,R$1,500"),
+            ("to,reference,id,amount", "@,a,1,500"),
             ("id,to,amount,name", "a,@,1,500"),
             ("id,to,amount,name,reference", "a,@,1,50,000"),
             ("to,amount,id,reference", "@,1,500,a"),
@@ -315,6 +324,7 @@ mod tests {
             ("id,to,reference,amount", "a,@,1042,500"),
             ("id,to,reference,amount", "a,@,007,500"),
             ("id,to,reference,amount", "a,@,invoice 7,500"),
+            ("id,to,reference,amount", "a,@,INV 7,500"),
             ("id,to,reference,amount", "a,@,,500"),
             ("id,to,amount,reference", "a,@,500,17"),
             ("id,to,amount,reference", "a,@,500,2027"),
