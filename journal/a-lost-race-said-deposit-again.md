@@ -11,3 +11,6 @@
 **Cost.** One more look-up when a deposit fails.
 
 **Test.** `a_run_whose_offer_expires_on_its_way_follows_the_deposit_that_has_its_id`.
+
+A model tester then found that the loser of two runs for a whole balance said "nothing was deposited", as the ledger's `AlreadyQueued` is no refusal. It now looks after any failure to lock.
+`two_journals_that_deposit_a_whole_balance_under_one_id_both_succeed` failed first.

@@ -232,6 +232,34 @@ async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
 }
 
 #[tokio::test]
+async fn two_journals_that_deposit_a_whole_balance_under_one_id_both_succeed() -> Result<()> {
+    let net = Net::funded(spec(2)).await;
+    let (admin, address) = (net.ledger_admin()?, net.address(member(0)));
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    admin.faucet(&[Entry { amount: 5001, address }]).await?;
+    admin.mine(FINALITY_BLOCKS + 1).await?;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await?;
+    let entries = net.ledger_client().all_entries(&address).await?;
+    let all = entries.iter().map(|it| it.entry.amount).sum::<u64>() - 1;
+    let order = deposit(&net, &format!("{all} --fee 1 --id march"), &node);
+    let other = order.replace(&direct, &slow).replace("/journal", "/other");
+    let late = background(&other.split_whitespace().collect::<Vec<_>>(), &net.root().join("late"));
+    wait_for(Some(&late), || async { is_held.borrow().context("it has offered nothing") }).await?;
+    let early = start(&net, &order);
+    wait_for_log(&early, "its fee").await;
+    is_held.send_replace(Some(false));
+    wait_for_log(&late, "another run has just made this deposit").await;
+    admin.set_block_ms(200).await?;
+    for run in [early, late] {
+        let ended = wait_for(None, || async { run.exit_status().context("it runs") }).await?;
+        assert!(ended.success(), "{}", run.log_tail());
+    }
+    assert_eq!(net.balance(member(0)).await?, DEPOSIT + all);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_run_whose_offer_expires_on_its_way_follows_the_deposit_that_has_its_id() -> Result<()> {
     let net = with_money().await?;
     let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());

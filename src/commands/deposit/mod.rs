@@ -197,7 +197,7 @@ async fn begin(args: &Args, order: &Order, out: Output) -> Result<(Transfer, Jou
     match locking.await {
         // Another journal's run may have come between this one's look and its offer, and have taken
         // the id or the money.
-        Err(error) if args.payer.has_id() && matches!(error.downcast_ref(), Some(Refused(_))) => {
+        Err(error) if args.payer.has_id() => {
             let journal = order.journal(&args.payer)?;
             let made = order.earlier(&args.payer, &journal, &purse.look().await?).await?;
             let made = made.ok_or(error).context("nothing was deposited")?;
