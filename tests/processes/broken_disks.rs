@@ -59,6 +59,24 @@ async fn a_node_whose_folder_does_not_open_has_the_certificate_of_its_log() {
     assert!(certified(&net, net.member(member(0))).await >= Some(saved));
 }
 
+/// The folder may have an open round that the peer has lost, and would seal anew.
+#[tokio::test]
+async fn a_peer_goes_on_waiting_for_a_node_whose_folder_does_not_open() {
+    let (net, _) = stopped_pair().await;
+    let skipped = net.data_folder(member(0)).join("skipped");
+    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
+    net.start_members().unwrap();
+    certified(&net, net.member(member(0))).await;
+    net.wait_for_status(member(1), |it| it.unreachable.is_empty()).await;
+    let balance = net.balance(member(1)).await;
+    assert!(balance.is_err(), "{balance:?}");
+
+    net.member(member(0)).stop().await.unwrap();
+    fs::remove_file(skipped).unwrap();
+    net.member(member(0)).start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+}
+
 #[tokio::test]
 async fn a_node_with_a_sync_delay_file_does_not_meet_its_own_lock() {
     let (net, saved) = stopped_pair().await;

@@ -203,6 +203,7 @@ impl Content {
             pending_since_doubt,
             group: _,
             is_damaged: _,
+            is_unread: _,
             repairs: _,
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));

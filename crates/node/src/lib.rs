@@ -12,6 +12,7 @@ mod key_reuse;
 mod ledger;
 mod link;
 mod node;
+mod opening;
 mod origin;
 mod patience;
 mod payout;

@@ -8,7 +8,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use headwater_files::{Readers, read_json, remove, replace};
+use headwater_files::{Readers, remove, replace};
 use serde::{Deserialize, Serialize};
 
 /// Which folder this one was, when a process last took it for its own.
@@ -44,17 +44,28 @@ fn origin_of(data: &Path) -> io::Result<String> {
     Ok(format!("{:?}\n", (inode(&folder), inode(&identity), nanos(identity.modified()))))
 }
 
-/// Also true if that cannot be told, as of an earlier release's folder. Call it before the store
-/// is opened, which writes to the log.
-pub fn may_be_copy(data: &Path) -> bool {
-    let noted = fs::read_to_string(data.join(ORIGIN_FILE)).ok();
-    noted.is_none() || noted != origin_of(data).ok() || is_log_restored(data).unwrap_or(true)
+/// Also true if the folder does not say, as an earlier release's. An error may pass. Call it before
+/// the store is opened, which writes to the log.
+pub fn may_be_copy(data: &Path) -> io::Result<bool> {
+    let is_own = || {
+        let is_same = fs::read(data.join(ORIGIN_FILE))? == origin_of(data)?.as_bytes();
+        Ok(is_same && !is_log_restored(data)?)
+    };
+    Ok(if_there(is_own())? != Some(true))
+}
+
+fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 /// A restore over the old folder may replace only the files that have changed since the backup.
 fn is_log_restored(data: &Path) -> io::Result<bool> {
     let (path, segments) = (data.join(REST_FILE), segments(data)?);
-    if let Ok(rest) = read_json::<Rest>(&path) {
+    let note = if_there(fs::read(&path))?.unwrap_or_default();
+    if let Ok(rest) = serde_json::from_slice::<Rest>(&note) {
         let went_back = |(name, was, written): &(String, Inode, u128)| {
             let now = segments.iter().find(|it| it.0 == *name);
             now.is_some_and(|(_, it)| inode(it) != *was || nanos(it.modified()) < *written)
@@ -70,14 +81,15 @@ fn is_log_restored(data: &Path) -> io::Result<bool> {
 }
 
 fn segments(data: &Path) -> io::Result<Vec<(String, Metadata)>> {
-    let is_segment = |(name, _): &(String, _)| name.starts_with("log-");
-    let named = |entry: fs::DirEntry| (entry.file_name().to_string_lossy().into_owned(), entry);
-    let entries = fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()?.into_iter().map(named);
-    // Upkeep may remove one at any moment.
-    Ok(entries
-        .filter(is_segment)
-        .filter_map(|(name, it)| Some((name, it.metadata().ok()?)))
-        .collect())
+    let mut segments = Vec::new();
+    for entry in fs::read_dir(data)?.collect::<io::Result<Vec<_>>>()? {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if name.starts_with("log-") {
+            // Upkeep may remove one at any moment.
+            segments.extend(if_there(entry.metadata())?.map(|it| (name, it)));
+        }
+    }
+    Ok(segments)
 }
 
 /// Opening the store gives a restored log new dates, so the folder must first stop passing for its

@@ -3,6 +3,7 @@
 //! The errors may pass, and the file may have the only copy of a saved snapshot. A node that went on
 //! without it would vouch for a peer's older chain, and sign that. The early guard runs meanwhile.
 
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -19,6 +20,15 @@ pub struct Patience {
 impl Patience {
     /// Pauses, and says whether to read `file` again: at first always, and then while it `is_needed`.
     pub fn wait(&mut self, file: &Path, is_needed: impl FnOnce() -> bool) -> bool {
+        self.wait_after(file, None, is_needed)
+    }
+
+    pub fn wait_after(
+        &mut self,
+        file: &Path,
+        error: Option<&io::Error>,
+        is_needed: impl FnOnce() -> bool,
+    ) -> bool {
         let later = self.tries.checked_sub(FIRST_TRIES);
         if later.is_some() && !is_needed() {
             return false;
@@ -26,6 +36,7 @@ impl Patience {
         if later.is_some_and(|tries| tries % TRIES_PER_WARNING == 0) {
             tracing::error!(
                 file = %file.display(),
+                error = error.map(tracing::field::display),
                 "this node waits until it can read a file that may have saved transfers, and only \
                  contests and settles; if the file is lost for good, stop the node, move the file \
                  and `origin` out of the folder, and start it"

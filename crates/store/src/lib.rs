@@ -31,7 +31,7 @@ mod verdict;
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use database::Database;
-pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
+pub use disk::{Disk, DiskFile, FakeDisk, PatientDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
     Thinning, check_rounds, decode_part, encode_part,
@@ -100,8 +100,12 @@ const EUCLEAN: i32 = 117;
 /// Whether data is lost, as against a passing trouble such as too many open files.
 fn is_damage(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || matches!(error.raw_os_error(), Some(EIO | EBADMSG | EUCLEAN))
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_read_error(error)
+}
+
+/// The system cannot give the bytes, which may yet be whole.
+fn is_read_error(error: &std::io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(EIO | EBADMSG | EUCLEAN))
 }
 
 fn misuse(what: impl Into<String>) -> std::io::Error {

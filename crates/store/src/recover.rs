@@ -37,15 +37,12 @@ pub fn open_patiently(
     config: StoreConfig,
     mut wait: impl FnMut() -> bool,
 ) -> io::Result<(Log, Database, Summary)> {
-    let version = files::check_identity(&*disk, head)?;
-    let names = disk.list()?;
-    let ids = segment_ids(&names);
-
-    let (mut recovery, tails) = loop {
-        let mut recovery = Recovery::default();
+    let (version, names, ids, mut recovery, tails) = loop {
+        let (version, names) = (files::check_identity(&*disk, head)?, disk.list()?);
+        let (ids, mut recovery) = (segment_ids(&names), Recovery::default());
         let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
         if recovery.unreadable.is_empty() || !wait() {
-            break (recovery, tails);
+            break (version, names, ids, recovery, tails);
         }
     };
     recovery.look_beyond(&*disk, head, &names, &mut |_| {});
@@ -103,8 +100,8 @@ pub fn read_log_in_steps(
     let (mut recovery, names) = (Recovery::default(), disk.list()?);
     recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
     recovery.look_beyond(disk, head, &names, show);
-    let Recovery { facts, repairs, is_damaged, .. } = recovery;
-    Ok(Summary { repairs, is_damaged, ..facts })
+    let Recovery { facts, repairs, is_damaged, unreadable, .. } = recovery;
+    Ok(Summary { repairs, is_damaged, is_unread: !unreadable.is_empty(), ..facts })
 }
 
 /// Oldest first.

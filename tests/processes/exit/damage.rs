@@ -188,11 +188,7 @@ async fn a_node_that_could_not_read_its_folder_keeps_its_kit_and_contests_once_i
             }
         }
         node.start()?;
-        // With a kit its start waits, and with none it starts halted.
-        match has_kit {
-            true => _ = wait_for_log(node, "waits until it can read").await,
-            false => _ = stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await,
-        }
+        wait_for_log(node, "waits until it can read").await;
         stage.devnet.close_with(CHEAT, stale).await?;
 
         for name in names.iter().filter(|name| name.starts_with(readable_again)) {
@@ -543,5 +539,40 @@ async fn a_payment_outlasts_a_start_with_no_kit_and_a_log_that_gives_errors() ->
     net.wait_until_all_saving().await?;
     net.send(0, 0, 1).await;
     assert_eq!(net.balance(HONEST).await?, PAYMENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_start_waits_for_its_log_whatever_the_error() -> Result<()> {
+    let ((stage, _), away) = (stage_with_payer_on_a_backup().await?, tempfile::tempdir()?);
+    let (net, data) = (&stage.devnet, stage.devnet.data_folder(HONEST));
+    std::fs::remove_file(data.join("exit-kit.json"))?;
+    let mends: Result<Vec<_>> =
+        segments_in(&data)?.iter().map(|file| hide(file, away.path())).collect();
+    start_and_see_it_wait(&stage).await?;
+    mends?.into_iter().for_each(|mend| mend());
+    net.wait_until_all_saving().await?;
+    net.send(0, 0, 1).await;
+    assert_eq!(net.balance(HONEST).await?, PAYMENT);
+    Ok(())
+}
+
+#[tokio::test]
+async fn errors_that_a_start_waits_out_do_not_make_its_folder_a_copy() -> Result<()> {
+    let (stage, away) = (Stage::start(Stage::plan()?).await?, tempfile::tempdir()?);
+    let (node, data) = (stage.devnet.member(HONEST), stage.devnet.data_folder(HONEST));
+    node.stop().await?;
+    stage.kill_nodes();
+    let mend = hide(&data.join("origin"), away.path())?;
+    // This one holds the start up for as long as the test needs.
+    let segment = data.join("log-000000009999-0000000000000000");
+    symlink(away.path().join("nowhere"), &segment)?;
+    node.start()?;
+    wait_for_log(node, "waits until it can read").await;
+    mend();
+    ensure!(data.join("origin").is_symlink(), "it has taken its folder for a copy");
+    std::fs::remove_file(segment)?;
+    stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
+    assert_eq!(stage.devnet.client(HONEST)?.status().await?.member.close_held_by, None);
     Ok(())
 }

@@ -56,6 +56,8 @@ pub(super) struct Keeper {
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
+    /// Its folder did not open, and may have open rounds that peers have lost.
+    pub is_log_unread: bool,
 }
 
 impl Keeper {
@@ -93,6 +95,7 @@ impl Keeper {
             closers: Closers::of(&summary),
             word: OwnWord::of(&summary),
             proposes_end: summary.ending,
+            is_log_unread: summary.is_unread,
             life,
             identity,
         };

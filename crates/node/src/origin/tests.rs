@@ -44,7 +44,7 @@ impl Machine {
     }
 
     fn has_copy(&self) -> bool {
-        may_be_copy(&self.data())
+        may_be_copy(&self.data()).unwrap()
     }
 }
 

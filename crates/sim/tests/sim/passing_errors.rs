@@ -96,7 +96,35 @@ fn a_member_signs_again_once_its_upkeep_or_its_checkpoint_can_be_written() -> Ve
 }
 
 mod known_issues {
+    use headwater_sim::{Damage, Fault};
+
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn rounds_that_long_gave_errors_come_back_if_no_peer_has_them() {
+        let script = || {
+            let mut world = funded()?;
+            [1, 2].into_iter().for_each(|peer| world.back_up(peer));
+            world.restart(0)?;
+            world.run_blocks(1)?;
+            world.pay(0, 2)?;
+            world.run_blocks(1)?;
+            let saved = world.saved();
+            let losses = [1, 2].map(|node| Fault::LoseData { node, damage: Damage::OldCopy });
+            losses.into_iter().try_for_each(|loss| world.inject(loss))?;
+            world.restart(0)?;
+            world.nodes[0].disk.fail_to_read(files(&world, "log-").first().map(String::as_str));
+            losses.into_iter().try_for_each(|loss| world.heal(loss))?;
+            world.run_us(12_000_000)?;
+            world.nodes[0].disk.fail_to_read(None);
+            world.restart(0)?;
+            world.run_us(20_000_000)?;
+            assert!(world.status_of(0)?.certified >= Some(saved));
+            Verdict::Ok(world.status_of(0)?.condition)
+        };
+        assert_eq!(script().unwrap(), Condition::Saving, "known issue: it stays `recovering`");
+    }
 
     #[test]
     #[should_panic(expected = "known issue: ")]
