@@ -201,6 +201,7 @@ impl Content {
             successions,
             pending_after: _,
             pending_since_doubt,
+            pending_at,
             group: _,
             is_damaged: _,
             is_unread: _,
@@ -219,6 +220,7 @@ impl Content {
         records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
         // After the holds and the doubt, which both change it.
         records.push(Record::PendingSinceDoubt(pending_since_doubt));
+        records.push(Record::PendingAt { replaces: true, chunks: pending_at });
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
@@ -258,6 +260,9 @@ impl Content {
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
             Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
             Record::PendingSinceDoubt(all) => new_if(*all != facts.pending_since_doubt),
+            Record::PendingAt { replaces, chunks } => {
+                new_if(!*replaces || *chunks != facts.pending_at)
+            }
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),

@@ -39,7 +39,7 @@ pub use history::{
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
-pub use record::{Postponement, Record, Stall, Summary, Vouched};
+pub use record::{Moment, Postponement, Record, Stall, Summary, Vouched};
 pub use recover::{open, open_patiently, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use upkeep::Usage;

@@ -64,6 +64,11 @@ pub enum Record {
     Successions(Vec<u8>),
     /// Replaces [`Summary::pending_since_doubt`].
     PendingSinceDoubt(Option<Vec<Hash>>),
+    /// Adds to [`Summary::pending_at`]. `replaces` drops all earlier ones.
+    PendingAt {
+        replaces: bool,
+        chunks: Vec<(Hash, Moment)>,
+    },
 }
 
 impl Record {
@@ -71,6 +76,13 @@ impl Record {
     pub fn of_a_copy() -> [Self; 2] {
         [Self::PendingSinceDoubt(Some(Vec::new())), Self::Vouched(Vouched::NotYet)]
     }
+}
+
+/// A time, by the main ledger and by the member's clock.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Moment {
+    pub final_height: u64,
+    pub clock_ms: u64,
 }
 
 /// An operator's order that the member start no close.
@@ -163,6 +175,9 @@ pub struct Summary {
     /// be a copy. No lost disk has had them.
     #[borsh(skip)]
     pub pending_since_doubt: Option<Vec<Hash>>,
+    /// When chunks became `pending` at a member that had yet to catch up, until it next saves.
+    #[borsh(skip)]
+    pub pending_at: Vec<(Hash, Moment)>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -187,7 +202,10 @@ impl Summary {
             Record::Holds(holds) => {
                 self.holds.clone_from(holds);
                 self.pending_since_doubt = None;
+                self.pending_at.clear();
             }
+            Record::PendingAt { replaces: true, chunks } => self.pending_at.clone_from(chunks),
+            Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),
             Record::Pending { replaces, chunks } => {
                 if *replaces {
                     self.pending.clear();

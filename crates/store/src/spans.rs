@@ -33,12 +33,13 @@ impl BorshSerialize for Opening {
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions) == (0, &None, &None)
             && pending_since_doubt.is_none()
+            && self.facts.pending_at.is_empty()
         {
             return Ok(());
         }
         let since_doubt = pending_since_doubt.as_deref();
         (word_ms, pending_after, successions, since_doubt.unwrap_or_default()).serialize(writer)?;
-        since_doubt.map_or(Ok(()), |_| true.serialize(writer))
+        (since_doubt.is_some(), &self.facts.pending_at).serialize(writer)
     }
 }
 
@@ -59,6 +60,7 @@ impl BorshDeserialize for Opening {
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
         let (since_doubt, is_doubted): (_, bool) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { pending_since_doubt: is_doubted.then_some(since_doubt), ..facts };
+        let facts = Summary { pending_at: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
+mod arrivals;
 mod outcomes;
 mod promised;
 mod queue;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Chunk, Invalid, Refusal};
 
+use self::arrivals::Arrivals;
 use self::outcomes::Outcomes;
 pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
@@ -60,9 +62,11 @@ struct Intake {
 }
 
 impl Intake {
-    fn new(identity: Arc<Identity>, restored: Vec<Chunk>, now_us: u64) -> Self {
+    fn new(identity: Arc<Identity>, restored: &[Chunk], arrivals: &Arrivals, now_us: u64) -> Self {
         let mut outcomes = Outcomes::default();
-        restored.into_iter().for_each(|chunk| outcomes.restore(chunk, now_us));
+        for chunk in restored {
+            outcomes.restore(chunk.clone(), arrivals.is_doubted(&chunk.hash()), now_us);
+        }
         Self {
             queue: CheckQueue::default(),
             resends: Resends::default(),
@@ -164,8 +168,8 @@ impl Intake {
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
         let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
         let mut passed = Vec::with_capacity(candidates.len());
-        for (at, candidate) in candidates.into_iter().enumerate() {
-            if self.join(&candidate, evidence, out) {
+        for (at, mut candidate) in candidates.into_iter().enumerate() {
+            if self.join(&mut candidate, evidence, out) {
                 continue;
             }
             let (entered, place) = (in_lane + passed.len() as u64, excerpt.as_ref().zip(Some(at)));
@@ -194,11 +198,18 @@ impl Intake {
     }
 
     /// Returns false unless the lane has a copy already, whose outcome will be this one's.
-    fn join(&mut self, candidate: &Candidate, evidence: Evidence, out: &mut Outbox) -> bool {
+    fn join(&mut self, candidate: &mut Candidate, evidence: Evidence, out: &mut Outbox) -> bool {
         let Self { outcomes, verdicts, resends, .. } = self;
         let Candidate { ticket, bytes, checked, .. } = candidate;
         if resends.join(*ticket, &checked.id, bytes, out) {
             return true;
+        }
+        // That copy may yet be dropped as outdated, so the resend needs a record of its own.
+        if !evidence.is_state_current && outcomes.is_doubted(bytes) {
+            resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
+            // It was taken once, so it must not be refused for want of a state to judge it by.
+            candidate.only_at = None;
+            return false;
         }
         let Some(answers) = outcomes.adopt(*ticket, bytes, evidence, verdicts, out) else {
             return false;

@@ -48,6 +48,14 @@ enum Pending {
     Told,
 }
 
+#[derive(Clone, Copy)]
+struct Place {
+    /// Its chunk's.
+    number: u64,
+    offset: usize,
+    is_doubted: bool,
+}
+
 impl Open {
     fn weight(&self) -> usize {
         weight(self.chunk.byte_len(), self.chunk.count())
@@ -126,8 +134,8 @@ pub(super) struct Outcomes {
     /// Chunks that the lane has yet to be given.
     for_lane: Vec<(Chunk, Option<Arc<CheckedChunk>>)>,
     promised: Promised,
-    /// For the bytes of each restored transfer, its chunk's number and its offset there.
-    restored: HashMap<Vec<u8>, (u64, usize)>,
+    /// For the bytes of each restored transfer, its newest copy.
+    restored: HashMap<Vec<u8>, Place>,
     /// Chunks numbered below this were restored.
     restored_end: u64,
     /// Those with a skipped transfer, each until the record of its end is durable.
@@ -183,11 +191,12 @@ impl Outcomes {
     }
 
     /// Offers again what an earlier process answered `pending`.
-    pub fn restore(&mut self, chunk: Chunk, now_us: u64) {
+    pub fn restore(&mut self, chunk: Chunk, is_doubted: bool, now_us: u64) {
         let id_of = |bytes| Transfer::decode_with_id(bytes).map(|(id, _)| id).unwrap_or_default();
         let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
         let number = self.ended + self.transfers as u64;
-        let places = chunk.transfers().zip(0..).map(|(bytes, at)| (bytes.to_vec(), (number, at)));
+        let places = (0..).map(|offset| Place { number, offset, is_doubted });
+        let places = chunk.transfers().map(<[u8]>::to_vec).zip(places);
         self.restored.extend(places);
         self.open(chunk, None, waiting, now_us);
         self.mark_told(self.open.len() - 1);
@@ -219,6 +228,10 @@ impl Outcomes {
         }
     }
 
+    pub fn is_doubted(&self, bytes: &[u8]) -> bool {
+        self.restored.get(bytes).is_some_and(|place| place.is_doubted)
+    }
+
     /// Makes `ticket` the client of a restored transfer with these very bytes, if there is one. Its
     /// id would not do: it may never have been judged, and so may fail for its witnesses.
     pub fn adopt(
@@ -229,7 +242,8 @@ impl Outcomes {
         verdicts: &mut Verdicts,
         out: &mut Outbox,
     ) -> Option<Vec<(Ticket, Answer)>> {
-        let &(number, offset) = self.restored.get(bytes).filter(|_| !mutant("resend-as-new"))?;
+        let &Place { number, offset, .. } =
+            self.restored.get(bytes).filter(|_| !mutant("resend-as-new"))?;
         let at = self.open.binary_search_by_key(&number, |open| open.number).ok()?;
         let open = self.open.get_mut(at).filter(|open| open.waiting[offset].0.is_none())?;
         open.waiting[offset].0 = Some(ticket);

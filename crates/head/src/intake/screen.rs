@@ -24,7 +24,7 @@ pub(super) struct Candidate {
     pub bytes: Bytes,
     pub checked: Checked,
     /// If given, the only addresses at which it may spend.
-    only_at: Option<Arc<[Address]>>,
+    pub only_at: Option<Arc<[Address]>>,
     waits: u8,
     /// When it first failed, and why it failed last.
     failed: Option<(u64, Objection)>,

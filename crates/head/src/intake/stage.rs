@@ -3,13 +3,14 @@
 //! Invariant: the intake takes its mail in the order in which it was posted. What it puts in the
 //! lane arrives there in order, unless the lane has been cleared since.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Chunk, Hash};
+use headwater_format::{Answer, Chunk, Hash, Header};
 use headwater_state::Checked;
-use headwater_store::{Horizon, Record, Summary};
+use headwater_store::{Horizon, Moment, Record, Summary};
 
+use super::arrivals::Arrivals;
 use super::{Intake, Promised, Refusing, Submission};
 use crate::config::{Identity, Now};
 use crate::evidence::Evidence;
@@ -129,10 +130,11 @@ pub(crate) struct IntakeStage {
     synced: u64,
     /// The chunks that the log had, until this member has caught up.
     restored: Restored,
-    /// Those of them that no lost disk can have answered.
-    since_doubt: BTreeSet<Hash>,
+    arrivals: Arrivals,
     /// Those of them that end as the log's own rounds have it. Also only until then.
     runs: Vec<Run>,
+    /// What is logged with a chunk that becomes `pending` now.
+    moment: Option<Moment>,
 }
 
 impl IntakeStage {
@@ -144,7 +146,8 @@ impl IntakeStage {
             chunks: facts.pending.iter().map(Chunk::hash).collect(),
             after: facts.pending_after.unwrap_or_else(|| facts.saved()),
         };
-        let intake = Intake::new(identity, facts.pending.clone(), now.mono_us);
+        let arrivals = Arrivals::of(facts);
+        let intake = Intake::new(identity, &facts.pending, &arrivals, now.mono_us);
         Self {
             inline_transfers,
             mail: Vec::new(),
@@ -156,7 +159,8 @@ impl IntakeStage {
             unsynced: VecDeque::new(),
             synced: 0,
             restored,
-            since_doubt: facts.pending_since_doubt.iter().flatten().copied().collect(),
+            arrivals,
+            moment: None,
             runs: Vec::new(),
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
@@ -179,14 +183,17 @@ impl IntakeStage {
         &self.promised
     }
 
-    /// Takes back the chunks that an outdated log had as `pending`, and that `may_have_run` since:
-    /// their clients may have been refused. If it returns true, the lane must be cleared.
+    /// Takes back the chunks that an outdated log had as `pending`, and that `may_have_run` in
+    /// rounds up to the `last`: their clients may have been refused. If it returns true, the lane must
+    /// be cleared.
     pub fn drop_restored(
         &mut self,
         may_have_run: impl Fn(&Hash) -> bool,
+        last: &Header,
         out: &mut Outbox,
     ) -> bool {
-        let is_outdated = |hash: &mut Hash| !self.since_doubt.contains(hash) && may_have_run(hash);
+        let is_outdated =
+            |hash: &mut Hash| !self.arrivals.is_after(hash, last) && may_have_run(hash);
         let hashes: Vec<_> = self.restored.chunks.extract_if(.., is_outdated).collect();
         let has_any = !hashes.is_empty();
         if has_any {
@@ -195,6 +202,10 @@ impl IntakeStage {
             self.post(Mail::Outdated(hashes));
         }
         has_any
+    }
+
+    pub fn set_moment(&mut self, moment: Option<Moment>) {
+        self.moment = moment;
     }
 
     pub fn restored(&self) -> &Restored {
@@ -289,7 +300,13 @@ impl IntakeStage {
         }
         for effect in own.take_effects() {
             match effect {
-                Effect::Append(record) => self.unsynced.push_back(out.append(record)),
+                Effect::Append(record) => {
+                    if let (Record::Pending { chunks, .. }, Some(now)) = (&record, self.moment) {
+                        let chunks = chunks.iter().map(|chunk| (chunk.hash(), now)).collect();
+                        out.append(Record::PendingAt { replaces: false, chunks });
+                    }
+                    self.unsynced.push_back(out.append(record));
+                }
                 Effect::Run(Job(task, _)) => out.run(task),
                 effect => out.push(effect),
             }

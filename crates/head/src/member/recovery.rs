@@ -4,7 +4,7 @@
 
 use std::io;
 
-use headwater_format::Hash;
+use headwater_format::{Hash, Header};
 use headwater_store::Record;
 
 use super::keeper::Keeper;
@@ -125,8 +125,9 @@ impl Member {
             let (me, after) = (self.keeper.identity.me, self.keeper.intake.restored().after);
             let later = || rounds.iter().filter(|(round, _)| round.header.number > after);
             let parcels = || later().filter_map(|(round, _)| round.inputs.parcels.get(me));
-            self.drop_outdated_pending(|hash| parcels().any(|it| it.seal.chunks.contains(hash)));
+            let has_run = |hash: &Hash| parcels().any(|it| it.seal.chunks.contains(hash));
             let last = rounds.last().map(|(round, _)| round.header.clone());
+            last.iter().for_each(|last| self.drop_outdated_pending(has_run, last));
             let mut has_progressed = self.replay(rounds);
             let signing = self.keeper.votes.signing();
             if let Some(last) = last.filter(|it| signing.own_header(it.number) == Some(it)) {
@@ -138,17 +139,20 @@ impl Member {
 
     /// The rounds up to a fetched checkpoint are never seen.
     pub(super) fn on_checkpoint_fetched(&mut self) {
-        // A log that has saved, and whose state cannot be loaded, is damaged rather than outdated.
-        let Keeper { executor, intake, .. } = &self.keeper;
-        let has_lost_state = executor.executed() == 0 && intake.restored().after > 0;
-        self.drop_outdated_pending(|_| !has_lost_state);
+        let Keeper { votes, catch_up, intake, .. } = &self.keeper;
+        if let Some(best) = votes.certificates().best().cloned() {
+            // A log that had saved them all is damaged rather than outdated.
+            let unseen = best.header.checkpoint.number.max(catch_up.groups_checkpoint());
+            let is_outdated = unseen > intake.restored().after;
+            self.drop_outdated_pending(|_| is_outdated, &best.header);
+        }
         self.load_again();
     }
 
-    fn drop_outdated_pending(&mut self, may_have_run: impl Fn(&Hash) -> bool) {
+    fn drop_outdated_pending(&mut self, may_have_run: impl Fn(&Hash) -> bool, last: &Header) {
         let Keeper { intake, life, out, .. } = &mut self.keeper;
         // In a close nothing is offered, and their bytes may prove a `rejected`.
-        if !life.is_closing() && intake.drop_restored(may_have_run, out) {
+        if !life.is_closing() && intake.drop_restored(may_have_run, last, out) {
             self.start_afresh();
         }
     }

@@ -183,6 +183,17 @@ fn outgrow_the_peers_logs(world: &mut World, pay: fn(&mut World) -> Verdict) -> 
     Ok(())
 }
 
+/// A payment that spends only the largest entry.
+fn spare_the_child(world: &mut World) -> Verdict {
+    let payment = world.payment();
+    world.answer_to(0, &payment).map(drop)
+}
+
+fn remove_checkpoints(disk: &FakeDisk) {
+    let names = disk.list().unwrap().into_iter();
+    names.filter(|it| it.starts_with("checkpoint-")).for_each(|it| disk.remove(&it).unwrap());
+}
+
 /// Node 2 gets that disk while its peers are down, and they no longer have the rounds that it lacks.
 fn start_alone_on(world: &mut World, disk: FakeDisk) -> Verdict {
     outgrow_the_peers_logs(world, |world| world.trade(30))?;
@@ -231,8 +242,7 @@ fn a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone() -> Verd
     let (payment, _) = parent_and_child(&mut world);
     send_until_pending(&mut world, 2, &payment)?;
     let copy = world.nodes[2].disk.copy();
-    let names = copy.list().unwrap().into_iter();
-    names.filter(|it| it.starts_with("checkpoint-")).for_each(|it| copy.remove(&it).unwrap());
+    remove_checkpoints(&copy);
     put_back(&mut world, copy)?;
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     world.run_blocks(8)?;
@@ -251,11 +261,7 @@ fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool) -> Verdict<bool> 
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
     assert!(matches!(world.answer_to(2, &parent)?, Answer::Saved { .. }));
-    // These spend only the largest entry, and so leave the child's.
-    outgrow_the_peers_logs(&mut world, |world| {
-        let payment = world.payment();
-        world.answer_to(0, &payment).map(drop)
-    })?;
+    outgrow_the_peers_logs(&mut world, spare_the_child)?;
     if is_seen_as_copy {
         doubt(&world, &copy);
     }
@@ -271,38 +277,119 @@ fn a_backup_from_before_its_first_round_pays_no_refused_transfer() -> Verdict {
     Ok(())
 }
 
-/// Nothing shows a volume's snapshot to be a copy, or a moved folder to be none.
+#[test]
+fn a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer() -> Verdict {
+    assert!(!early_backup_pays_a_refused_transfer(false)?);
+    Ok(())
+}
+
+#[test]
+fn what_became_pending_on_a_volumes_snapshot_outlasts_a_restart() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let copy = world.nodes[2].disk.copy();
+    assert!(keeps_what_becomes_pending_on(&mut world, copy, 1)?);
+    Ok(())
+}
+
+fn outlasts_a_move(sees_ledger: bool) -> Verdict<bool> {
+    let mut world = World::funded(Setup::default(), 1)?;
+    start_alone_on(&mut world, FakeDisk::new(0))?;
+    let cut = Fault::LedgerCut { node: 2 };
+    if !sees_ledger {
+        world.inject(cut)?;
+        world.restart(2)?;
+    }
+    let (payment, _) = parent_and_child(&mut world);
+    send_until_pending(&mut world, 2, &payment)?;
+    if !sees_ledger {
+        world.heal(cut)?;
+    }
+    restart_in_doubt(&mut world)?;
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(8)?;
+    Ok(world.heads[0].model.saved_in.contains_key(&payment.id()))
+}
+
+#[test]
+fn what_became_pending_on_an_empty_disk_outlasts_a_move() -> Verdict {
+    assert!(outlasts_a_move(true)?);
+    Ok(())
+}
+
+/// Returns a copy of node 2's disk with a `pending` child, which has been refused since. Its parent
+/// is saved.
+fn backup_with_a_refused_child(world: &mut World) -> Verdict<(FakeDisk, Transfer)> {
+    let (parent, child) = parent_and_child(world);
+    world.inject(PAUSE)?;
+    world.restart(2)?;
+    world.run_blocks(2)?;
+    let ticket = send_until_pending(world, 2, &child)?;
+    let copy = world.nodes[2].disk.copy();
+    world.heal(PAUSE)?;
+    assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
+    assert!(matches!(world.answer_to(2, &parent)?, Answer::Saved { .. }));
+    Ok((copy, child))
+}
+
+#[test]
+fn a_backup_that_has_lost_its_checkpoints_pays_no_refused_transfer() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    outgrow_the_peers_logs(&mut world, |world| world.trade(30))?;
+    world.trade(90)?;
+    let (copy, child) = backup_with_a_refused_child(&mut world)?;
+    outgrow_the_peers_logs(&mut world, spare_the_child)?;
+    remove_checkpoints(&copy);
+    doubt(&world, &copy);
+    put_back(&mut world, copy)?;
+    world.run_blocks(8)?;
+    assert!(world.paths.count("checkpoint fetched") > 0);
+    assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
+    Ok(())
+}
+
+fn keeps_a_resend(is_seen_as_copy: bool, fetches_checkpoint: bool, restarts: u8) -> Verdict<bool> {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (copy, child) = backup_with_a_refused_child(&mut world)?;
+    if fetches_checkpoint {
+        outgrow_the_peers_logs(&mut world, spare_the_child)?;
+    }
+    if is_seen_as_copy {
+        doubt(&world, &copy);
+    }
+    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    put_back(&mut world, copy)?;
+    for _ in 0..restarts {
+        world.run_blocks(2)?;
+        send_until_pending(&mut world, 2, &child)?;
+        assert!(world.status_of(2)?.open_transfers <= 2, "only the first resend adds a copy");
+        world.restart(2)?;
+    }
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(8)?;
+    Ok(world.heads[0].model.saved_in.contains_key(&child.id()))
+}
+
+#[test]
+fn a_resend_of_what_a_backup_has_as_pending_outlasts_restarts() -> Verdict {
+    for (fetches_checkpoint, restarts) in [(false, 1), (true, 1), (true, 3)] {
+        assert!(keeps_a_resend(true, fetches_checkpoint, restarts)?);
+    }
+    Ok(())
+}
+
 mod known_issues {
     use super::*;
 
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn what_became_pending_on_a_volumes_snapshot_outlasts_a_restart() {
-        let mut world = World::funded(Setup::default(), 1).unwrap();
-        let copy = world.nodes[2].disk.copy();
-        let is_kept = keeps_what_becomes_pending_on(&mut world, copy, 1).unwrap();
-        assert!(is_kept, "known issue: it is dropped");
+    fn a_resend_of_what_a_volumes_snapshot_has_as_pending_outlasts_a_restart() {
+        assert!(keeps_a_resend(false, false, 1).unwrap(), "known issue: it is dropped");
     }
 
+    /// Nothing else shows a moved folder to be no copy.
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn what_became_pending_on_an_empty_disk_outlasts_a_move() {
-        let script = || {
-            let mut world = World::funded(Setup::default(), 1)?;
-            start_alone_on(&mut world, FakeDisk::new(0))?;
-            let (payment, _) = parent_and_child(&mut world);
-            send_until_pending(&mut world, 2, &payment)?;
-            restart_in_doubt(&mut world)?;
-            [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
-            world.run_blocks(8)?;
-            Verdict::Ok(world.heads[0].model.saved_in.contains_key(&payment.id()))
-        };
-        assert!(script().unwrap(), "known issue: it is dropped");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer() {
-        assert!(!early_backup_pays_a_refused_transfer(false).unwrap(), "known issue: it is paid");
+    fn what_became_pending_with_no_ledger_in_sight_outlasts_a_move() {
+        assert!(outlasts_a_move(false).unwrap(), "known issue: it is dropped");
     }
 }

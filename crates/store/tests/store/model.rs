@@ -143,9 +143,10 @@ impl Model {
             Record::Postponed(postponed) => self.facts.postponed = postponed,
             Record::Vouched(vouched) => self.facts.vouched = vouched,
             Record::Stall(stall) => self.facts.stall = stall,
-            Record::Skipped { .. } | Record::Ended(_) | Record::PendingSinceDoubt(_) => {
-                self.facts.apply(record)
-            }
+            Record::Skipped { .. }
+            | Record::Ended(_)
+            | Record::PendingSinceDoubt(_)
+            | Record::PendingAt { .. } => self.facts.apply(record),
             Record::Rebase(base) => {
                 let (facts, past) = (self.facts.clone(), self.saved_rounds());
                 *self = Self { base, facts, past, ..Self::default() };
