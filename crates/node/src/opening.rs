@@ -8,7 +8,7 @@ use std::time::Duration;
 use headwater_format::HeadId;
 use headwater_store::{
     Database, Disk, FakeDisk, Log, PatientDisk, ReadOnlyDisk, RealDisk, SlowDisk, StoreConfig,
-    Summary, Vouched, read_log_alone,
+    Summary, Vouched, open_patiently, read_log_alone,
 };
 
 use crate::patience::Patience;
@@ -59,18 +59,15 @@ impl<'a> Start<'a> {
                 self.note_copy(true);
             }
         }
-        // A group's node has its mates, which know all that it has told.
-        let is_lone = config.group.is_none();
-        let patient = Arc::new(PatientDisk::new(disk.clone(), std::thread::sleep));
+        let disk = Arc::new(PatientDisk::new(disk, std::thread::sleep));
+        // A group's node waits too, as its mates' disks may give the same errors.
         let wait = || {
-            let goes_on = self.patience.wait(&config.data.join("log-*"), || is_lone);
+            self.patience.wait(&config.data.join("log-*"), || true);
             // The operator may have mended the disk with a backup.
             let _ = self.look_for_copy();
-            goes_on
+            true
         };
-        let disk = if is_lone { patient.clone() } else { disk };
-        headwater_store::open_patiently(disk, head, limits, wait)
-            .inspect(|_| patient.renew_patience())
+        open_patiently(disk.clone(), head, limits, wait).inspect(|_| disk.renew_patience())
     }
 
     fn look_for_copy(&mut self) -> io::Result<()> {
@@ -88,9 +85,9 @@ impl<'a> Start<'a> {
     }
 
     /// Pauses after `error`. Once it is time to go on without what that hides, returns what the log
-    /// has instead. A lone node never goes on without its log.
+    /// has instead. A node never goes on without its log.
     fn wait(&mut self, error: &io::Error) -> Option<io::Result<Summary>> {
-        let (Config { data, group, .. }, mut logged) = (self.config, None);
+        let (data, mut logged) = (&self.config.data, None);
         let is_needed = || {
             let read = match read_log_alone(&ReadOnlyDisk::new(data), self.head) {
                 Err(error) if is_a_mistake(&error) => Err(error),
@@ -99,7 +96,7 @@ impl<'a> Start<'a> {
                 }
                 read => read,
             };
-            let is_needed = group.is_none() && read.as_ref().is_ok_and(|it| it.is_unread);
+            let is_needed = read.as_ref().is_ok_and(|it| it.is_unread);
             logged = (!is_needed).then_some(read);
             is_needed
         };

@@ -6,7 +6,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use headwater_files::{Readers, remove, replace};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 const ORIGIN_FILE: &str = "origin";
 /// Has a [`Rest`], from a pause of the log until its next append.
 const REST_FILE: &str = "at-rest";
+/// Has the name and inode of each segment, also while the log is busy.
+const INODES_FILE: &str = "segment-inodes";
+const INODES_INTERVAL: Duration = Duration::from_secs(1);
 /// A file whose inode changed this long after the last write may have been copied, with its dates.
 const COPIED_AFTER_S: i64 = 2;
 
@@ -64,6 +67,13 @@ fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 /// A restore over the old folder may replace only the files that have changed since the backup.
 fn is_log_restored(data: &Path) -> io::Result<bool> {
     let (path, segments) = (data.join(REST_FILE), segments(data)?);
+    let inodes = if_there(fs::read(data.join(INODES_FILE)))?.unwrap_or_default();
+    let is_replaced = |(name, was): &(String, Inode)| {
+        segments.iter().any(|(now, it)| now == name && inode(it) != *was)
+    };
+    if serde_json::from_slice::<Vec<_>>(&inodes).is_ok_and(|all| all.iter().any(is_replaced)) {
+        return Ok(true);
+    }
     let note = if_there(fs::read(&path))?.unwrap_or_default();
     if let Ok(rest) = serde_json::from_slice::<Rest>(&note) {
         let went_back = |(name, was, written): &(String, Inode, u128)| {
@@ -96,6 +106,7 @@ fn segments(data: &Path) -> io::Result<Vec<(String, Metadata)>> {
 /// own. A disk that refuses this takes no other write either.
 pub fn disown(data: &Path) {
     let _ = remove(&data.join(ORIGIN_FILE));
+    let _ = fs::remove_file(data.join(INODES_FILE));
     end_rest(data);
 }
 
@@ -111,11 +122,42 @@ pub fn begin_rest(data: &Path) -> io::Result<()> {
     let describe = |(name, it): (String, Metadata)| (name, inode(&it), nanos(it.modified()));
     let segments = segments(data)?.into_iter().map(describe).collect();
     end_rest(data);
-    let mut file =
-        File::options().write(true).create_new(true).mode(0o600).open(data.join(REST_FILE))?;
+    let mut file = create(&data.join(REST_FILE))?;
     let own = inode(&file.metadata()?);
     // With no date of birth, a later file can have the same inode.
     if own.1 == 0 { Ok(()) } else { file.write_all(&serde_json::to_vec(&Rest { own, segments })?) }
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().write(true).create_new(true).mode(0o600).open(path)
+}
+
+/// Shows up a restore that makes new files with new dates, as `rsync -r` does.
+#[derive(Default)]
+pub struct SegmentInodes {
+    noted: Vec<(String, Inode)>,
+    looked_at: Option<Instant>,
+}
+
+impl SegmentInodes {
+    /// Call it after each append. It waits for no disk, and seldom writes.
+    pub fn note(&mut self, data: &Path) -> io::Result<()> {
+        if self.looked_at.is_some_and(|at| at.elapsed() < INODES_INTERVAL) {
+            return Ok(());
+        }
+        self.looked_at = Some(Instant::now());
+        let mut now: Vec<_> =
+            segments(data)?.into_iter().map(|(name, it)| (name, inode(&it))).collect();
+        now.sort();
+        if now != self.noted {
+            // A backup of links may share the old file.
+            let path = data.join(INODES_FILE);
+            if_there(fs::remove_file(&path))?;
+            create(&path)?.write_all(&serde_json::to_vec(&now)?)?;
+            self.noted = now;
+        }
+        Ok(())
+    }
 }
 
 /// Call it before the log is written to.

@@ -126,6 +126,7 @@ fn keep_writing(
     inputs: &Inputs,
 ) -> io::Result<()> {
     let (mut records, mut next) = (0, rest(log, data, queue)?);
+    let mut inodes = origin::SegmentInodes::default();
     // The last process may have left its note.
     next.iter().for_each(|_| origin::end_rest(data));
     while let Some(mut group) = next {
@@ -142,6 +143,8 @@ fn keep_writing(
         records += group.len() as u64;
         let _ = inputs.blocking_send(Event::Durable { records }.into());
         history.unpark();
+        // Without it, the next start goes by the other signs.
+        let _ = inodes.note(data);
         next = queue.try_recv().ok().map_or_else(|| rest(log, data, queue), |it| Ok(Some(it)))?;
     }
     Ok(())

@@ -63,6 +63,33 @@ async fn all_three_machines_lose_power_at_once() {
 }
 
 #[tokio::test]
+async fn all_three_machines_wait_for_logs_that_give_errors() {
+    let (net, away) = (&Net::funded(group_spec()).await, tempfile::tempdir().unwrap());
+    let mut hidden = Vec::new();
+    MACHINES.iter().for_each(|&at| machine(net, at).kill());
+    for at in MACHINES {
+        let data = net.machine_data_folder(GROUP.machine(at));
+        for file in std::fs::read_dir(data).unwrap().map(Result::unwrap).collect::<Vec<_>>() {
+            if file.file_name().to_string_lossy().starts_with("log-") {
+                // No link can give EIO, but the store takes one that leads nowhere in the same way.
+                let place = away.path().join(file.file_name());
+                std::fs::copy(file.path(), place.with_added_extension("whole")).unwrap();
+                std::fs::remove_file(file.path()).unwrap();
+                std::os::unix::fs::symlink(&place, file.path()).unwrap();
+                hidden.push(place);
+            }
+        }
+        machine(net, at).start().unwrap();
+    }
+    for at in MACHINES {
+        wait_for_log(machine(net, at), "waits until it can read").await;
+    }
+    hidden.iter().for_each(|it| std::fs::rename(it.with_added_extension("whole"), it).unwrap());
+    leader_among(net, &MACHINES).await;
+    assert_eq!(net.balance(GROUP).await.unwrap(), DEPOSIT);
+}
+
+#[tokio::test]
 async fn a_leader_with_a_slow_disk_hands_over() {
     let net = &Net::funded(group_spec()).await;
     pay_through(net, async |_| {

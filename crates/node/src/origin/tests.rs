@@ -38,6 +38,7 @@ impl Machine {
         std::thread::sleep(Duration::from_millis(20));
         end_rest(&self.data());
         self.run("echo round >> data/log-1");
+        SegmentInodes::default().note(&self.data()).unwrap();
         if then_rests {
             begin_rest(&self.data()).unwrap();
         }
@@ -80,6 +81,22 @@ fn a_folder_is_a_copy_once_its_files_have_been_restored() {
     }
 }
 
+/// Restores the one file that differs with no dates, over a folder whose node was killed while busy.
+fn is_restore_by_content_seen(restore: &str) -> bool {
+    let machine = Machine::new();
+    machine.append(false);
+    machine.run("cp -a data backup");
+    machine.append(false);
+    assert!(!machine.has_copy());
+    machine.run(restore);
+    machine.has_copy()
+}
+
+#[test]
+fn a_folder_is_a_copy_once_a_segment_has_been_replaced_with_new_dates() {
+    assert!(is_restore_by_content_seen("cp backup/log-1 data/new && mv data/new data/log-1"));
+}
+
 #[test]
 fn a_newer_spare_hides_no_restore() {
     let machine = Machine::new();
@@ -114,6 +131,13 @@ fn a_start_that_dies_before_its_doubt_is_logged_leaves_a_copy() {
 
 mod known_issues {
     use super::*;
+
+    /// It leaves the same traces as the node's own write.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_folder_is_a_copy_once_a_segment_has_been_written_over_with_new_dates() {
+        assert!(is_restore_by_content_seen("cp backup/log-1 data"), "known issue: it passes");
+    }
 
     /// It cannot be told from that release's backup.
     #[test]
