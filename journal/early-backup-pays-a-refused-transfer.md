@@ -6,14 +6,14 @@
 a start that found its folder to be a copy logged that, but went on with the copy's list of chunks that [came after a doubt](pending-dropped-from-a-sound-folder.md), which are never dropped.
 
 **Fix.** A blank log goes by that list like any other. A copy empties it with a record of its own, on disk and in memory. A later doubt no longer does, or an empty disk would lose its list at each restart.
-A log that has saved, and has lost its state, keeps its chunks as before: `a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone`.
+A log that has saved, and has lost its state, [keeps its chunks](a-damaged-backup-paid-a-refused-transfer.md): `a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone`.
 
 **Cost.** A new kind of record. A folder that is moved or upgraded looks like a copy. If that happens between the start on an empty or restored disk and the fetch of a checkpoint, what became `pending` in that time is dropped, and looks up as `unknown`.
-The folder is the same in both cases, so one of them must go wrong, and we chose the one that a resend mends. `what_became_pending_on_an_empty_disk_outlasts_a_move` is expected to fail.
+The folder is the same in both cases, so one of them must go wrong, and we chose the one that a resend mends. [A later fix](when-it-became-pending.md) tells the two apart.
 
 **Test.** `a_backup_from_before_its_first_round_pays_no_refused_transfer`, which failed before, and `what_became_pending_on_an_empty_disk_outlasts_restarts_too`.
 
-**Still open.** A volume's snapshot that keeps `origin` is not seen to be a copy: `a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer`, expected to fail.
+A volume's snapshot that keeps `origin` is not seen to be a copy, and was left to that fix too.
 
 **Considered later, and not built.** A node could refuse with `catching_up` until it has caught up. That would end all three open cases, and the list of chunks since a doubt with them.
 It must hold at every start, since a volume's snapshot is in no doubt. A node that restarts while a peer is silent would then have no waiting transfer to start its countdown, so that needs another trigger first.

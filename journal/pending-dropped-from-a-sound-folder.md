@@ -14,6 +14,6 @@ It waits until every peer has been heard, since one may hand back a later parcel
 **Cost.** Such a start reads up to 128 rounds once more, and makes its links anew. A transfer that came before its parent is now `refused` after a restart too, where the second offer used to save it.
 
 **Another route.** The tester also lost a transfer that became `pending` on a restored disk, by one more restart before a checkpoint was fetched. The log now knows which chunks came after its doubt, and before its next save, and those are never dropped. We first ended that at the doubt's end, which a second tester showed to be too early with a watchtower.
-A volume's snapshot with `origin` left in place has no such doubt, so there it can still happen: `what_became_pending_on_a_volumes_snapshot_outlasts_a_restart`, expected to fail.
+A volume's snapshot with `origin` left in place has no such doubt, and [needed another sign](when-it-became-pending.md).
 
 **Test.** Four in `crates/sim/tests/sim/refusals.rs`, from `nor_does_a_copy_that_has_the_very_round_that_skipped_it` on, which all failed before.

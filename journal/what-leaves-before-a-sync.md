@@ -22,4 +22,4 @@ A model developer read every place in `crates/head` that appends to the log, and
 | A seal | No. It is never logged by itself. Peers hand it back, and marks cover a liar that does not. |
 | A group's word to peers that a node is retired | No. It is the operator's order, and is never taken back. If the node forgets it, a peer hands it back, so an order that was not confirmed may still take effect. |
 | `Fenced`, before the proof of succession is logged | A peer that is killed within about a second forgets the proof, and the new process sends it again on its next link. If the old one dials first, that is [the open case](a-peer-with-no-proof.md): a stall, and no loss. |
-| `pending` for a resend on a restored backup | **Perhaps.** When the restored chunk is dropped, its end is logged first, and the resent transfers in the intake's next turn. A kill between the two would drop them. Logging the end in that turn too would let a kill revive a refused transfer, which is worse. It has not been reproduced. |
+| `pending` for a resend on a restored backup | **It did.** [The resend now has a record of its own](a-resend-rested-on-a-backups-record.md). |

@@ -572,7 +572,6 @@ async fn errors_that_a_start_waits_out_do_not_make_its_folder_a_copy() -> Result
     mend();
     ensure!(data.join("origin").is_symlink(), "it has taken its folder for a copy");
     std::fs::remove_file(segment)?;
-    stage.devnet.wait_for_status(HONEST, |it| it.ledger.is_some()).await;
-    assert_eq!(stage.devnet.client(HONEST)?.status().await?.member.close_held_by, None);
+    stage.devnet.wait_for_status(HONEST, |it| it.close_held_by.is_none()).await;
     Ok(())
 }

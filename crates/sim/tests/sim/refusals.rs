@@ -251,12 +251,27 @@ fn a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone() -> Verd
     Ok(())
 }
 
+fn send_while_catching_up(
+    world: &mut World,
+    transfer: &Transfer,
+    sees_ledger: bool,
+) -> Verdict<Ticket> {
+    if sees_ledger {
+        return send_until_pending(world, 2, transfer);
+    }
+    let cut = Fault::LedgerCut { node: 2 };
+    world.inject(cut)?;
+    world.restart(2)?;
+    let ticket = send_until_pending(world, 2, transfer)?;
+    world.heal(cut).map(|()| ticket)
+}
+
 /// The backup is of an empty disk's first minutes, and a fetched checkpoint hides the refusal.
-fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool) -> Verdict<bool> {
+fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool, sees_ledger: bool) -> Verdict<bool> {
     let mut world = World::funded(Setup::default(), 1)?;
     start_alone_on(&mut world, FakeDisk::new(0))?;
     let (parent, child) = parent_and_child(&mut world);
-    let ticket = send_until_pending(&mut world, 2, &child)?;
+    let ticket = send_while_catching_up(&mut world, &child, sees_ledger)?;
     let copy = world.nodes[2].disk.copy();
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
@@ -273,13 +288,14 @@ fn early_backup_pays_a_refused_transfer(is_seen_as_copy: bool) -> Verdict<bool> 
 
 #[test]
 fn a_backup_from_before_its_first_round_pays_no_refused_transfer() -> Verdict {
-    assert!(!early_backup_pays_a_refused_transfer(true)?);
+    assert!(!early_backup_pays_a_refused_transfer(true, true)?);
+    assert!(!early_backup_pays_a_refused_transfer(true, false)?);
     Ok(())
 }
 
 #[test]
 fn a_volumes_snapshot_from_before_it_caught_up_pays_no_refused_transfer() -> Verdict {
-    assert!(!early_backup_pays_a_refused_transfer(false)?);
+    assert!(!early_backup_pays_a_refused_transfer(false, true)?);
     Ok(())
 }
 
@@ -294,16 +310,8 @@ fn what_became_pending_on_a_volumes_snapshot_outlasts_a_restart() -> Verdict {
 fn outlasts_a_move(sees_ledger: bool) -> Verdict<bool> {
     let mut world = World::funded(Setup::default(), 1)?;
     start_alone_on(&mut world, FakeDisk::new(0))?;
-    let cut = Fault::LedgerCut { node: 2 };
-    if !sees_ledger {
-        world.inject(cut)?;
-        world.restart(2)?;
-    }
     let (payment, _) = parent_and_child(&mut world);
-    send_until_pending(&mut world, 2, &payment)?;
-    if !sees_ledger {
-        world.heal(cut)?;
-    }
+    send_while_catching_up(&mut world, &payment, sees_ledger)?;
     restart_in_doubt(&mut world)?;
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     world.run_blocks(8)?;
@@ -384,6 +392,13 @@ mod known_issues {
     #[should_panic(expected = "known issue: ")]
     fn a_resend_of_what_a_volumes_snapshot_has_as_pending_outlasts_a_restart() {
         assert!(keeps_a_resend(false, false, 1).unwrap(), "known issue: it is dropped");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_volumes_snapshot_from_a_time_with_no_ledger_pays_no_refused_transfer() {
+        let is_paid = early_backup_pays_a_refused_transfer(false, false).unwrap();
+        assert!(!is_paid, "known issue: it is paid");
     }
 
     /// Nothing else shows a moved folder to be no copy.
