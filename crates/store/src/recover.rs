@@ -100,8 +100,8 @@ pub fn read_log_in_steps(
     let (mut recovery, names) = (Recovery::default(), disk.list()?);
     recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
     recovery.look_beyond(disk, head, &names, show);
-    let Recovery { facts, repairs, is_damaged, unreadable, .. } = recovery;
-    Ok(Summary { repairs, is_damaged, is_unread: !unreadable.is_empty(), ..facts })
+    let Recovery { facts, repairs, is_damaged, is_unread, .. } = recovery;
+    Ok(Summary { repairs, is_damaged, is_unread, ..facts })
 }
 
 /// Oldest first.
@@ -127,6 +127,8 @@ struct Recovery {
     has_cut_tail: bool,
     /// Segments that gave errors, each with what could be read of it.
     unreadable: Vec<(SegmentId, Vec<u8>)>,
+    /// One of those may yet be read.
+    is_unread: bool,
     /// Of the newest whole frame.
     end: Option<rest::Place>,
     repairs: Vec<String>,
@@ -203,6 +205,8 @@ impl Recovery {
     fn note_unreadable(&mut self, id: SegmentId, (error, readable): (io::Error, Vec<u8>)) {
         self.repairs.push(format!("{id} cannot be read, and is set aside: {error}"));
         self.unreadable.push((id, readable));
+        // A folder in a segment's place has no records to wait for.
+        self.is_unread |= error.kind() != io::ErrorKind::IsADirectory;
         self.is_damaged = true;
     }
 
