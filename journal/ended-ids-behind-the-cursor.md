@@ -10,6 +10,8 @@ An account that is added with ids in its history does the same, and so does a pa
 **Fix.** The cursor names the addresses that the wallet listed, and the snapshot at which its reader began. The journal notes the first snapshot in which each address ended an id.
 If that is behind the cursor, for an address that it does not name, the reply is 409, with a cursor to read again from. A wallet that has not read that far yet leaves the cursor as it is.
 
+A model tester then showed that an address which has only swept back to another brings in that one's verdicts. Such a sweep now counts as its first ending.
+
 | Option | Verdict |
 |---|---|
 | List such ids last | Wallets would differ in their order, and a cursor would fit only one journal. |

@@ -56,7 +56,7 @@ pub(crate) struct Notes {
     pub has_skipped: bool,
     /// Of the newest id that has ended after the settlement, in the list of ended ids.
     pub last_place: u64,
-    /// For each address that has ended an id, the first snapshot in which it may have.
+    /// For each address, the first snapshot in which it may have ended an id, or has swept back to one that can.
     pub first_endings: BTreeMap<Address, u64>,
 }
 

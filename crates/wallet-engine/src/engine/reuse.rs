@@ -19,7 +19,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// The last snapshot of a former address that a reuse puts into its account's feed. `arrival` is
-    /// that of the first sweep to the present address.
+    /// that of the sweep that began the present address's turn.
     pub(super) fn end_of_reuse(
         &self,
         former: Address,
@@ -35,6 +35,13 @@ impl<R: Rows> Engine<R> {
         // No thief can sweep back from the present address.
         let retried = self.last_reuse(former, u64::MAX).filter(|it| it.sender == present);
         reused.max(retried.and_then(|it| it.end))
+    }
+
+    /// The first sweep back to the address in its latest turn, if it has had an earlier one.
+    pub(super) fn last_return_to(&self, address: Address) -> Option<u64> {
+        let end = self.last_reuse(address, u64::MAX)?.end;
+        let mut reuses = self.memory.notes.reuses.get(&address)?.iter();
+        reuses.find(|(_, it)| it.end == end && self.is_listed(it.sender)).map(|it| it.0.0)
     }
 
     /// The address's last reuse that began by `snapshot`. Only a listed address can put a replaced one
@@ -74,7 +81,6 @@ impl<R: Rows> Engine<R> {
         }
         self.reuses_at(spend)
             .for_each(|it| it.has_doubted_verdicts |= senders.contains(&it.sender));
-        senders.into_iter().for_each(|sender| self.note_ending(sender, spend.snapshot));
         self.cache.add_unlisted(key, spend.from, record)?;
         if self.open.get(&key).is_some_and(|open| open.flight.is_none())
             && let Some(why) = self.reuse_doubt(key)?
@@ -127,6 +133,8 @@ impl<R: Rows> Engine<R> {
                 let reuse =
                     Reuse { sender, end, last_spend, handover, has_doubted_verdicts, is_served };
                 reuses.entry((snapshot, sender)).or_insert(reuse);
+                // Listing the sender brings in the verdicts that follow.
+                self.note_ending(sender, snapshot);
             }
         }
     }

@@ -73,6 +73,37 @@ fn a_change_of_key_that_is_undone_and_made_again_keeps_the_feed_in_between() -> 
 }
 
 #[test]
+fn a_reused_address_keeps_its_feed_if_the_next_key_is_an_earlier_one_too() -> Verdict {
+    for path in [&[2, 3, SIDE, 2][..], &[2, SIDE, 3, SIDE, 2], &[2, 3, SIDE, 3, 2]] {
+        let mut world = World::with_balances([0, 100])?;
+        let mut left = std::collections::BTreeMap::new();
+        for number in path {
+            let old = world.move_side_to(*number)?;
+            left.insert(old.address, (old, Some(world.head.saved())));
+        }
+        left.remove(&world.signers[SIDE].address);
+        let (formers, ends): (Vec<_>, Vec<_>) = left.values().map(|it| (&it.0, it.1)).unzip();
+        world.serve_side_anew(&formers)?;
+        assert_eq!(world.former_ends(), ends, "{path:?}");
+    }
+    Ok(())
+}
+
+/// The endings that it vouches for may be behind a reader that has not met it.
+#[test]
+fn the_sender_of_a_sweep_back_counts_in_the_list_of_ended_ids_from_then_on() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    world.move_side_to(2)?;
+    let second = world.move_side_to(SIDE)?;
+    let swept_back = world.head.saved();
+    world.serve_side_anew(&[&second])?;
+    let engine = world.wallets[SERVICE].engine.as_ref().unwrap();
+    let sources = engine.list_sources(headwater_wallet_engine::Place::FIRST).unwrap();
+    assert!(sources.contains(&(second.address, Some(swept_back))));
+    Ok(())
+}
+
+#[test]
 fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     let mut world = World::with_balances([0, 100])?;
     let (first, second) = (world.move_side_to(2)?, world.move_side_to(3)?);
