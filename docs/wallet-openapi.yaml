@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     A firm's wallet service. docs/wallet.md is the manual. Amounts are decimal strings. Ignore fields
-    that you do not know. An order, cancellation or look-up with a `headwater-head` header gets 409 in any other head.
+    that you do not know. An order, cancellation, look-up or list with a `headwater-head` header gets 409 in any other head.
     `x-scope` is the least scope that a token needs.
   license: { name: MIT, identifier: MIT }
 servers:
@@ -62,7 +62,8 @@ paths:
   /v1/incoming:
     get:
       operationId: incoming
-      summary: List the new money in an account, oldest first. Its own change is never listed.
+      summary: List the new money in an account, oldest first for each of its addresses. Its own change is never listed.
+      description: After a change of key, a cursor can get 409 or 410, with one to go on from.
       x-scope: read
       parameters:
         - { name: account, in: query, description: Needed if there are several., schema: { type: string } }

@@ -22,10 +22,10 @@ machine, three runs in turn. The 20 million rows are one run, with `--entries 20
 | 20 million | Memory | 1,297 | 99 | 1.8 | 3.2 | 2.0 |
 | | **Items** | 830 | 448 | 2.3 | 3.6 | 2.2 |
 
-A transfer's time also has the new hashing of version 2 headers, the rules of room, and denser signposts. I did not
+A transfer's time also has the new hashing of version 2 headers, the rules of room, and denser signposts. We did not
 measure those apart. Being frozen adds less than it did, as a spend no longer saves its neighbours in the list.
 
-**My wrong guess was the price of walking lists.** I allowed 130 ns an entry. On a busy machine the first version (21cef96)
+**Our wrong guess was the price of walking lists.** We allowed 130 ns an entry. On a busy machine the first version (21cef96)
 took 1,150 µs for a piece of 2,048, and 1,600 with 20 million entries, because each step waits for a cache miss and a page
 walk. A first pass now cuts the lists at their signposts, one in 32 records where it was one in 128, and walks all the
 stretches in step. On the same busy machine that gave 390 µs. It is still five times a copy: that is what independence of
@@ -64,13 +64,13 @@ the schedule is part of what stored headers commit to.
 | With 2 million entries, for 60 s | passes | 29,908 | 0 | 18 | 36 |
 
 **The file's p99 of 25 ms is missed.** A second's p99 is 20 to 40 ms between checkpoints, and 85 to 390 while one is being
-written, which is about 40% of the time. Each member then writes some 40 MB/s and makes 500 pieces a second. I have not
+written, which is about 40% of the time. Each member then writes some 40 MB/s and makes 500 pieces a second. We have not
 established whether the shared disk or the member's thread is the cause. With 2 million entries, pieces take only about 5% of
 the thread and still add 15 ms, which points to the disk. A larger `WRITING_SHARE` would lower both, and lengthen restarts.
 [large-checkpoints.md](large-checkpoints.md) goes on from here.
 
 In a third run each member was killed once. The head was saving again after 17.1, 4.0, 7.4 and 8.2 s, against 29 before and
-an aim of 8. The first was the busiest member. I do not know why it took twice as long.
+an aim of 8. The first was the busiest member. We do not know why it took twice as long.
 
 ## The pace of writing
 

@@ -23,7 +23,7 @@ The word goes no further than the time that the statement asks about, which is `
 **Still open.** A word over a day ahead of the clock is dropped, as no member can tell which of the two readings was right. That hides a payment only if the head was idle for as long, since time otherwise falls, which statements name.
 A word binds only an honest member that keeps its disk.
 
-A second reader weighed three ways to close it. Take head A, whose clocks go back by days, and head B, whose clocks were days ahead and are put right. A member sees the same in both.
+A second model weighed three ways to close it. Take head A, whose clocks go back by days, and head B, whose clocks were days ahead and are put right. A member sees the same in both.
 
 | Option | Verdict |
 |---|---|

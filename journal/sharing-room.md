@@ -21,7 +21,7 @@ Past its slice a lane may have 16 entries for each that is free, as network swit
 user is refused first, and leaves room behind it. Alone, that lets a few greedy lanes shrink the rest by 17 times each, so
 the slices stay as a floor.
 
-My first slices were a quarter of the limit in all. A lone lane then reaches about 72%, and a head with 20 million of the
+The first slices were a quarter of the limit in all. A lone lane then reaches about 72%, and a head with 20 million of the
 default 25 million entries would have stopped working. With a sixteenth, one client of three members got 451,503 of 500,000
 entries, and another firm then paid with change and withdrew.
 

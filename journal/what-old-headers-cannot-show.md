@@ -14,7 +14,7 @@ No rule can get the smaller errors right. Take head A, whose clocks are a day be
 and whose ledger then paused for a day. Their headers are the same, as blocks have no time. A's statement for the second day must have snapshot 1, and B's must not.
 We chose B below 30 days: a development ledger that is stopped for a weekend is far more common. `known_issues::a_first_stamp_that_is_a_day_behind_is_doubted` shows A.
 
-A second reader looked for a refusal. A live member knows no more than the headers, as its present time and height are the same in A and B too. And clocks may stay behind for any
+A second model looked for a refusal. A live member knows no more than the headers, as its present time and height are the same in A and B too. And clocks may stay behind for any
 number of snapshots, so every pause of the ledger could be the moment when they were put right. One weekend's pause would then refuse all earlier periods, for good.
 
 ## Version 1 history from one peer
@@ -24,6 +24,6 @@ differ only in which of one owner's accounts paid, or which outside owner, match
 filling in goes from the newest round down, and the older ones may be gone. Refusing what only one peer has would lose all version 1 history in a head of two.
 A second model checked this argument. The older rounds would be enough where they are at hand, since an input's id names the output that made it. But the one peer
 that has the round may be the one source of those too, and can say that it lacks them. So a replay would stop only a peer that lies and then hands over the proof.
-A third reader weighed a refusal: take one peer's version 1 rounds only once they replay from snapshot 1. That is sound, but a head that 0.4.0 pruned would get none back from its honest peer,
+A third model weighed a refusal: take one peer's version 1 rounds only once they replay from snapshot 1. That is sound, but a head that 0.4.0 pruned would get none back from its honest peer,
 and all that is fetched would have to be kept from readers until the oldest round has come. We did not build it. No money depends on these records.
 `sync::filling::tests::known_issues` in `crates/head` shows it.
