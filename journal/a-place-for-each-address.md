@@ -22,3 +22,9 @@ Items can come out of order across addresses. A cursor of 0.6.0, or a snapshot n
 **Tests.** `tests/processes/wallet/places.rs`: all four failed first. They replace two expected failures that worked on cursors alone.
 In `late_keys.rs`, the test of a reused address now expects its payments with no 409 first, and failed first too.
 The clients' webhook tests held that a post equals the polled item, cursor and all, which this design gives up. They now compare the rest and the cursor's place, and read on from the post's cursor.
+
+## A regression: a long read never ended
+
+A model tester found it, on real processes. With no `since`, the new address's read could take over five minutes. The route refused each such page, and so threw away what it had read: the reader was stuck for good.
+Any cursor that was far behind had the same fault. The refusal is gone, and an empty page moves the cursor. New payments still wait until that read ends, which `since` or `own` shortens.
+`a_reader_that_is_far_behind_keeps_what_each_page_has_read` failed first.

@@ -205,6 +205,25 @@ async fn a_read_that_would_take_long_is_refused_and_each_setting_that_it_names_h
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_is_far_behind_keeps_what_each_page_has_read() {
+    let (mut firm, liar) = firm_with_liar().await;
+    while newest(&firm).await < 200 {
+        firm.net.send(1, 1, 1).await;
+    }
+    firm.config["members"].as_array_mut().unwrap().pop();
+    liar.tell(Lie::Dribbles);
+    let wallet = firm.serve("slow", &firm.config, init).await;
+    wait_for_log(&wallet.process, "own = true").await;
+    let mut cursor = "0".to_owned();
+    for _ in 0..4 {
+        let path = format!("/v1/incoming?from={cursor}");
+        let page = wallet.call(Method::GET, &path, &Value::Null).await;
+        assert!(page["next"].as_str().is_some_and(|it| it != cursor), "{page}");
+        cursor = text(&page["next"]).to_owned();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiting_readers_share_a_few_connections_to_the_member() {
     let (firm, member) = firm_with_liar().await;
     let (firm, mut cursor) = (firm.started().await, "0".into());

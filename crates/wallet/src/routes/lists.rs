@@ -17,7 +17,7 @@ use super::{Caller, Routes, Shared, unreadable};
 use crate::ended::Reader;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
-use crate::report::{LONG_READ, PaymentJson};
+use crate::report::PaymentJson;
 use crate::state::ServiceState;
 use crate::{Node, explain_refusal};
 
@@ -144,9 +144,6 @@ async fn list_incoming(
             places.write(&feed.sources, members.head)
         );
         return Err(Problem::new(ErrorCode::Conflict, message));
-    }
-    if page.is_far_behind && page.payments.is_empty() {
-        return Err(Problem::new(ErrorCode::NotReady, LONG_READ));
     }
     places.advance(&feed.sources, page.next);
     let next = places.write(&feed.sources, members.head);
