@@ -71,6 +71,8 @@ pub(crate) struct Reads {
     waiting: VecDeque<Read>,
     /// Those that history is being asked about.
     looking_up: BTreeMap<u64, Read>,
+    /// Look-ups whose reads have failed. Their jobs still count against the limit.
+    abandoned: usize,
     lookups_made: u64,
     /// An earlier process sealed this round, and so may have signed it.
     floor: u64,
@@ -89,6 +91,7 @@ impl Reads {
             identity,
             waiting: VecDeque::new(),
             looking_up: BTreeMap::new(),
+            abandoned: 0,
             lookups_made: 0,
             floor: 0,
             sealed_us: None,
@@ -187,7 +190,7 @@ impl Reads {
     }
 
     fn admit(&mut self, read: Read, from: Sources, out: &mut Outbox) {
-        if self.waiting.len() + self.looking_up.len() >= MAX_WAITING_READS {
+        if self.waiting.len() + self.looking_up.len() + self.abandoned >= MAX_WAITING_READS {
             return out.reply(read.ticket, Reply::Failed(Failure::Busy));
         }
         // A final answer needs no barrier, so history is asked first.
@@ -262,10 +265,19 @@ impl Reads {
     /// Gives up on the reads that have waited too long, and returns their tickets.
     pub fn take_overdue(&mut self, out: &mut Outbox) -> Vec<Ticket> {
         let timeout_us = self.identity.tuning.read_timeout_ms.saturating_mul(1000);
+        let has_disk_hung = out.has_disk_hung();
         let mut is_overdue =
             |read: &mut Read| out.reached_or_wake(read.arrived_us.saturating_add(timeout_us));
         let overdue = std::iter::from_fn(|| self.waiting.pop_front_if(&mut is_overdue));
-        overdue.map(|read| read.ticket).collect()
+        let mut tickets: Vec<_> = overdue.map(|read| read.ticket).collect();
+        // A disk that is only slow gets its time, or every try of a look-up might fail.
+        if has_disk_hung {
+            for (_, read) in self.looking_up.extract_if(.., |_, read| is_overdue(read)) {
+                self.abandoned += 1;
+                tickets.push(read.ticket);
+            }
+        }
+        tickets
     }
 
     pub fn confirm(&mut self, links: &Links, out: &mut Outbox) {
@@ -293,7 +305,9 @@ impl Reads {
         from: Sources,
         out: &mut Outbox,
     ) {
-        let read = self.looking_up.remove(&read).expect("a look-up ends once");
+        let Some(read) = self.looking_up.remove(&read) else {
+            return self.abandoned = self.abandoned.checked_sub(1).expect("a look-up ends once");
+        };
         let answer = match found {
             Ok(Err(answer)) => answer,
             Ok(receipt) => return out.reply(read.ticket, Reply::Receipt(receipt)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
-use headwater_head::{Config, Event, Incarnation, Job, LinkId, Member, Now};
+use headwater_head::{Config, Event, Incarnation, Job, JobKind, LinkId, Member, Now};
 use headwater_marks::Contact;
 use headwater_store::{Database, FakeDisk, Log, Record, Summary};
 
@@ -115,7 +115,9 @@ pub struct Node {
     pub(crate) has_postponed: bool,
     pub(crate) was_wiped: bool,
     pub(crate) has_hung_disk: bool,
-    /// The syncs that wait for that disk.
+    /// Clients' questions to history wait too, if a script says.
+    pub has_hung_history: bool,
+    /// What waits for that disk.
     pub(crate) hung: Vec<Task>,
 }
 
@@ -158,6 +160,7 @@ impl Node {
             has_postponed: false,
             was_wiped: false,
             has_hung_disk: false,
+            has_hung_history: false,
             hung: Vec::new(),
         }
     }
@@ -348,6 +351,9 @@ impl World {
         match task {
             task if this.paused => process.backlog.push(task),
             Task::Sync if this.has_hung_disk => this.hung.push(task),
+            Task::Run(ref job) if this.has_hung_history && job.kind() == JobKind::ClientDisk => {
+                this.hung.push(task);
+            }
             Task::Event(event) => self.deliver(node, event),
             Task::Group(event) => self.deliver_any(node, event),
             Task::Receive(socket, packet) => {

@@ -79,7 +79,7 @@ impl Replica {
     /// Call it before this poll's calls are sent, and so perhaps turned away.
     pub(super) fn close_if_long_leaderless(&mut self) {
         let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        if self.knows_of_leader() || self.mates.is_retired() || self.member.outlook().is_closing {
+        if self.knows_of_leader() || self.mates.is_retired() || self.has_left_the_count() {
             self.leaderless.end();
             return self.log.set_waited(None);
         }
@@ -101,9 +101,18 @@ impl Replica {
         let best = self.member.outlook().best.map(|it| it.number());
         let has_best = best >= mate.and_then(|it| it.best);
         let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
-        if left == Some(0) && has_best && !is_held && !mutant("never-close-without-a-leader") {
+        let is_due = left == Some(0) && !self.member.outlook().is_closing;
+        if is_due && has_best && !is_held && !mutant("never-close-without-a-leader") {
             self.member.close_without_leader(self.now);
         }
+    }
+
+    /// Its own close may never reach the ledger, so it counts on for its mate. But the mate hears
+    /// only of its own certificate, and must not take that for its best.
+    fn has_left_the_count(&self) -> bool {
+        let outlook = self.member.outlook();
+        let hides_best = outlook.own.map(|it| it.number()) < outlook.best.map(|it| it.number());
+        outlook.is_closing && (outlook.sees_close || outlook.is_settled || hides_best)
     }
 
     /// The linked node that has waited longest for a leader. If either has seen the other set back,

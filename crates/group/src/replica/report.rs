@@ -171,8 +171,10 @@ impl Replica {
                 Some(self.why_leaderless()).filter(|_| !self.member.outlook().is_settled);
             let (waiting_for, owed, unreachable) = Default::default();
             let hold = self.member.outlook().close_hold.or(self.mates_close_hold());
-            let close_held_by = own.close_held_by.or(self.leaderless.waited().and(hold));
-            let closes_in_blocks = self.blocks_until_leaderless_close().filter(|_| hold.is_none());
+            let waited = self.leaderless.waited().filter(|_| !self.member.outlook().is_closing);
+            let close_held_by = own.close_held_by.or(waited.and(hold));
+            let closes_in_blocks =
+                waited.and(self.blocks_until_leaderless_close()).filter(|_| hold.is_none());
             let ledger = own.ledger.clone().map(|it| LedgerStatus { closes_in_blocks, ..it });
             return Status {
                 obstacle,

@@ -95,6 +95,8 @@ pub struct Outlook<'a> {
     pub history: Option<Held>,
     pub tip: Option<Tip>,
     pub is_closing: bool,
+    /// The main ledger has shown it a close.
+    pub sees_close: bool,
     /// By bit.
     pub linked_peers: u16,
     pub has_heard_peers: bool,
@@ -274,6 +276,7 @@ impl Member {
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             is_closing: life.is_closing(),
+            sees_close: ledger.view().is_some_and(|view| view.shows_close()),
             has_heard_peers: self.keeper.links.have_all_synced(),
             linked_peers: self.keeper.links.linked(),
             retired: self.keeper.retirements.own(),

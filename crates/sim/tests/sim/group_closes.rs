@@ -42,6 +42,26 @@ fn two_nodes_with_no_leader_close_once_a_transfer_has_wanted_one_for_the_stall_l
 }
 
 #[test]
+fn an_order_to_close_at_the_one_with_no_ledger_does_not_stop_the_other() -> Verdict {
+    for (blind, is_order_first) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut world, nodes) = leaderless()?;
+        world.inject(Fault::LedgerCut { node: nodes[blind] })?;
+        if !is_order_first {
+            world.pay(nodes[1 - blind], 1)?;
+        }
+        world.ask(nodes[blind], Request::Close);
+        world.run_blocks(STALL_LIMIT_BLOCKS / 2)?;
+        world.pay(nodes[1 - blind], 1)?;
+        assert!(world.run_until(4 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        let status = world.status_of(nodes[blind])?;
+        assert_eq!(status.condition, Condition::Closing);
+        assert_eq!(status.ledger.and_then(|it| it.closes_in_blocks), None);
+    }
+    Ok(())
+}
+
+#[test]
 fn their_count_outlasts_restarts_and_leaves_out_the_time_that_they_were_down() -> Verdict {
     let (mut world, nodes) = leaderless()?;
     world.pay(nodes[0], 1)?;

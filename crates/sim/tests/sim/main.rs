@@ -18,6 +18,7 @@ mod groups;
 mod history;
 mod holding_back;
 mod horizons;
+mod hung_history;
 mod junk;
 mod leaders;
 mod mass_close;
