@@ -10,3 +10,5 @@
 A longer time to connect was not chosen, as every dead address would then cost that much.
 
 **Test.** `a_first_request_outlasts_a_slow_look_up_and_ends_if_that_fails` covers the waiting. That `exit` uses it was shown only by the tester's script, which needs a name server of its own. **Cost:** with a dead name server, the error comes only when the system gives up.
+
+A model tester then found the same in `deposit --recover`. It and `claim` now wait likewise. Only the tester's script shows that, for `--recover`. Commands that ask a node first still give up after 10 s.

@@ -37,3 +37,6 @@ Building the client anew was weighed, but that reads the authorities from a disk
 
 **Tests.** `a_gateway_with_no_ledger_hides_the_next_address_…` and `a_question_goes_on_past_a_gateway_…`, which failed first. The watchtower's part has none of its own.
 **Cost:** those connections. A gateway that answers with an old tip is not passed over: give each its own URL.
+
+Another model tester got past that with a maintenance page, and with errors in JSON. No form tells a gateway's word from the ledger's, so every failure now counts but 400 and 429: also a reply that is garbled, behind or another ledger's.
+The two tests have those replies, and failed first. They no longer assert the first error's kind, as that differs.

@@ -24,7 +24,7 @@ The second gave an item a different cursor for each reader. Now only `next` know
 
 A model tester found this on real processes, after the fix above. With two addresses left out, the first 409 named a bare snapshot number. That dropped the other address's older mark, so its payments were never polled.
 The 409 now names a whole cursor, with all the marks. Naming the least mark of any address would read more again, perhaps into history that is gone, and would still forget where the reader began.
-It costs a longer message. The test is `a_reader_that_is_sent_back_keeps_its_older_holes`, which failed first.
+It costs a longer message. Its test failed first, and is now `a_reader_that_catches_up_at_one_address_keeps_its_older_holes`.
 
 ## Replaced
 

@@ -10,3 +10,9 @@
 It costs a look at one file each second, while there is none.
 
 **Test.** `a_watchtower_with_no_vault_takes_up_a_kit_that_it_could_not_read_at_its_start`, which failed first.
+
+## It then wrote over that kit
+
+Another model tester found that a watchtower with an old vault replaced the unread kit at once, and so destroyed the better certificate.
+It now reads the kit before it writes one, until it has a newer certificate than at its start. If that read fails, it leaves the file, and a stop in that state exits with the error.
+`a_watchtower_does_not_write_an_old_vault_over_a_kit_that_it_cannot_read` failed first.

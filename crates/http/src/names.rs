@@ -142,8 +142,13 @@ impl AddressOrder {
         &self,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let first = self.first.load(Relaxed);
+        let first = self.turn();
         attempt.await.inspect_err(|_| self.pass_over(first))
+    }
+
+    /// To note before an attempt, for [`Self::pass_over`].
+    pub fn turn(&self) -> usize {
+        self.first.load(Relaxed)
     }
 
     /// Repeats an `attempt` at any of these `names` while it gets no answer, once for each address.
@@ -155,7 +160,7 @@ impl AddressOrder {
     ) -> Result<T, E> {
         let mut tries = 0;
         loop {
-            let firsts: Vec<_> = names.iter().map(|it| it.first.load(Relaxed)).collect();
+            let firsts: Vec<_> = names.iter().map(Self::turn).collect();
             let outcome = attempt().await;
             if !outcome.as_ref().is_err_and(&is_unanswered) {
                 return outcome;
@@ -169,7 +174,7 @@ impl AddressOrder {
     }
 
     /// Attempts that fail together pass over one address only.
-    fn pass_over(&self, first: usize) {
+    pub fn pass_over(&self, first: usize) {
         let _ = self.first.compare_exchange(first, first + 1, Relaxed, Relaxed);
     }
 

@@ -11,7 +11,9 @@ use headwater_format::{
     HeadId, HeadView, LedgerId, PublicKey, Transfer, ViewQuery, decode, encode,
 };
 use headwater_http::failover::{Cause, Failover, REPLY_TIMEOUT};
-use headwater_http::{AddressOrder, IDLE_TIMEOUT, ReadError, client_builder, read_reply};
+use headwater_http::{
+    AddressOrder, IDLE_TIMEOUT, ReadError, client_builder, outlast_look_ups, read_reply,
+};
 use headwater_lookout::Stamp;
 use parking_lot::{Mutex, RwLock};
 use reqwest::{Method, RequestBuilder};
@@ -58,8 +60,8 @@ struct Endpoint {
     addresses: AddressOrder,
     /// One for each [`Way`].
     http: RwLock<[reqwest::Client; 3]>,
-    /// When a reply was last not the ledger's, as from a gateway that has lost it.
-    foreign_reply: Mutex<Option<Instant>>,
+    /// When a reply was last of no use, as from a gateway that has lost it.
+    useless_reply: Mutex<Option<Instant>>,
     /// A dispute for which no connection could be made.
     stranded: Mutex<Option<Arc<Transfer>>>,
 }
@@ -71,7 +73,7 @@ impl Endpoint {
             ca_file: ca_file.map(Path::to_owned),
             http: http_clients(url, ca_file, &addresses)?.into(),
             addresses,
-            foreign_reply: Mutex::default(),
+            useless_reply: Mutex::default(),
             stranded: Mutex::default(),
         })
     }
@@ -79,7 +81,7 @@ impl Endpoint {
     /// An open connection would stay with the address that gave that reply.
     fn shuns_open_connections(&self) -> bool {
         self.addresses.has_several()
-            && self.foreign_reply.lock().is_some_and(|at| at.elapsed() < IDLE_TIMEOUT)
+            && self.useless_reply.lock().is_some_and(|at| at.elapsed() < IDLE_TIMEOUT)
     }
 }
 
@@ -106,6 +108,7 @@ struct Expected {
 pub(crate) struct Call<'a> {
     endpoints: &'a Endpoints,
     place: usize,
+    turn: usize,
     /// As of before the request, so that a slow reply is not taken for a lagging endpoint.
     least: Option<Stamp>,
     most_bytes: usize,
@@ -213,18 +216,26 @@ impl Endpoints {
             answer.unwrap_or_else(|| Err(self.first().unreachable("it took too long")))
         };
         let names: Vec<_> = self.all.iter().map(|it| it.addresses.clone()).collect();
-        let is_unanswered = |it: &LedgerError| {
-            matches!(
-                it,
-                LedgerError::Unreachable { .. } | LedgerError::Failed { status: 500.., .. }
-            )
-        };
-        AddressOrder::try_each(&names, at_each_url, is_unanswered).await
+        AddressOrder::try_each(&names, at_each_url, may_pass_elsewhere).await
     }
 
     fn call(&self, place: usize) -> Call<'_> {
-        Call { endpoints: self, place, least: self.least(), most_bytes: MAX_REPLY_BYTES }
+        let turn = self.all[place].addresses.turn();
+        Call { endpoints: self, place, turn, least: self.least(), most_bytes: MAX_REPLY_BYTES }
     }
+}
+
+/// A gateway can fail in any form. Only a bad request and a crowd are the same at every address.
+fn may_pass_elsewhere(error: &LedgerError) -> bool {
+    !matches!(error, LedgerError::Refused(_) | LedgerError::Failed { status: 400 | 429, .. })
+}
+
+/// For a command's first question. A rerun would begin a slow look-up anew, and so get no further.
+pub async fn first_answer<T, F>(ask: impl Fn() -> F) -> Result<T, LedgerError>
+where
+    F: Future<Output = Result<T, LedgerError>>,
+{
+    outlast_look_ups(ask, |error| matches!(error, LedgerError::Unreachable { .. })).await
 }
 
 impl Expected {
@@ -287,15 +298,10 @@ impl<'a> Call<'a> {
 
     /// For replies that have no stamp.
     pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
-        self.endpoints.all[self.place].addresses.try_first(self.exchange(request)).await?
-    }
-
-    /// The inner error is the ledger's own, and the outer one speaks against the address.
-    async fn exchange(
-        &self,
-        request: RequestBuilder,
-    ) -> Result<Result<Bytes, LedgerError>, LedgerError> {
-        let unreachable = |error: anyhow::Error| self.unreachable(error.root_cause());
+        let unreachable = |error: anyhow::Error| {
+            self.endpoints.all[self.place].addresses.pass_over(self.turn);
+            self.unreachable(error.root_cause())
+        };
         let response = request.send().await.map_err(|error| unreachable(error.into()))?;
         let status = response.status();
         let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
@@ -303,21 +309,31 @@ impl<'a> Call<'a> {
             ReadError::Broken(error) => unreachable(error),
         })?;
         if status.is_success() {
-            return Ok(Ok(body));
+            return Ok(body);
         }
-        let failed = |message| LedgerError::Failed { status: status.as_u16(), message };
-        if let Ok(ErrorBody { error }) = serde_json::from_slice(&body) {
-            return Ok(Err(failed(error)));
+        let message = match serde_json::from_slice(&body) {
+            Ok(ErrorBody { error }) => error,
+            Err(_) => String::from_utf8_lossy(&body).chars().take(200).collect(),
+        };
+        Err(self.noted(LedgerError::Failed { status: status.as_u16(), message }))
+    }
+
+    /// Turns to the name's next address, if this reply speaks against the present one.
+    fn noted(&self, error: LedgerError) -> LedgerError {
+        if may_pass_elsewhere(&error) {
+            let endpoint = &self.endpoints.all[self.place];
+            *endpoint.useless_reply.lock() = Some(Instant::now());
+            endpoint.addresses.pass_over(self.turn);
         }
-        *self.endpoints.all[self.place].foreign_reply.lock() = Some(Instant::now());
-        Err(failed(String::from_utf8_lossy(&body).chars().take(200).collect()))
+        error
     }
 
     fn check(&self, stamp: Stamp) -> Result<(), LedgerError> {
         let Some((least, expected)) = self.least.zip(self.endpoints.expected.as_ref()) else {
             return Ok(());
         };
-        stamp.check(least).map_err(|why| LedgerError::Unusable { url: self.url().into(), why })?;
+        let unusable = |why| self.noted(LedgerError::Unusable { url: self.url().into(), why });
+        stamp.check(least).map_err(unusable)?;
         if expected.final_height.fetch_max(stamp.final_height, Relaxed) < stamp.final_height {
             self.endpoints.failover.prefer(self.place);
         }
@@ -329,7 +345,7 @@ impl<'a> Call<'a> {
     }
 
     pub fn garbled(&self, cause: impl ToString) -> LedgerError {
-        LedgerError::Garbled { url: self.url().into(), cause: cause.to_string() }
+        self.noted(LedgerError::Garbled { url: self.url().into(), cause: cause.to_string() })
     }
 }
 
@@ -340,14 +356,21 @@ mod tests {
 
     use super::*;
 
-    /// The first address keeps its connections open, and answers every request with 502.
-    async fn behind_two_gateways() -> Endpoints {
+    const FAILURES: [(StatusCode, &str); 4] = [
+        (StatusCode::BAD_GATEWAY, ""),
+        (StatusCode::OK, "<p>Back soon</p>"),
+        (StatusCode::NOT_FOUND, r#"{"error":"Not Found"}"#),
+        (StatusCode::SERVICE_UNAVAILABLE, r#"{"status":503,"error":"Service Unavailable"}"#),
+    ];
+
+    /// The first address keeps its connections open, and answers every request with `failure`.
+    async fn behind_two_gateways(failure: (StatusCode, &'static str)) -> Endpoints {
         let good = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let port = good.local_addr().unwrap().port();
         let bad = TcpListener::bind(("127.0.0.2", port)).await.unwrap();
         let order = AddressOrder::among([&bad, &good].map(|it| it.local_addr().unwrap()).into());
-        for (listener, status) in [(bad, StatusCode::BAD_GATEWAY), (good, StatusCode::OK)] {
-            let gateway = axum::Router::new().fallback(move || async move { status });
+        for (listener, reply) in [(bad, failure), (good, (StatusCode::OK, "7"))] {
+            let gateway = axum::Router::new().fallback(move || async move { reply });
             tokio::spawn(axum::serve(listener, gateway).into_future());
         }
         let url = format!("http://localhost:{port}");
@@ -355,24 +378,29 @@ mod tests {
         Endpoints { all, ..Endpoints::new(&url, None).unwrap() }
     }
 
-    async fn ask(call: Call<'_>) -> Result<Bytes, LedgerError> {
-        call.send(call.request(Method::GET, "info")).await
+    async fn ask(call: Call<'_>) -> Result<u64, LedgerError> {
+        let reply = call.send(call.request(Method::GET, "info")).await?;
+        serde_json::from_slice(&reply).map_err(|error| call.garbled(error))
     }
 
     #[tokio::test]
     async fn a_gateway_with_no_ledger_hides_the_next_address_for_one_request_only() {
-        for way in [Way::Shared, Way::Apart, Way::Fresh] {
-            let endpoints = behind_two_gateways().await.by(way);
-            let first = ask(endpoints.first()).await;
-            assert!(matches!(first, Err(LedgerError::Failed { status: 502, .. })), "{first:?}");
-            for _ in 0..3 {
-                ask(endpoints.first()).await.unwrap();
+        for failure in FAILURES {
+            for way in [Way::Shared, Way::Apart, Way::Fresh] {
+                let endpoints = behind_two_gateways(failure).await.by(way);
+                ask(endpoints.first()).await.unwrap_err();
+                for _ in 0..3 {
+                    assert_eq!(ask(endpoints.first()).await.unwrap(), 7);
+                }
             }
         }
     }
 
     #[tokio::test]
     async fn a_question_goes_on_past_a_gateway_with_no_ledger() {
-        behind_two_gateways().await.any(Duration::ZERO, ask).await.unwrap();
+        for failure in FAILURES {
+            let endpoints = behind_two_gateways(failure).await;
+            assert_eq!(endpoints.any(Duration::ZERO, ask).await.unwrap(), 7);
+        }
     }
 }

@@ -61,16 +61,21 @@ where
 /// so it is safe beside a running node.
 pub fn check(path: &Path) -> Result<Setup> {
     let setup = Setup::load(path)?;
-    clients(&setup.config)?;
+    ledger_client(&setup.config)?;
+    checked_tower(&setup.config)?;
     Bucket::new(&setup.config, setup.manifest.head_id(), setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
 }
 
-fn clients(config: &Config) -> Result<(LedgerClient, Option<TowerConfig>)> {
-    let ledger = LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref());
+fn ledger_client(config: &Config) -> Result<LedgerClient> {
+    LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref())
+        .context("`ledger`")
+}
+
+fn checked_tower(config: &Config) -> Result<Option<TowerConfig>> {
     config.tower.as_ref().map(|it| tower::client(it, Default::default())).transpose()?;
-    Ok((ledger.context("`ledger`")?, config.tower.clone()))
+    Ok(config.tower.clone())
 }
 
 /// For `work` on a disk that may hang.
@@ -109,21 +114,24 @@ async fn start(
     })?;
 
     // All that a mistake in the configuration can make fail comes before the disk is touched.
-    let (ledger, tower) = clients(&config)?;
+    let ledger = ledger_client(&config)?;
     let reloaded = ledger.clone();
     on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
     let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
-    let guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let mut _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let tower = checked_tower(&config)?;
     let kit = config.data.join(headwater_files::KIT_FILE);
     let Some(has_kit) = unless_stopped(&mut stopping, move || kit.exists()).await? else {
         return Ok(None);
     };
-    drop(guard);
     // A member with an exit kit has signed already, and its restart must not wait for the ledger.
-    if !has_kit
-        && let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await?
-    {
-        tracing::warn!("{warning}");
+    if !has_kit {
+        // It would blame the disk for a slow ledger.
+        _early_guard.abort_all();
+        if let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await? {
+            tracing::warn!("{warning}");
+        }
+        _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     }
     let bucket = Bucket::new(&config, manifest.head_id(), member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
@@ -138,7 +146,6 @@ async fn start(
     let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
-    let _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     let opening = unless_stopped(&mut stopping, {
         let (config, manifest, inputs) = (config.clone(), manifest.clone(), inputs.clone());
         move || {

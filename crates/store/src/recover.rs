@@ -86,18 +86,28 @@ pub fn open_patiently(
 /// The facts of whatever can be read of the log, for the guard of a folder that does not open.
 /// Changes nothing, and needs no other file.
 pub fn read_log_alone(disk: &dyn Disk, head: HeadId) -> io::Result<Summary> {
-    read_log_in_steps(disk, head, &mut |_| {})
+    read_only(Recovery::default(), disk, head, &mut |_| {})
 }
 
-/// The same, and `show`s the facts so far before each other file, whose read may hang.
+/// The same but for skipped transfers, which are in a file of their own. It `show`s the facts so far
+/// before each other file, whose read may hang.
 pub fn read_log_in_steps(
+    disk: &dyn Disk,
+    head: HeadId,
+    show: &mut dyn FnMut(&Summary),
+) -> io::Result<Summary> {
+    read_only(Recovery { leaves_carried: true, ..Recovery::default() }, disk, head, show)
+}
+
+fn read_only(
+    mut recovery: Recovery,
     disk: &dyn Disk,
     head: HeadId,
     show: &mut dyn FnMut(&Summary),
 ) -> io::Result<Summary> {
     use io::ErrorKind::{InvalidInput, Unsupported};
     let is_unreadable = |error: &io::Error| !matches!(error.kind(), InvalidInput | Unsupported);
-    let (mut recovery, names) = (Recovery::default(), disk.list()?);
+    let names = disk.list()?;
     recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
     recovery.look_beyond(disk, head, &names, show);
     let Recovery { facts, repairs, is_damaged, is_unread, .. } = recovery;
@@ -129,6 +139,7 @@ struct Recovery {
     unreadable: Vec<(SegmentId, Vec<u8>)>,
     /// One of those may yet be read.
     is_unread: bool,
+    leaves_carried: bool,
     /// Of the newest whole frame.
     end: Option<rest::Place>,
     repairs: Vec<String>,
@@ -184,6 +195,7 @@ impl Recovery {
             segments.push(contents);
             if let Some(Opening { facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
+                let carried = carried.filter(|_| !self.leaves_carried);
                 match carried.map(|id| Carried::read(disk, id)).transpose() {
                     Err(error) if is_lost(&error) => {
                         self.repairs

@@ -6,8 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
 use headwater_guard::Guard;
-use headwater_http::outlast_look_ups;
-use headwater_ledger_net::{LedgerClient, LedgerError, Lookout, Stamp, Views};
+use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views, first_answer};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
@@ -92,10 +91,8 @@ impl Exit {
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
         // No later answer may be older than the certificate.
         self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
-        // A rerun would begin its look-up anew, and so get no further.
-        let is_unanswered = |error: &_| matches!(error, LedgerError::Unreachable { .. });
         let views = self.views();
-        let mut view = outlast_look_ups(|| views.look(), is_unanswered).await?;
+        let mut view = first_answer(|| views.look()).await?;
         // A URL that is stuck would hide a close. If there is none, there is no hurry.
         if !view.shows_close() {
             self.ledger.hear_every_url().await;

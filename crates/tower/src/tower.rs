@@ -1,5 +1,6 @@
 //! The watchtower: it keeps a member's newest certificate and marks, and guards it alone.
 
+use std::io;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
@@ -79,24 +80,35 @@ impl Tower {
             ControlFlow::Continue(())
         };
         let router = routes::router(sentry.clone(), token);
+        let kit = KitFile { path: kit_path, best_at_start: best_number(&sentry) };
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
             _ = async {
-                tokio::join!(keep_folder_current(&sentry, &kit_path), take_up_kit(&sentry, &kit_path))
+                tokio::join!(keep_folder_current(&sentry, &kit), take_up_kit(&sentry, &kit.path))
             } => {}
             () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
-        write_kit(&sentry, &kit_path).await
+        write_kit(&sentry, &kit).await
     }
 }
 
-async fn keep_folder_current(sentry: &Arc<Sentry>, kit_path: &Path) {
+#[derive(Clone)]
+struct KitFile {
+    path: PathBuf,
+    best_at_start: Option<u64>,
+}
+
+fn best_number(sentry: &Sentry) -> Option<u64> {
+    sentry.best().borrow().as_ref().map(|it| it.number())
+}
+
+async fn keep_folder_current(sentry: &Arc<Sentry>, kit: &KitFile) {
     let mut retry = Retry::new("the data folder", KIT_INTERVAL);
     while retry.check(open_vault(sentry).await).await.is_none() {}
     let mut best = sentry.best();
     best.mark_changed();
     while best.changed().await.is_ok() {
-        if retry.check(write_kit(sentry, kit_path).await).await.is_none() {
+        if retry.check(write_kit(sentry, kit).await).await.is_none() {
             best.mark_changed();
         }
         tokio::time::sleep(KIT_INTERVAL).await;
@@ -121,7 +133,23 @@ async fn open_vault(sentry: &Arc<Sentry>) -> Result<()> {
     spawn_blocking(move || sentry.open_vault().map(drop)).await?
 }
 
-async fn write_kit(sentry: &Sentry, path: &Path) -> Result<()> {
-    let (Some(kit), path) = (sentry.kit(), path.to_owned()) else { return Ok(()) };
-    spawn_blocking(move || kit.write(&path)).await?
+async fn write_kit(sentry: &Arc<Sentry>, file: &KitFile) -> Result<()> {
+    let (sentry, KitFile { path, best_at_start }) = (sentry.clone(), file.clone());
+    let write = move || {
+        // Until there is a newer certificate, the one in the file may be the only copy of the best.
+        if best_number(&sentry) == best_at_start {
+            let is_there = |it: &io::Error| it.kind() != io::ErrorKind::NotFound;
+            match ExitKit::read(&path) {
+                Ok(kit) => sentry.take_up(kit),
+                Err(error) if error.downcast_ref().is_some_and(is_there) => {
+                    return Err(
+                        error.context("its kit is kept, as it may be better than the vault")
+                    );
+                }
+                Err(_) => {}
+            }
+        }
+        sentry.kit().map_or(Ok(()), |kit| kit.write(&path))
+    };
+    spawn_blocking(write).await?
 }

@@ -116,6 +116,43 @@ async fn a_watchtower_with_no_vault_takes_up_a_kit_that_it_could_not_read_at_its
     stage.see_the_tower_alone_win(stale, saved).await
 }
 
+#[tokio::test]
+async fn a_watchtower_does_not_write_an_old_vault_over_a_kit_that_it_cannot_read() -> Result<()> {
+    let (stage, tower) = Stage::with_watchtower().await?;
+    let (data, away) = (tower.folder.path().join("data"), tempfile::tempdir()?);
+    wait_for_kit(&data, 0).await?;
+    let old_vault = std::fs::read(data.join("vault"))?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    wait_for_kit(&data, saved).await?;
+    tower.process.kill();
+    std::fs::write(data.join("vault"), old_vault)?;
+    let mend = hide(&data.join("exit-kit.json"), away.path())?;
+    tower.process.start()?;
+    let has_tried = || async {
+        let is_replaced = !data.join("exit-kit.json").is_symlink();
+        let log = std::fs::read_to_string(tower.process.log())?;
+        ensure!(is_replaced || log.contains("may be better"), "it has yet to try");
+        Ok(is_replaced)
+    };
+    assert!(!wait_for(Some(&tower.process), has_tried).await?, "the kit is overwritten");
+    mend();
+    stage.see_the_tower_alone_win(stale, saved).await
+}
+
+#[tokio::test]
+async fn a_node_whose_token_hangs_at_its_start_contests() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;
+    stage.kill_nodes();
+    let token = stage.devnet.folder(HONEST).join("token");
+    std::fs::remove_file(&token)?;
+    ensure!(std::process::Command::new("mkfifo").arg(&token).status()?.success());
+    stage.devnet.member(HONEST).start()?;
+    stage.devnet.close_with(CHEAT, stale).await?;
+    stage.see_dispute_through(saved).await
+}
+
 async fn contests_although_a_file_hangs(name: &str) -> Result<()> {
     let (stage, tower) = Stage::with_watchtower().await?;
     let (stale, saved) = stage.pay(stage.devnet.address(HONEST)).await?;

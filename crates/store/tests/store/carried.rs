@@ -1,7 +1,7 @@
 //! Skipped transfers do not make a small log longer.
 
 use headwater_format::{Invalid, encode};
-use headwater_store::{Disk, FakeDisk, Record, Skipped, SkippedTransfer};
+use headwater_store::{Disk, FakeDisk, Record, Skipped, SkippedTransfer, read_log_in_steps};
 
 use crate::model::*;
 
@@ -32,4 +32,19 @@ fn segments_do_not_each_repeat_a_long_list_and_every_start_finds_it() {
     };
     let (with, without) = (log_bytes(10), log_bytes(0));
     assert!(with < without * 11 / 10, "{with} against {without}");
+}
+
+/// Its read may hang, and it has no certificate.
+#[test]
+fn a_guards_read_of_the_log_does_not_look_for_that_list() {
+    let disk = FakeDisk::new(1);
+    let (mut log, ..) = open_fake(&disk, UNPRUNED);
+    log.append(&[Record::Skipped { replaces: false, transfers: skipped(0..40) }]).unwrap();
+    (1..=200).for_each(|at| log.append(&certified_round(at)).unwrap());
+    let lists: Vec<_> =
+        disk.list().unwrap().into_iter().filter(|it| it.starts_with("carried-")).collect();
+    assert!(!lists.is_empty());
+    lists.iter().for_each(|name| disk.remove(name).unwrap());
+    let facts = read_log_in_steps(&disk, MANIFEST.head_id(), &mut |_| {}).unwrap();
+    assert_eq!((facts.best.map(|it| it.number()), facts.repairs), (Some(200), Vec::new()));
 }
