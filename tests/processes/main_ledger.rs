@@ -359,3 +359,67 @@ async fn a_run_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() 
     assert_eq!(net.balance(member(1)).await?, DEPOSIT + 5000);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_send_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() -> Result<()> {
+    let net = with_money().await?;
+    let (old, new, admin) = (net.address(member(0)), net.address(member(1)), net.ledger_admin()?);
+    admin.faucet(&[Entry { amount: 10_000_000, address: new }]).await?;
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
+    admin.mine(FINALITY_BLOCKS + 1).await?;
+    let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
+    let (slow, is_held) = gate_to(&direct).await?;
+    let key = |of| net.folder(member(of)).join("funds.key").display().to_string();
+    let run = |name: &str, arguments: String| {
+        background(&arguments.split_whitespace().collect::<Vec<_>>(), &net.root().join(name))
+    };
+    let terms = format!("5000 --id march --to {new} --fee 1");
+    let prepare = format!(
+        "deposit {terms} --from {new} --former {old} --journal drafts --prepare 1.json \
+         --valid-blocks 5 {} --url {node} --token-file token --ledger {direct}",
+        net.naming()
+    );
+    result_of(&net, prepare).await.unwrap();
+    result_of(&net, format!("sign 1.json --yes --key {}", key(1))).await.unwrap();
+
+    // The file expires in a crowd, in which the old key's offer still waits.
+    let crowded = 5 + FINALITY_BLOCKS + 1;
+    admin.flood(Flood { fee: 1_000_000, blocks: crowded }).await?;
+    is_held.send_replace(Some(false));
+    let at = net.folder(member(0)).display().to_string();
+    let send = format!("send {at}/1.json --url {node} --token-file {at}/token --ledger {slow}");
+    let sending = run("send.log", send);
+    wait_for_log(&sending, "its fee").await;
+    let order = deposit(&net, &terms, &node);
+    let by_old_key = run("old.log", order.clone());
+    wait_for_log(&by_old_key, "its fee").await;
+    by_old_key.kill();
+    admin.mine(crowded).await?;
+    wait_for_log(&sending, "following that one").await;
+    admin.mine(1).await?;
+    wait_for_log(&sending, "locked on").await;
+
+    is_held.send_replace(None);
+    admin.roll_back(Rollback { depth: 1, erased: Erased::Drop, fork: vec![Vec::new(); 2] }).await?;
+    wait_for(Some(&sending), || async { is_held.borrow().context("it has offered nothing") })
+        .await?;
+    let order = order.replace(&key(0), &key(1)).replace("/journal", "/second");
+    let second = run("second.log", format!("{order} --former {old}"));
+    wait_for_log(&second, "its fee").await;
+    admin.mine(1).await?;
+    is_held.send_replace(Some(false));
+    wait_for(Some(&sending), || async {
+        let log = sending.log_tail();
+        let since = log.rsplit("locked on").next().unwrap_or_default();
+        ensure!(since.contains("not in a block") || since.contains("still trying"), "it waits");
+        Ok(())
+    })
+    .await?;
+    admin.set_block_ms(200).await?;
+    for run in [sending, second] {
+        let ended = wait_for(None, || async { run.exit_status().context("it runs") }).await?;
+        assert!(ended.success(), "{}", run.log_tail());
+    }
+    assert_eq!(net.balance(member(1)).await?, DEPOSIT + 5000);
+    Ok(())
+}

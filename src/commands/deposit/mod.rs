@@ -257,7 +257,7 @@ pub async fn send(
 ) -> Result<()> {
     let mut purse =
         Purse::new(Views::new(ledger, &manifest, file.from.owner), None, file.from, None);
-    purse.former_tags.clone_from(&file.former_tags);
+    purse.note_tags(transfer, &file.former_tags);
     let offering = async {
         purse.check_id_unused(transfer).await.context("nothing was deposited")?;
         if let Err(refusal @ Refused(_)) = purse.offer(transfer).await

@@ -54,6 +54,16 @@ impl Purse {
             formers.iter().map(|&it| (it, Self::tag(head, it, id).public())).collect();
     }
 
+    /// The same for a prepared deposit, whose file has only tags.
+    pub fn note_tags(&mut self, transfer: &Transfer, former_tags: &[(Address, PublicKey)]) {
+        (self.own_tag, self.former_tags) = (self.tag_on(transfer), former_tags.to_vec());
+    }
+
+    fn tag_on(&self, transfer: &Transfer) -> Option<PublicKey> {
+        let last = transfer.witnesses.last().map(|witness| witness.key);
+        last.filter(|key| !self.address.is_spendable_by(key))
+    }
+
     /// The deposits that the ledger has under `tag`, and under the same id from former addresses.
     async fn tagged(&self, tag: PublicKey) -> Result<Vec<Transfer>> {
         let mut found = Vec::new();
@@ -119,8 +129,7 @@ impl Purse {
 
     /// The ledger's deposits under this transfer's id, itself among them if it is there.
     async fn namesakes(&self, transfer: &Transfer) -> Result<Vec<Transfer>> {
-        let last = transfer.witnesses.last().map(|witness| witness.key);
-        match self.own_tag.or(last.filter(|key| !self.address.is_spendable_by(key))) {
+        match self.own_tag.or(self.tag_on(transfer)) {
             Some(tag) => self.tagged(tag).await,
             None => Ok(Vec::new()),
         }
