@@ -10,5 +10,6 @@ One stranger whose history was gone did harm too: the standby took that for a ga
 **Fix.** A standby also uses an account from the moment that it has read its feed to the end, past a service's sweep. The journal keeps that snapshot.
 
 **Cost.** Nothing proves the end of a feed to a standby. A member that feigns an earlier one makes a forgotten key count as late: its ids are still refused, unless it is behind a crowd or every member says that its history is gone.
+`an_id_is_paid_once_although_a_standby_was_shown_an_early_end_of_a_feed` has the crowd, and is expected to fail.
 
 **Tests.** `a_crowd_at_an_unused_account_stops_no_other_at_a_standby`, and the two after it.

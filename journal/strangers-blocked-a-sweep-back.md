@@ -12,3 +12,5 @@
 Keeping all would let strangers fill the journal. Reading that feed again at each new `former` would mend it while history lasts, and was not built. It is a known issue.
 
 **Tests.** `strangers_leave_room_for_a_sweep_back`, and `a_cancelled_id_is_not_paid_although_a_crowd_hid_the_sweep_back`, which is expected to fail.
+
+A model tester then filled the added room too, with strangers that the wallet reads because they had swept in early. Listed senders now have room beyond theirs. `strangers_that_the_wallet_reads_leave_room_for_a_sweep_back` failed first.

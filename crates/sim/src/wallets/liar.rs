@@ -20,6 +20,7 @@ pub struct Liar {
     pub hidden_snapshots: BTreeSet<u64>,
     pub hidden_spends: BTreeSet<TransferId>,
     pub is_behind_until_listing: bool,
+    pub feeds_end_at: Option<u64>,
     pub listing: Option<(u64, Vec<Coin>)>,
     pub height: Option<u64>,
 }
@@ -45,6 +46,10 @@ impl World {
     pub(super) fn omit_from_feed(&mut self, address: Address, depth: Depth, page: &mut Page) {
         if self.liar.is_behind_until_listing {
             (page.items, page.next, page.through, page.is_last) = (Vec::new(), "1".into(), 0, true);
+        }
+        if let Some(end) = self.liar.feeds_end_at.filter(|end| *end < page.through) {
+            page.items.retain(|it| it.snapshot <= end);
+            (page.next, page.through, page.is_last) = ((end + 1).to_string(), end, true);
         }
         page.basis = match depth.basis(self.liar.is_believed, false) {
             Basis::EveryRound => return,

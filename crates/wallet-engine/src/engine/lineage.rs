@@ -64,7 +64,8 @@ impl<R: Rows> Engine<R> {
         let is_audited =
             self.attempts.has_caught_up || matches!(self.phase, Phase::StandingBy { .. });
         let arrival = |it: &Address| self.memory.lineages.get(it)?.moved_to.get(present).copied();
-        let arrival = formers.iter().filter_map(arrival).min().max(self.last_return_to(*present));
+        let arrival = formers.iter().filter_map(arrival).min();
+        let arrival = arrival.max(self.last_return_to(*present, formers));
         let read = |it: &Address| read_through(self.memory.bookmarks.get(it)?.cursor.as_deref()?);
         let is_arrival_first = formers.iter().all(|it| read(it) >= arrival);
         let end = |former: &Address| {

@@ -37,11 +37,15 @@ impl<R: Rows> Engine<R> {
         reused.max(retried.and_then(|it| it.end))
     }
 
-    /// The first sweep back to the address in its latest turn, if it has had an earlier one.
-    pub(super) fn last_return_to(&self, address: Address) -> Option<u64> {
-        let end = self.last_reuse(address, u64::MAX)?.end;
-        let mut reuses = self.memory.notes.reuses.get(&address)?.iter();
-        reuses.find(|(_, it)| it.end == end && self.is_listed(it.sender)).map(|it| it.0.0)
+    /// The first sweep back since the account last left its present address for one of `formers`. A sweep
+    /// to any other address is no change of key, so what looks like a return from that may be a thief's.
+    pub(super) fn last_return_to(&self, present: Address, formers: &[Address]) -> Option<u64> {
+        let reuses = self.memory.notes.reuses.get(&present)?;
+        let returns = reuses.keys().filter(|it| self.is_listed(it.1)).map(|it| it.0);
+        let first_sweeps = self.memory.lineages[&present].moved_to.iter().map(|it| (*it.0, *it.1));
+        let later_sweeps = reuses.values().filter_map(|it| Some((it.handover?.to, it.end?)));
+        let changes = first_sweeps.chain(later_sweeps).filter(|it| formers.contains(&it.0));
+        changes.filter_map(|(_, left)| returns.clone().find(|back| *back >= left)).max()
     }
 
     /// The address's last reuse that began by `snapshot`. Only a listed address can put a replaced one
@@ -123,8 +127,10 @@ impl<R: Rows> Engine<R> {
         let address = self.accounts[index].address;
         let has_moved = self.lineage(address).moved_to.values().any(|since| *since <= snapshot);
         if has_moved && sender != address {
-            // Strangers must not take the room of the account's own addresses.
-            let room = MAX_FORMERS * if self.heir_of(sender).is_some() { 2 } else { 1 };
+            // Strangers must not take the room of addresses that are read, nor those of listed ones.
+            let rank =
+                usize::from(self.heir_of(sender).is_some()) + usize::from(self.is_listed(sender));
+            let room = MAX_FORMERS * (1 + rank);
             let reuses = self.memory.notes.reuses.entry(address).or_default();
             let is_open = reuses.values().any(|it| it.sender == sender && it.end.is_none());
             if reuses.len() < room && !is_open {

@@ -139,7 +139,8 @@ impl<R: Rows> Engine<R> {
         for index in 0..self.accounts.len() {
             let Account { address, is_listed, .. } = self.accounts[index];
             let is_newly_listed = is_listed && self.memory.notes.unlisted.remove(&address);
-            if is_newly_listed {
+            // A latecomer that was never read is not among the unlisted.
+            if is_listed {
                 let gone_until_ms = self.memory.notes.latecomers.remove(&address).flatten();
                 gone_until_ms.into_iter().for_each(|until_ms| self.note_gap(until_ms));
             }

@@ -149,6 +149,39 @@ fn an_idle_former_address_that_is_swept_after_all_brings_in_the_ids_of_its_own()
     Ok(())
 }
 
+/// The wallet did not read it when it was swept in, as its target was idle or had disowned all others.
+#[test]
+fn a_key_that_is_listed_late_brings_in_the_gap_in_its_history() -> Verdict {
+    for is_disowned in [false, true] {
+        let mut world = paid_by_command()?;
+        let forgotten = world.replace_side_key(3);
+        world.fund(MAIN, 1000)?;
+        let sweep_in = |world: &mut World| {
+            world.forget_all();
+            world.sweep_to_side(&forgotten)
+        };
+        let mut formers = vec![forgotten.address];
+        let mut signers = world.signers.clone();
+        if is_disowned {
+            signers[SIDE].has_no_other_former = true;
+            world.start_with(SERVICE, Role::Service, signers.clone());
+            world.wait(5)?;
+            sweep_in(&mut world)?;
+            world.wait(5)?;
+        } else {
+            world.fund(SIDE, 100)?;
+            formers.push(sweep_to_an_idle_former(&mut world, sweep_in)?.address);
+        }
+        signers[SIDE].formers = Some(formers);
+        world.start_with(SERVICE, Role::Service, signers);
+        world.wait(5)?;
+        let before = world.balances();
+        world.order_rent(SERVICE, SIDE)?;
+        assert_eq!(world.balances(), before);
+    }
+    Ok(())
+}
+
 /// It has followed a partner that paid, and has died.
 fn standby_with_an_unused_account() -> Verdict<World> {
     let mut world = World::with_balances([1000, 0])?;
@@ -223,5 +256,66 @@ mod known_issues {
         world.wait(5).unwrap();
         let resent = world.order_rent(SERVICE, MAIN);
         assert!(resent.is_ok(), "known issue: another account pays an id that a late crowd hides");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a key that was swept to an idle former goes unread")]
+    fn an_id_is_paid_once_although_its_key_was_swept_to_an_idle_former() {
+        let mut world = paid_by_command().unwrap();
+        let forgotten = world.replace_side_key(3);
+        world.fund(SIDE, 100).unwrap();
+        sweep_to_an_idle_former(&mut world, |world| world.sweep_to_side(&forgotten)).unwrap();
+        let resent = world.order_rent(SERVICE, SIDE);
+        assert_paid_once(resent, "known issue: a key that was swept to an idle former goes unread");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a feigned end of a feed makes an early crowd late")]
+    fn an_id_is_paid_once_although_a_standby_was_shown_an_early_end_of_a_feed() {
+        let story = |is_feigned: bool| {
+            let mut world = paid_by_command()?;
+            let old = world.replace_side_key(2);
+            world.fund(MAIN, 1000)?;
+            world.start_with(COMMAND, Role::Service, world.signers.clone());
+            world.wait(5)?;
+            world.wallets[COMMAND].engine = None;
+            world.liar.feeds_end_at = is_feigned.then_some(world.head.saved());
+            world.sweep_in_strangers(MAX_FORMERS)?;
+            world.sweep_to_side(&old)?;
+            world.start_with(SERVICE, Role::Standby, world.signers.clone());
+            world.wait(5)?;
+            world.liar.feeds_end_at = None;
+            world.wait(5)?;
+            world.start_with(SERVICE, Role::Service, world.signers.clone());
+            world.wait(5)?;
+            world.order_rent(SERVICE, MAIN)
+        };
+        story(false).unwrap();
+        let issue = "known issue: a feigned end of a feed makes an early crowd late";
+        assert_paid_once(story(true), issue);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a stranger's gap counts at a wallet that was stopped")]
+    fn a_stranger_puts_no_id_in_doubt_through_the_idle_former_of_a_stopped_wallet() {
+        let mut world = World::with_balances([1000, 1000]).unwrap();
+        let while_stopped = |world: &mut World| {
+            world.stop_service();
+            for _ in 0..3 {
+                world.deposit(Entry { amount: 1, address: account(&world.owner, 9).address });
+                world.wait(1)?;
+            }
+            world.forget_all();
+            world.sweep_in_strangers(1)
+        };
+        sweep_to_an_idle_former(&mut world, while_stopped).unwrap();
+        let is_taken = world.order("rent", MAIN, 7).unwrap().is_ok();
+        assert!(is_taken, "known issue: a stranger's gap counts at a wallet that was stopped");
+    }
+
+    /// Any other broken promise is not that issue.
+    fn assert_paid_once(resent: Verdict, issue: &str) {
+        assert!(!resent.as_ref().is_err_and(|it| it.promise == Promise::W1), "{issue}");
+        resent.unwrap();
     }
 }

@@ -120,6 +120,55 @@ fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     Ok(())
 }
 
+impl World {
+    fn sweep_between(&mut self, from: &Signer, to: &Signer) -> Verdict {
+        let side = std::mem::replace(&mut self.signers[SIDE], to.clone());
+        let swept = self.sweep_to_side(from);
+        self.signers[SIDE] = side;
+        swept
+    }
+
+    /// A thief with both keys sweeps `sender` to `reused`, pays in there, takes that back, and sweeps the
+    /// rest to the side account. Gives the snapshot of his payment.
+    fn fake_a_payment(&mut self, reused: &Signer, sender: &Signer) -> Verdict<u64> {
+        self.deposit(Entry { amount: 1, address: sender.address });
+        self.wait(1)?;
+        self.sweep_between(sender, reused)?;
+        self.deposit(Entry { amount: 500, address: reused.address });
+        self.wait(1)?;
+        let paid_in = self.head.saved();
+        let coin = self.head.coins(reused.address).into_iter().find(|it| it.amount == 500).unwrap();
+        let back = Output::new(500, account(&self.owner, 9).address);
+        self.offer(Body::new(vec![coin.id], vec![back]).sign([&reused.key]));
+        self.wait(1)?;
+        self.sweep_to_side(reused).map(|()| paid_in)
+    }
+}
+
+#[test]
+fn a_thief_adds_nothing_to_the_feed_of_an_account_that_was_emptied_into_another() -> Verdict {
+    // In the last two, the present address was swept to one of the thief's in an earlier turn.
+    for path in [&[2, 3][..], &[3, 2, SIDE, 3], &[3, SIDE, 2, 3]] {
+        let mut world = World::with_balances([0, 100])?;
+        let [main, first, second] = [MAIN, SIDE, 2].map(|it| account(&world.owner, it));
+        path.iter().try_for_each(|it| world.move_side_to(*it).map(drop))?;
+        let formers = Some(vec![first.address, second.address]);
+        let signers = vec![Signer { formers, ..world.signers[SIDE].clone() }, main.clone()];
+        let ends_of_a_new_journal = |world: &mut World| {
+            world.replace_journal(SERVICE, Disk::default());
+            world.start_with(SERVICE, Role::Standby, signers.clone());
+            world.wait(5).map(|()| world.former_ends())
+        };
+        let ends = ends_of_a_new_journal(&mut world)?;
+        world.sweep_between(&signers[0], &main)?;
+        world.fake_a_payment(&first, &second)?;
+        world.wait(5)?;
+        assert_eq!(world.former_ends(), ends, "{path:?}");
+        assert_eq!(ends_of_a_new_journal(&mut world)?, ends, "{path:?}");
+    }
+    Ok(())
+}
+
 /// Its ending would not be believed after the next change of key.
 fn fails_at_an_address_that_was_never_swept_back() -> Verdict<bool> {
     let mut world = World::with_balances([0, 100])?;
@@ -349,6 +398,25 @@ fn strangers_leave_room_for_a_sweep_back() -> Verdict {
     Ok(())
 }
 
+#[test]
+fn strangers_that_the_wallet_reads_leave_room_for_a_sweep_back() -> Verdict {
+    let mut world = World::with_balances([0, 100])?;
+    world.sweep_in_strangers(MAX_FORMERS)?;
+    world.move_side_to(2)?;
+    let (second, first) = (world.replace_side_key(SIDE), world.signers[SIDE].clone());
+    for number in (200..200 + MAX_FORMERS).chain(100..100 + MAX_FORMERS) {
+        let stranger = account(&world.owner, number);
+        world.deposit(Entry { amount: 1, address: stranger.address });
+        world.run_us(SECOND_US / 10)?;
+        world.sweep_between(&stranger, &first)?;
+    }
+    world.sweep_to_side(&second)?;
+    world.serve_side_anew(&[&second])?;
+    let [_, cancellation] = world.open_rent();
+    assert!(world.ends(SERVICE, cancellation)?);
+    Ok(())
+}
+
 /// What becomes of two payments to a reused address, if its sweep does not hand both over.
 enum Meanwhile {
     Nothing,
@@ -436,6 +504,18 @@ fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a thief's reuse counts at the next change of key")]
+    fn a_thief_with_two_former_keys_adds_nothing_to_the_feed_of_the_next_key() {
+        let mut world = World::with_balances([0, 100]).unwrap();
+        let [first, second] = [2, 3].map(|it| world.move_side_to(it).unwrap());
+        let paid_in = world.fake_a_payment(&first, &second).unwrap();
+        let third = world.move_side_to(4).unwrap();
+        world.serve_side_anew(&[&first, &second, &third]).unwrap();
+        let is_left_out = world.former_ends()[0].unwrap() < paid_in;
+        assert!(is_left_out, "known issue: a thief's reuse counts at the next change of key");
+    }
 
     #[test]
     #[should_panic(expected = "known issue: a crowd hides a sweep back that is listed late")]
