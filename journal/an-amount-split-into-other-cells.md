@@ -19,4 +19,5 @@ Decimals and a currency sign count, and so do a split into an id's cell and a ro
 **Test.** `an_amount_is_not_split_into_a_cell_that_its_row_left_out`.
 
 Another model tester got past that with an id before the amount, a no-break space, and a currency's code. The two sides now share one rule, and ten common codes count. The new rows of the test failed first.
+A third got past that with `Rs.`, `A$`, `C$` and small letters, which count now too.
 No list of words is whole: `1,500 dollars` with its reference left out reads just like 1 with the reference `500 dollars`. `--check` shows the total.

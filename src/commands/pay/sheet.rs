@@ -227,9 +227,9 @@ impl Header {
 /// Such as `1,500`, `1,50,000` or `-$1,500.00`.
 fn has_thousands_commas(text: &str) -> bool {
     // Any three letters would also be a reference such as `INV 7`.
-    const CURRENCIES: [&str; 13] =
-        ["USD", "EUR", "GBP", "CHF", "JPY", "CNY", "INR", "CAD", "AUD", "BRL", "US$", "R$", "Rs"];
-    let text = CURRENCIES.iter().fold(text.to_owned(), |text, it| text.replace(it, ""));
+    const CURRENCIES: &str = "USD EUR GBP CHF JPY CNY INR CAD AUD BRL US$ CA$ AU$ A$ C$ R$ RS. RS";
+    let text =
+        CURRENCIES.split(' ').fold(text.to_ascii_uppercase(), |text, it| text.replace(it, ""));
     let number = text.trim_matches(|it: char| it.is_whitespace() || "+-/()$€£¥₹".contains(it));
     let (whole, decimals) = number.split_once('.').unwrap_or((number, ""));
     let groups: Vec<_> = whole.split(',').collect();
@@ -310,6 +310,11 @@ mod tests {
             ("id,to,amount,reference", "a,@,1,500 EUR"),
             ("id,to,reference,amount", "a,@,USD 1,500"),
             ("id,to,reference,amount", "a,@,R$1,500"),
+            ("id,to,reference,amount", "a,@,Rs. 1,500"),
+            ("id,to,reference,amount", "a,@,Rs.1,500"),
+            ("id,to,reference,amount", "a,@,A$1,500"),
+            ("id,to,reference,amount", "a,@,C$1,500"),
+            ("id,to,amount,reference", "a,@,1,500 eur"),
             ("to,reference,id,amount", "@,a,1,500"),
             ("id,to,amount,name", "a,@,1,500"),
             ("id,to,amount,name,reference", "a,@,1,50,000"),
