@@ -50,15 +50,18 @@ impl Database {
     ///
     /// One part that starts before the limit always stays. So every start finds the same limit
     /// again, and a new disk is filled in only that far back. What the final state is rebuilt from
-    /// stays too, and is filled in again if it had gone.
+    /// stays too, and is filled in again if it had gone. A limit that had passed the final snapshot
+    /// is taken back, as by a restart.
     pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
         let history = self.history();
         *history.keep_ms.lock() = Some(keep_ms);
+        let last = self.final_snapshot().unwrap_or(u64::MAX);
         let holdings = history.holdings.lock();
+        let has_passed = last < holdings.expired_before();
         let newest_ms = holdings.parts_from(0).next_back().map_or(0, |part| part.first_ms());
         let limit_ms = now_ms.min(newest_ms).saturating_sub(keep_ms);
-        let old: Vec<_> =
-            holdings.parts_from(0).take_while(|it| it.first_ms() < limit_ms).collect();
+        let is_old = |it: &PartName| it.first_ms() < limit_ms && it.rounds().start <= last;
+        let old: Vec<_> = holdings.parts_from(0).take_while(is_old).collect();
         drop(holdings);
         let is_recent = |part: &&PartName| {
             let written_ms = history.disk.written_ms(&part.to_string());
@@ -71,7 +74,7 @@ impl Database {
         };
         let oldest_kept = old.iter().find(is_recent).filter(|_| !mutant("expire-by-header-time"));
         let oldest_kept = oldest_kept.or(old.last());
-        let needed = self.final_state_needs_from().unwrap_or(u64::MAX);
+        let needed = self.final_state_needs_from().unwrap_or(if has_passed { 0 } else { u64::MAX });
         history.holdings.lock().revive_from(needed);
         let Some(first) = oldest_kept.map(|part| needed.min(part.rounds().start)) else { return };
         history.holdings.lock().expire_before(first);

@@ -217,21 +217,27 @@ impl Database {
     }
 
     /// Takes a whole part from this member's object store, so that it need not be uploaded again.
+    /// Rounds that a settlement has undone are left out, as no header would vouch for them.
     pub fn adopt_part(
         &self,
         manifest: &Manifest,
         part: PartName,
         bytes: &[u8],
     ) -> io::Result<Filled> {
-        let rounds = match rounds_of(part, bytes) {
+        let mut rounds = match rounds_of(part, bytes) {
             Ok(rounds) => rounds,
             Err(filled) => return Ok(filled),
         };
+        let last = self.final_snapshot().unwrap_or(u64::MAX);
+        rounds.retain(|round| round.header.number <= last);
+        if rounds.is_empty() {
+            return Ok(Filled::Nothing);
+        }
         let ids = match self.check(manifest, &rounds, None)? {
             Ok((ids, _)) => ids,
             Err(filled) => return Ok(filled),
         };
-        self.keep_whole(ADOPTED, part, bytes, &rounds, &ids)
+        self.keep_adopted(part, bytes, &rounds, &ids)
     }
 
     /// Likewise, for a part that no later header leads down to. It takes the rounds up to the part's
@@ -246,7 +252,6 @@ impl Database {
             Ok(rounds) => rounds,
             Err(filled) => return Ok(filled),
         };
-        let count = rounds.len();
         while rounds.pop_if(|round| round.certificate.is_none()).is_some() {}
         if rounds.is_empty() {
             return Ok(Filled::False("it has no certificate".into()));
@@ -255,10 +260,21 @@ impl Database {
             Ok(ids) => ids,
             Err(why) => return Ok(Filled::False(why.to_string())),
         };
-        match rounds.len() == count {
-            true => self.keep_whole(ADOPTED, part, bytes, &rounds, &ids),
-            false => encode_part(&rounds)
-                .and_then(|(part, bytes)| self.keep_whole(ADOPTED, part, &bytes, &rounds, &ids)),
+        self.keep_adopted(part, bytes, &rounds, &ids)
+    }
+
+    /// Keeps the part, or a shorter one if these are only its first rounds.
+    fn keep_adopted(
+        &self,
+        part: PartName,
+        bytes: &[u8],
+        rounds: &[AppliedRound],
+        ids: &[Vec<TransferId>],
+    ) -> io::Result<Filled> {
+        match part.rounds().start + rounds.len() as u64 == part.rounds().end {
+            true => self.keep_whole(ADOPTED, part, bytes, rounds, ids),
+            false => encode_part(rounds)
+                .and_then(|(part, bytes)| self.keep_whole(ADOPTED, part, &bytes, rounds, ids)),
         }
     }
 

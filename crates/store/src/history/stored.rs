@@ -94,9 +94,10 @@ impl Database {
         covers(&before.filter(|it| it.end > rounds.start).collect::<RangeSet<_>>(), rounds)
     }
 
-    /// Whether any of these rounds is neither at hand nor past the operator's limit.
+    /// Whether any of these rounds is neither at hand, past the operator's limit, nor undone by a settlement.
     pub fn lacks_any(&self, rounds: &Range<u64>) -> bool {
-        !covers(&self.history().holdings.lock().at_hand(), rounds)
+        let end = self.final_snapshot().map_or(rounds.end, |last| rounds.end.min(last + 1));
+        !covers(&self.history().holdings.lock().at_hand(), &(rounds.start..end))
     }
 
     /// Those that the store has lost, until their rounds are at hand again or have expired.

@@ -1,11 +1,11 @@
 //! History after the head has settled on an old snapshot.
 
 use headwater_format::Answer;
-use headwater_store::{Backlog, Horizon, Record, decode_part};
+use headwater_store::{Backlog, Filled, Horizon, Record, decode_part};
 
 use crate::head::Head;
 use crate::history::{Past, fill};
-use crate::model::{certificate, saved};
+use crate::model::{MANIFEST, certificate, saved};
 use crate::object_store::upload;
 
 const KEEP_MS: u64 = 300;
@@ -102,4 +102,49 @@ fn a_final_round_that_was_filled_in_with_no_certificate_is_stored_with_one() {
     let newest = bucket.values().map(|bytes| decode_part(bytes).unwrap().1.pop().unwrap());
     let finals = newest.filter(|round| round.header.number == last);
     assert_eq!(finals.map(|round| round.certificate.is_some()).collect::<Vec<_>>(), [true]);
+}
+
+#[test]
+fn a_new_disk_takes_the_saved_rounds_of_a_stored_part_that_goes_past_the_final_snapshot() {
+    let past = Past::new(Head::busy(), 200);
+    let bucket = upload(&past.head.copy().db);
+    let spanning = bucket.keys().nth(1).unwrap().rounds();
+    for last in spanning.clone() {
+        let mut own = past.newcomer();
+        settle(&mut own, &past, last);
+        for (part, bytes) in bucket.iter().take(2).rev() {
+            assert_eq!(own.db.adopt_part(&MANIFEST, *part, bytes).unwrap(), Filled::Some);
+        }
+        assert_eq!((own.db.final_history_from(), own.db.written_through()), (Some(1), last));
+    }
+}
+
+#[test]
+fn a_limit_that_had_passed_the_final_snapshot_is_taken_back_with_no_restart() {
+    let write = |head: &Head| while head.db.write_history().unwrap() != Backlog::None {};
+    let past = Past::with_pauses(Head::busy(), 600, write);
+    let (mut own, (transfer, last)) = (past.head.copy(), &past.paid[3]);
+    own.db.expire_history(u64::MAX, KEEP_MS);
+    assert!(own.db.history_from() > *last && own.db.rounds().start == 1);
+    settle(&mut own, &past, *last);
+    own.db.note_saved(Horizon { settled: true, ..saved(*last) });
+    for _ in 0..2 {
+        (0..2).for_each(|_| own.db.expire_history(u64::MAX, KEEP_MS));
+        while own.db.end_part_if_due(0).unwrap() {}
+        assert_eq!((own.db.history_from(), own.db.written_through()), (1, *last));
+        assert_eq!(past.answer(&own.db, transfer), Answer::Saved { snapshot: *last });
+    }
+}
+
+#[test]
+fn a_part_that_the_store_lacks_is_lost_only_while_saved_rounds_of_it_are() {
+    let past = Past::new(Head::busy(), 200);
+    let mut own = past.head.copy();
+    let parts: Vec<_> = upload(&own.db).into_keys().skip(1).collect();
+    assert!(parts.len() > 1 && parts[0].rounds().count() > 1);
+    settle(&mut own, &past, parts[0].rounds().start);
+    parts.iter().for_each(|part| assert!(!own.db.on_examined(*part, &[]).unwrap()));
+    assert_eq!(own.db.lost_parts(), parts[..1]);
+    fill(&past.head.db, &own.db);
+    assert_eq!(own.db.lost_parts(), []);
 }
