@@ -148,6 +148,16 @@ impl Bucket {
         Ok(self.read(self.marker_path(name), None, 0).await?.is_some())
     }
 
+    /// Whether a node that has settled has set this part aside.
+    pub async fn has_as_unsaved(&self, part: PartName) -> Result<bool> {
+        for folder in &self.folders {
+            if self.read(folder.clone().join(format!("{part}.unsaved")), None, 0).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub async fn has_any_object(&self) -> Result<bool> {
         let first = async { Ok(self.store().await?.list(Some(&self.shared)).try_next().await?) };
         Ok(within(LISTING_PATIENCE, first).await?.is_some())

@@ -116,6 +116,9 @@ impl Offsite {
         let Some(bytes) = self.on_disk(move |db| db.local_part(part)).await? else {
             return Ok(());
         };
+        // A mate may know of a settlement before this node does.
+        let is_undone = self.bucket.has_as_unsaved(part).await?;
+        ensure!(!is_undone, "{part} is not stored again, as a settlement has undone rounds of it");
         self.bucket.put(part, bytes).await.with_context(|| part.to_string())?;
         ensure!(self.read_back(part).await?, "it does not give back {part} as it was given");
         Ok(())
