@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{Hash, Header};
+use headwater_format::Hash;
 use headwater_store::{Moment, Summary};
 
 pub(super) struct Arrivals {
@@ -28,12 +28,13 @@ impl Arrivals {
         self.since_doubt.as_ref().is_some_and(|since| !since.contains(chunk))
     }
 
-    /// Whether the chunk came after that round. Either the height or the time can be wrong, so they
+    /// Whether the chunk came after that moment. Either the height or the time can be wrong, so they
     /// count only if they agree.
-    pub fn is_after(&self, chunk: &Hash, round: &Header) -> bool {
+    pub fn is_after(&self, chunk: &Hash, moment: Moment) -> bool {
         let order = self.moments.get(chunk).and_then(|at| {
-            let by_height = at.final_height.cmp(&round.ledger_height);
-            (by_height.is_ne() && by_height == at.clock_ms.cmp(&round.time_ms)).then_some(by_height)
+            let by_height = at.final_height.cmp(&moment.final_height);
+            (by_height.is_ne() && by_height == at.clock_ms.cmp(&moment.clock_ms))
+                .then_some(by_height)
         });
         let is_since_doubt = self.since_doubt.as_ref().is_some_and(|since| since.contains(chunk));
         order.map_or(is_since_doubt, |order| order.is_gt())

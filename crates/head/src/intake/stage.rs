@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Chunk, Hash, Header};
+use headwater_format::{Answer, Chunk, Hash};
 use headwater_state::Checked;
 use headwater_store::{Horizon, Moment, Record, Summary};
 
@@ -135,6 +135,8 @@ pub(crate) struct IntakeStage {
     runs: Vec<Run>,
     /// What is logged with a chunk that becomes `pending` now.
     moment: Option<Moment>,
+    /// From then on a chunk may be sealed before it is logged, so its moment would prove nothing.
+    has_caught_up: bool,
 }
 
 impl IntakeStage {
@@ -161,6 +163,7 @@ impl IntakeStage {
             restored,
             arrivals,
             moment: None,
+            has_caught_up: false,
             runs: Vec::new(),
             desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
         }
@@ -183,17 +186,16 @@ impl IntakeStage {
         &self.promised
     }
 
-    /// Takes back the chunks that an outdated log had as `pending`, and that `may_have_run` in
-    /// rounds up to the `last`: their clients may have been refused. If it returns true, the lane must
-    /// be cleared.
+    /// Takes back the chunks that an outdated log had as `pending`, and that may have run since: their
+    /// clients may have been refused. `run_by` gives a moment by which any such round was sealed. If
+    /// it returns true, the lane must be cleared.
     pub fn drop_restored(
         &mut self,
-        may_have_run: impl Fn(&Hash) -> bool,
-        last: &Header,
+        run_by: impl Fn(&Hash) -> Option<Moment>,
         out: &mut Outbox,
     ) -> bool {
         let is_outdated =
-            |hash: &mut Hash| !self.arrivals.is_after(hash, last) && may_have_run(hash);
+            |hash: &mut Hash| run_by(hash).is_some_and(|by| !self.arrivals.is_after(hash, by));
         let hashes: Vec<_> = self.restored.chunks.extract_if(.., is_outdated).collect();
         let has_any = !hashes.is_empty();
         if has_any {
@@ -205,7 +207,7 @@ impl IntakeStage {
     }
 
     pub fn set_moment(&mut self, moment: Option<Moment>) {
-        self.moment = moment;
+        self.moment = moment.filter(|_| !self.has_caught_up);
     }
 
     pub fn restored(&self) -> &Restored {
@@ -233,7 +235,8 @@ impl IntakeStage {
 
     pub fn on_caught_up(&mut self) {
         self.is_turn_needed |= !self.runs.is_empty();
-        (self.restored, self.runs) = Default::default();
+        (self.restored, self.runs, self.moment) = Default::default();
+        self.has_caught_up = true;
     }
 
     pub fn post(&mut self, mail: Mail) {

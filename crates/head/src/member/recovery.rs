@@ -4,8 +4,8 @@
 
 use std::io;
 
-use headwater_format::{Hash, Header};
-use headwater_store::Record;
+use headwater_format::Hash;
+use headwater_store::{Moment, Record};
 
 use super::keeper::Keeper;
 use super::{Member, Role};
@@ -125,9 +125,12 @@ impl Member {
             let (me, after) = (self.keeper.identity.me, self.keeper.intake.restored().after);
             let later = || rounds.iter().filter(|(round, _)| round.header.number > after);
             let parcels = || later().filter_map(|(round, _)| round.inputs.parcels.get(me));
-            let has_run = |hash: &Hash| parcels().any(|it| it.seal.chunks.contains(hash));
+            // Only its own seal dates a run: a header goes by the peers', which can be much older.
+            self.drop_outdated_pending(|hash| {
+                let seal = &parcels().rfind(|it| it.seal.chunks.contains(hash))?.seal;
+                Some(Moment { final_height: seal.final_height, clock_ms: seal.clock_ms })
+            });
             let last = rounds.last().map(|(round, _)| round.header.clone());
-            last.iter().for_each(|last| self.drop_outdated_pending(has_run, last));
             let mut has_progressed = self.replay(rounds);
             let signing = self.keeper.votes.signing();
             if let Some(last) = last.filter(|it| signing.own_header(it.number) == Some(it)) {
@@ -140,19 +143,21 @@ impl Member {
     /// The rounds up to a fetched checkpoint are never seen.
     pub(super) fn on_checkpoint_fetched(&mut self) {
         let Keeper { votes, catch_up, intake, .. } = &self.keeper;
-        if let Some(best) = votes.certificates().best().cloned() {
+        if let Some(best) = votes.certificates().best().map(|it| &it.header) {
             // A log that had saved them all is damaged rather than outdated.
-            let unseen = best.header.checkpoint.number.max(catch_up.groups_checkpoint());
+            let unseen = best.checkpoint.number.max(catch_up.groups_checkpoint());
             let is_outdated = unseen > intake.restored().after;
-            self.drop_outdated_pending(|_| is_outdated, &best.header);
+            // A member proposes a checkpoint only after it has run those rounds.
+            let by = Moment { final_height: best.ledger_height, clock_ms: best.time_ms };
+            self.drop_outdated_pending(|_| is_outdated.then_some(by));
         }
         self.load_again();
     }
 
-    fn drop_outdated_pending(&mut self, may_have_run: impl Fn(&Hash) -> bool, last: &Header) {
+    fn drop_outdated_pending(&mut self, run_by: impl Fn(&Hash) -> Option<Moment>) {
         let Keeper { intake, life, out, .. } = &mut self.keeper;
         // In a close nothing is offered, and their bytes may prove a `rejected`.
-        if !life.is_closing() && intake.drop_restored(may_have_run, last, out) {
+        if !life.is_closing() && intake.drop_restored(run_by, out) {
             self.start_afresh();
         }
     }

@@ -355,6 +355,52 @@ fn a_backup_that_has_lost_its_checkpoints_pays_no_refused_transfer() -> Verdict 
     Ok(())
 }
 
+/// A header has the time and height of the peers' seals, which can be older than what the round ran.
+#[test]
+fn a_backup_pays_no_transfer_refused_in_a_round_that_the_peers_had_sealed_before() -> Verdict {
+    for is_seen_as_copy in [true, false] {
+        let mut world = World::funded(Setup::default(), 1)?;
+        // Node 2's lane is to run first.
+        while (world.saved() + 1) % 3 != 2 {
+            spare_the_child(&mut world)?;
+        }
+        let (parent, child) = parent_and_child(&mut world);
+        world.crash(2, false);
+        send_until_pending(&mut world, 1, &parent)?;
+        world.run_blocks(2)?;
+        world.inject(PAUSE)?;
+        world.start(2)?;
+        world.run_blocks(2)?;
+        let ticket = send_until_pending(&mut world, 2, &child)?;
+        let copy = world.nodes[2].disk.copy();
+        world.heal(PAUSE)?;
+        assert!(matches!(world.await_outcome(ticket)?, Answer::Refused(_)));
+        if is_seen_as_copy {
+            doubt(&world, &copy);
+        }
+        put_back(&mut world, copy)?;
+        world.run_blocks(8)?;
+        assert!(world.heads[0].model.saved_in.contains_key(&parent.id()));
+        assert!(!world.heads[0].model.saved_in.contains_key(&child.id()));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_resend_on_an_empty_disk_outlasts_a_move_although_a_fetched_round_has_run_it() -> Verdict {
+    let mut world = World::funded(Setup::default(), 1)?;
+    let (_, child) = backup_with_a_refused_child(&mut world)?;
+    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+    put_back(&mut world, FakeDisk::new(0))?;
+    world.run_blocks(4)?;
+    send_until_pending(&mut world, 2, &child)?;
+    restart_in_doubt(&mut world)?;
+    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(8)?;
+    assert!(world.heads[0].model.saved_in.contains_key(&child.id()));
+    Ok(())
+}
+
 fn keeps_a_resend(is_seen_as_copy: bool, fetches_checkpoint: bool, restarts: u8) -> Verdict<bool> {
     let mut world = World::funded(Setup::default(), 1)?;
     let (copy, child) = backup_with_a_refused_child(&mut world)?;
