@@ -10,3 +10,6 @@
 A start that waits for its log looks again at each try, as the operator may mend the disk with a backup.
 
 **Test.** `errors_that_a_start_waits_out_do_not_make_its_folder_a_copy`.
+
+**A gap in that fix.** A model tester restored a backup during the disk's own 10 s of retries, which lie below those tries. The start read the backup's log, looked no more, and closed without a saved payment.
+It now also looks once the log has been read, before it writes. `a_restore_while_the_disk_retries_a_read_makes_the_folder_a_copy` failed first.

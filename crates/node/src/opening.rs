@@ -11,6 +11,7 @@ use headwater_store::{
     Summary, Vouched, open_patiently, read_log_alone,
 };
 
+use crate::config::Testing;
 use crate::patience::Patience;
 use crate::{Config, origin};
 
@@ -20,7 +21,8 @@ type Opened = io::Result<(Log, Database, Summary)>;
 
 /// The tries at opening the folder.
 pub struct Start<'a> {
-    config: &'a Config,
+    data: &'a Path,
+    testing: Option<&'a Testing>,
     head: HeadId,
     limits: StoreConfig,
     patience: Patience,
@@ -31,7 +33,8 @@ impl<'a> Start<'a> {
     pub fn new(config: &'a Config, head: HeadId) -> Self {
         let mut limits = StoreConfig::default();
         limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
-        Self { config, head, limits, patience: Patience::default(), is_copy: false }
+        let (data, testing) = (&config.data, config.testing.as_ref());
+        Self { data, testing, head, limits, patience: Patience::default(), is_copy: false }
     }
 
     pub fn is_copy(&self) -> bool {
@@ -52,27 +55,37 @@ impl<'a> Start<'a> {
     }
 
     fn try_to_open(&mut self) -> Opened {
-        let (config, head, limits) = (self.config, self.head, self.limits);
-        let disk = disk(config)?;
+        self.open_on(PatientDisk::new(disk(self.data, self.testing)?, std::thread::sleep))
+    }
+
+    fn open_on(&mut self, disk: PatientDisk) -> Opened {
+        let (disk, head, limits) = (Arc::new(disk), self.head, self.limits);
+        self.decide_if_copy();
+        // During any wait, the disk's own too, the operator may mend it with a backup.
+        let reads_again = |has_errors| {
+            if has_errors {
+                // A group's node waits too, as its mates' disks may give the same errors.
+                self.patience.wait(&self.data.join("log-*"), || true);
+                let _ = self.look_for_copy();
+            } else {
+                self.decide_if_copy();
+            }
+            has_errors
+        };
+        open_patiently(disk.clone(), head, limits, reads_again).inspect(|_| disk.renew_patience())
+    }
+
+    fn decide_if_copy(&mut self) {
         while let Err(error) = self.look_for_copy() {
             if self.wait(&error).is_some() {
                 self.note_copy(true);
             }
         }
-        let disk = Arc::new(PatientDisk::new(disk, std::thread::sleep));
-        // A group's node waits too, as its mates' disks may give the same errors.
-        let wait = || {
-            self.patience.wait(&config.data.join("log-*"), || true);
-            // The operator may have mended the disk with a backup.
-            let _ = self.look_for_copy();
-            true
-        };
-        open_patiently(disk.clone(), head, limits, wait).inspect(|_| disk.renew_patience())
     }
 
     fn look_for_copy(&mut self) -> io::Result<()> {
         if !self.is_copy {
-            self.note_copy(origin::may_be_copy(&self.config.data)?);
+            self.note_copy(origin::may_be_copy(self.data)?);
         }
         Ok(())
     }
@@ -80,14 +93,14 @@ impl<'a> Start<'a> {
     fn note_copy(&mut self, is_copy: bool) {
         self.is_copy = is_copy;
         if is_copy {
-            origin::disown(&self.config.data);
+            origin::disown(self.data);
         }
     }
 
     /// Pauses after `error`. Once it is time to go on without what that hides, returns what the log
     /// has instead. A node never goes on without its log.
     fn wait(&mut self, error: &io::Error) -> Option<io::Result<Summary>> {
-        let (data, mut logged) = (&self.config.data, None);
+        let (data, mut logged) = (self.data, None);
         let is_needed = || {
             let read = match read_log_alone(&ReadOnlyDisk::new(data), self.head) {
                 Err(error) if is_a_mistake(&error) => Err(error),
@@ -124,9 +137,9 @@ pub fn is_a_mistake(error: &io::Error) -> bool {
     )
 }
 
-fn disk(config: &Config) -> io::Result<Arc<dyn Disk>> {
-    let real = Arc::new(RealDisk::open(&config.data)?);
-    let Some(testing) = &config.testing else { return Ok(real) };
+fn disk(data: &Path, testing: Option<&Testing>) -> io::Result<Arc<dyn Disk>> {
+    let real = Arc::new(RealDisk::open(data)?);
+    let Some(testing) = testing else { return Ok(real) };
     tracing::warn!("[testing] is set: a kill loses unsynced writes, and syncs may be slowed");
     let slow = Arc::new(SlowDisk::new(real));
     if let Some(path) = testing.sync_delay_file.clone() {
@@ -145,5 +158,39 @@ fn follow_sync_delay(path: &Path, disk: &Weak<SlowDisk>) {
             None => return,
         }
         std::thread::sleep(SYNC_DELAY_POLL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_store::Record;
+
+    use super::*;
+
+    #[test]
+    fn a_restore_while_the_disk_retries_a_read_makes_the_folder_a_copy() {
+        for is_restored in [false, true] {
+            let (folder, fake) = (tempfile::tempdir().unwrap(), FakeDisk::new(0));
+            let (data, head, limits) = (folder.path(), HeadId::default(), StoreConfig::default());
+            std::fs::write(data.join("identity"), "head").unwrap();
+            origin::adopt(data);
+            let (mut log, ..) =
+                headwater_store::open(Arc::new(fake.clone()), head, limits).unwrap();
+            log.append(&[Record::Word(1)]).unwrap();
+            let segment = fake.list().unwrap().into_iter().find(|it| it.starts_with("log-"));
+            fake.fail_to_read(segment.as_deref());
+
+            let (mended, origin) = (fake.clone(), data.join("origin"));
+            let disk = PatientDisk::new(Arc::new(fake), move |_| {
+                if is_restored {
+                    std::fs::remove_file(&origin).unwrap();
+                }
+                mended.fail_to_read(None);
+            });
+            let patience = Patience::default();
+            let mut start = Start { data, testing: None, head, limits, patience, is_copy: false };
+            assert_eq!(start.open_on(disk).unwrap().2.word_ms, 1);
+            assert_eq!(start.is_copy(), is_restored);
+        }
     }
 }

@@ -26,22 +26,23 @@ pub fn open(
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Database, Summary)> {
-    open_patiently(disk, head, config, || false)
+    open_patiently(disk, head, config, |_| false)
 }
 
-/// Like [`open`], but calls `wait` when a segment gives errors, and reads again if that returns true.
-/// The errors may pass, and a segment that is set aside takes its certificates out of the log.
+/// Like [`open`], but tells `reads_again` after each reading of the log, before any write, whether a
+/// segment gave errors. They may pass, and a segment that is set aside takes its certificates out
+/// of the log.
 pub fn open_patiently(
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
-    mut wait: impl FnMut() -> bool,
+    mut reads_again: impl FnMut(bool) -> bool,
 ) -> io::Result<(Log, Database, Summary)> {
     let (version, names, ids, mut recovery, tails) = loop {
         let (version, names) = (files::check_identity(&*disk, head)?, disk.list()?);
         let (ids, mut recovery) = (segment_ids(&names), Recovery::default());
         let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
-        if recovery.unreadable.is_empty() || !wait() {
+        if !reads_again(!recovery.unreadable.is_empty()) {
             break (version, names, ids, recovery, tails);
         }
     };

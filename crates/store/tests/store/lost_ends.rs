@@ -42,10 +42,10 @@ fn a_start_that_waits_out_read_errors_loses_nothing() {
     for (failing_reads, best, is_damaged) in [(3, 2, false), (9, 1, true)] {
         let ((disk, newest), mut waits) = (rested(), 0);
         disk.fail_to_read(Some(&newest));
-        let wait = || {
+        let wait = |has_errors: bool| {
             waits += 1;
             disk.fail_to_read(Some(newest.as_str()).filter(|_| waits < failing_reads));
-            waits <= 3
+            has_errors && waits <= 3
         };
         let (shared, config) = (Arc::new(disk.clone()), StoreConfig::default());
         let (.., facts) = open_patiently(shared, MANIFEST.head_id(), config, wait).unwrap();
