@@ -11,7 +11,8 @@
 | Do so at every start | Each election in a stall would add a copy of every waiting transfer. |
 | Keep the restored chunk | Its other transfers may have been refused. |
 
-**Cost.** Such a transfer is in the lane twice, and a round skips the second.
+**Cost.** Such a transfer is in the lane twice, and a round skips the second. At first both counted against the limit, and a model tester saw resends refused at half of it after an upgrade.
+Now the older copy does not count, up to the limit once more: `a_resend_after_a_move_counts_once_against_the_limit`. The status still shows both.
 
 **Test.** `a_resend_of_what_a_backup_has_as_pending_outlasts_restarts`.
 

@@ -3,6 +3,7 @@
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
 mod arrivals;
+mod doubles;
 mod outcomes;
 mod promised;
 mod queue;
@@ -115,12 +116,14 @@ impl Intake {
     }
 
     fn is_full(&self, is_within_share: bool) -> bool {
-        let (open, headroom) =
-            (self.open_transfers(), if is_within_share { SHARE_HEADROOM } else { 1 });
+        let headroom = if is_within_share { SHARE_HEADROOM } else { 1 };
         let before_lane = self.queue.weight() + self.screen.weight();
         let weight = before_lane + self.outcomes.weight() + self.verdicts.weight();
-        open / headroom >= self.identity.tuning.max_open_transfers
-            || weight / headroom >= MAX_OPEN_WEIGHT
+        // A transfer counts once. The caps bound memory, as each move can add a copy.
+        let (doubles, most) = (self.outcomes.doubles(), self.identity.tuning.max_open_transfers);
+        let open = self.open_transfers().saturating_sub(doubles.transfers().min(most));
+        let weight = weight.saturating_sub(doubles.weight().min(MAX_OPEN_WEIGHT));
+        open / headroom >= most || weight / headroom >= MAX_OPEN_WEIGHT
     }
 
     /// The refusal stands unless history shows that another copy has ended.
@@ -206,6 +209,7 @@ impl Intake {
         }
         // That copy may yet be dropped as outdated, so the resend needs a record of its own.
         if !evidence.is_state_current && outcomes.is_doubted(bytes) {
+            outcomes.note_double(bytes);
             resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
             // It was taken once, so it must not be refused for want of a state to judge it by.
             candidate.only_at = None;

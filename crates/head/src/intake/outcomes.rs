@@ -13,6 +13,7 @@ use headwater_mutants::mutant;
 use headwater_store::{Record, Skipped, SkippedTransfer};
 
 use super::Promised;
+use super::doubles::Doubles;
 use super::screen::Screen;
 use super::verdicts::Verdicts;
 use crate::evidence::Evidence;
@@ -138,6 +139,7 @@ pub(super) struct Outcomes {
     restored: HashMap<Vec<u8>, Place>,
     /// Chunks numbered below this were restored.
     restored_end: u64,
+    doubles: Doubles,
     /// Those with a skipped transfer, each until the record of its end is durable.
     ending: VecDeque<(Open, LogPosition)>,
 }
@@ -196,8 +198,10 @@ impl Outcomes {
         let waiting = chunk.transfers().map(|bytes| (None, id_of(bytes))).collect();
         let number = self.ended + self.transfers as u64;
         let places = (0..).map(|offset| Place { number, offset, is_doubted });
-        let places = chunk.transfers().map(<[u8]>::to_vec).zip(places);
-        self.restored.extend(places);
+        for (bytes, place) in chunk.transfers().zip(places) {
+            self.note_double(bytes);
+            self.restored.insert(bytes.to_vec(), place);
+        }
         self.open(chunk, None, waiting, now_us);
         self.mark_told(self.open.len() - 1);
         self.restored_end = self.ended + self.transfers as u64;
@@ -218,6 +222,7 @@ impl Outcomes {
                 self.transfers -= dropped;
                 self.ended += dropped as u64;
                 self.weight -= open.weight();
+                self.doubles.remove_chunk(open.number);
                 let Some(chunk) = chunk else { continue };
                 out.append(Record::Pending { replaces: false, chunks: vec![chunk.clone()] });
                 // A new number, as questions to history name their transfers by the old offsets.
@@ -225,6 +230,17 @@ impl Outcomes {
                 self.weight += open.weight();
             }
             self.open.push_back(open);
+        }
+    }
+
+    pub fn doubles(&self) -> &Doubles {
+        &self.doubles
+    }
+
+    /// The restored copy of these bytes, if there is one, gets a newer one beside it.
+    pub fn note_double(&mut self, bytes: &[u8]) {
+        if let Some(place) = self.restored.get(bytes) {
+            self.doubles.add(place.number, place.offset, weight(bytes.len(), 1));
         }
     }
 
@@ -298,6 +314,7 @@ impl Outcomes {
             self.transfers -= open.chunk.count();
             self.ended += open.chunk.count() as u64;
             self.weight -= open.weight();
+            self.doubles.remove_chunk(open.number);
             if !self.restored.is_empty() {
                 open.chunk.transfers().for_each(|bytes| _ = self.restored.remove(bytes));
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::{Answer, Body, Entry, EntryId, Output, Transfer};
-use headwater_head::{Reply, Request, Ticket};
+use headwater_head::{Reply, Request, Ticket, Tuning};
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 use headwater_store::{Disk, FakeDisk, Record};
 
@@ -428,6 +428,30 @@ fn a_resend_of_what_a_backup_has_as_pending_outlasts_restarts() -> Verdict {
     for (fetches_checkpoint, restarts) in [(false, 1), (true, 1), (true, 3)] {
         assert!(keeps_a_resend(true, fetches_checkpoint, restarts)?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_resend_after_a_move_counts_once_against_the_limit() -> Verdict {
+    let tuning = Tuning { max_open_transfers: 4, ..Tuning::default() };
+    let mut world = World::funded(Setup { tuning, ..Setup::default() }, 1)?;
+    world.crash(0, false);
+    // A member that is recovering takes rivals too.
+    world.restart(2)?;
+    let payments = [(); 5].map(|()| world.payment());
+    let is_taken = |world: &mut World, at: usize| -> Verdict<bool> {
+        let ticket = world.send_transfer(2, &payments[at]);
+        world.run_blocks(2)?;
+        Ok(world.heads[0].history.submissions[&ticket].was_pending)
+    };
+    assert!(is_taken(&mut world, 0)? && is_taken(&mut world, 1)?);
+    restart_in_doubt(&mut world)?;
+    for at in 0..3 {
+        assert!(is_taken(&mut world, at)?, "payment {at} is refused");
+    }
+    world.restart(2)?;
+    assert!(is_taken(&mut world, 3)?);
+    assert!(!is_taken(&mut world, 4)?, "the limit still holds");
     Ok(())
 }
 
