@@ -40,3 +40,14 @@ Building the client anew was weighed, but that reads the authorities from a disk
 
 Another model tester got past that with a maintenance page, and with errors in JSON. No form tells a gateway's word from the ledger's, so every failure now counts but 400 and 429: also a reply that is garbled, behind or another ledger's.
 The two tests have those replies, and failed first. They no longer assert the first error's kind, as that differs.
+
+## Two regressions of those fixes
+
+A model tester found both, on real processes. One error on any connection made a node give up all its open ones, so it did not contest where no new one could be made.
+And one error turned it to a dead address for good: each connection fell back to the good one 5 s late, which is a success, and too late for a lease with fast blocks.
+
+**Fix.** Only the connections of the kind that got the reply are shunned, and only until a new one fails. The order goes by the address that really answered.
+`an_open_connection_is_used_if_…` and `the_address_that_answers_comes_first_again` failed first, and the gateway's test checks the first error's kind again.
+**Cost.** After an error, one connection can wait 5 s for a dead address. Errors that keep coming beside a second address that hangs can still delay saves while they last.
+
+A watchtower's client now also passes over an address that answers its handshake with a page, and a command outlasts a slow look-up beside a URL that says 502. Only the tester's scripts show those two.

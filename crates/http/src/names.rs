@@ -122,8 +122,8 @@ impl Names {
 #[derive(Debug, Clone, Default)]
 pub struct AddressOrder {
     first: Arc<AtomicUsize>,
-    /// How many the name had at the last connection.
-    count: Arc<AtomicUsize>,
+    /// What the name had at the last connection.
+    found: Arc<Mutex<Vec<SocketAddr>>>,
     fixed: Option<Vec<SocketAddr>>,
 }
 
@@ -134,7 +134,7 @@ impl AddressOrder {
     }
 
     pub fn has_several(&self) -> bool {
-        self.count.load(Relaxed) > 1
+        self.found().len() > 1
     }
 
     /// If `attempt` fails, later connections begin at the next address.
@@ -167,7 +167,7 @@ impl AddressOrder {
             }
             names.iter().zip(firsts).for_each(|(name, first)| name.pass_over(first));
             tries += 1;
-            if names.iter().all(|it| it.count.load(Relaxed) <= tries) {
+            if names.iter().all(|it| it.found().len() <= tries) {
                 return outcome;
             }
         }
@@ -178,8 +178,19 @@ impl AddressOrder {
         let _ = self.first.compare_exchange(first, first + 1, Relaxed, Relaxed);
     }
 
+    /// Later connections begin at `address` if its reply `is_useful`, and otherwise after it.
+    pub fn note_reply(&self, address: SocketAddr, is_useful: bool) {
+        if let Some(place) = self.found().iter().position(|it| it.ip() == address.ip()) {
+            self.first.store(place + usize::from(!is_useful), Relaxed);
+        }
+    }
+
+    fn found(&self) -> MutexGuard<'_, Vec<SocketAddr>> {
+        self.found.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn arrange(&self, mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
-        self.count.store(found.len(), Relaxed);
+        self.found().clone_from(&found);
         let first = self.first.load(Relaxed).checked_rem(found.len()).unwrap_or(0);
         found.rotate_left(first);
         found

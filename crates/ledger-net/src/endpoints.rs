@@ -1,8 +1,9 @@
 //! The URLs of one ledger: which to ask, and whether to believe its reply.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
@@ -60,8 +61,8 @@ struct Endpoint {
     addresses: AddressOrder,
     /// One for each [`Way`].
     http: RwLock<[reqwest::Client; 3]>,
-    /// When a reply was last of no use, as from a gateway that has lost it.
-    useless_reply: Mutex<Option<Instant>>,
+    /// For each [`Way`], when a reply was last of no use, as from a gateway that has lost it.
+    useless_reply: [Mutex<Option<Instant>>; 3],
     /// A dispute for which no connection could be made.
     stranded: Mutex<Option<Arc<Transfer>>>,
 }
@@ -73,15 +74,17 @@ impl Endpoint {
             ca_file: ca_file.map(Path::to_owned),
             http: http_clients(url, ca_file, &addresses)?.into(),
             addresses,
-            useless_reply: Mutex::default(),
+            useless_reply: Default::default(),
             stranded: Mutex::default(),
         })
     }
 
     /// An open connection would stay with the address that gave that reply.
-    fn shuns_open_connections(&self) -> bool {
-        self.addresses.has_several()
-            && self.useless_reply.lock().is_some_and(|at| at.elapsed() < IDLE_TIMEOUT)
+    fn way_for(&self, wanted: Way) -> Way {
+        let erred = *self.useless_reply[wanted as usize].lock();
+        let shuns =
+            self.addresses.has_several() && erred.is_some_and(|at| at.elapsed() < IDLE_TIMEOUT);
+        if shuns { Way::Fresh } else { wanted }
     }
 }
 
@@ -109,6 +112,8 @@ pub(crate) struct Call<'a> {
     endpoints: &'a Endpoints,
     place: usize,
     turn: usize,
+    way: Way,
+    answered_by: OnceLock<SocketAddr>,
     /// As of before the request, so that a slow reply is not taken for a lagging endpoint.
     least: Option<Stamp>,
     most_bytes: usize,
@@ -220,8 +225,16 @@ impl Endpoints {
     }
 
     fn call(&self, place: usize) -> Call<'_> {
-        let turn = self.all[place].addresses.turn();
-        Call { endpoints: self, place, turn, least: self.least(), most_bytes: MAX_REPLY_BYTES }
+        let (turn, way) = (self.all[place].addresses.turn(), self.all[place].way_for(self.way));
+        Call {
+            endpoints: self,
+            place,
+            turn,
+            way,
+            answered_by: OnceLock::new(),
+            least: self.least(),
+            most_bytes: MAX_REPLY_BYTES,
+        }
     }
 }
 
@@ -235,7 +248,7 @@ pub async fn first_answer<T, F>(ask: impl Fn() -> F) -> Result<T, LedgerError>
 where
     F: Future<Output = Result<T, LedgerError>>,
 {
-    outlast_look_ups(ask, |error| matches!(error, LedgerError::Unreachable { .. })).await
+    outlast_look_ups(ask, may_pass_elsewhere).await
 }
 
 impl Expected {
@@ -255,8 +268,7 @@ impl<'a> Call<'a> {
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let endpoint = &self.endpoints.all[self.place];
-        let way = if endpoint.shuns_open_connections() { Way::Fresh } else { self.endpoints.way };
-        endpoint.http.read()[way as usize].request(method, format!("{}/v1/{path}", self.url()))
+        endpoint.http.read()[self.way as usize].request(method, format!("{}/v1/{path}", self.url()))
     }
 
     /// For a reply that may be longer than others.
@@ -298,17 +310,25 @@ impl<'a> Call<'a> {
 
     /// For replies that have no stamp.
     pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        let endpoint = &self.endpoints.all[self.place];
         let unreachable = |error: anyhow::Error| {
-            self.endpoints.all[self.place].addresses.pass_over(self.turn);
+            endpoint.addresses.pass_over(self.turn);
+            // An open connection may be the only one left.
+            *endpoint.useless_reply[self.endpoints.way as usize].lock() = None;
             self.unreachable(error.root_cause())
         };
         let response = request.send().await.map_err(|error| unreachable(error.into()))?;
-        let status = response.status();
+        let (status, from) = (response.status(), response.remote_addr());
+        from.inspect(|from| _ = self.answered_by.set(*from));
         let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
             ReadError::TooLong => self.garbled("its reply is too long"),
             ReadError::Broken(error) => unreachable(error),
         })?;
         if status.is_success() {
+            // Or each new connection would first wait for an address that is dead.
+            if let (Way::Fresh, Some(from)) = (self.way, from) {
+                endpoint.addresses.note_reply(from, true);
+            }
             return Ok(body);
         }
         let message = match serde_json::from_slice(&body) {
@@ -322,8 +342,8 @@ impl<'a> Call<'a> {
     fn noted(&self, error: LedgerError) -> LedgerError {
         if may_pass_elsewhere(&error) {
             let endpoint = &self.endpoints.all[self.place];
-            *endpoint.useless_reply.lock() = Some(Instant::now());
-            endpoint.addresses.pass_over(self.turn);
+            *endpoint.useless_reply[self.way as usize].lock() = Some(Instant::now());
+            self.answered_by.get().inspect(|from| endpoint.addresses.note_reply(**from, false));
         }
         error
     }
@@ -388,11 +408,68 @@ mod tests {
         for failure in FAILURES {
             for way in [Way::Shared, Way::Apart, Way::Fresh] {
                 let endpoints = behind_two_gateways(failure).await.by(way);
-                ask(endpoints.first()).await.unwrap_err();
+                match ask(endpoints.first()).await.unwrap_err() {
+                    LedgerError::Failed { status, .. } => assert_eq!(status, failure.0),
+                    LedgerError::Garbled { .. } => assert!(failure.0.is_success()),
+                    other => panic!("{other}"),
+                }
                 for _ in 0..3 {
                     assert_eq!(ask(endpoints.first()).await.unwrap(), 7);
                 }
             }
+        }
+    }
+
+    /// Its second request fails. Nothing listens at the name's other address.
+    async fn failing_once() -> (Endpoints, tokio::task::JoinHandle<std::io::Result<()>>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (good, count) = (listener.local_addr().unwrap(), Arc::new(AtomicU64::new(0)));
+        let reply = move || {
+            std::future::ready(match count.fetch_add(1, Relaxed) {
+                1 => FAILURES[0],
+                _ => (StatusCode::OK, "7"),
+            })
+        };
+        let gateway = axum::Router::new().fallback(reply);
+        let accepting = tokio::spawn(async move {
+            loop {
+                let (mut near, _) = listener.accept().await?;
+                let far = TcpListener::bind("127.0.0.1:0").await?;
+                let mut onward = tokio::net::TcpStream::connect(far.local_addr()?).await?;
+                tokio::spawn(axum::serve(far, gateway.clone()).into_future());
+                tokio::spawn(
+                    async move { tokio::io::copy_bidirectional(&mut near, &mut onward).await },
+                );
+            }
+        });
+        let order = AddressOrder::among(vec![good, ([127, 0, 0, 2], good.port()).into()]);
+        let url = format!("http://localhost:{}", good.port());
+        let all = [Endpoint::new(&url, None, order).unwrap()].into();
+        (Endpoints { all, ..Endpoints::new(&url, None).unwrap() }, accepting)
+    }
+
+    #[tokio::test]
+    async fn an_open_connection_is_used_if_no_new_one_can_be_made_after_an_error() {
+        for (erring, failures) in [(Way::Fresh, 0), (Way::Apart, 1)] {
+            let (endpoints, accepting) = failing_once().await;
+            let apart = endpoints.by(Way::Apart);
+            ask(apart.first()).await.unwrap();
+            ask(endpoints.by(erring).first()).await.unwrap_err();
+            accepting.abort();
+            accepting.await.unwrap_err();
+            for _ in 0..failures {
+                ask(apart.first()).await.unwrap_err();
+            }
+            assert_eq!(ask(apart.first()).await.unwrap(), 7);
+        }
+    }
+
+    #[tokio::test]
+    async fn the_address_that_answers_comes_first_again() {
+        let endpoints = failing_once().await.0.by(Way::Fresh);
+        for (works, first) in [(true, 0), (false, 1), (true, 0)] {
+            assert_eq!(ask(endpoints.first()).await.is_ok(), works);
+            assert_eq!(endpoints.all[0].addresses.turn() % 2, first);
         }
     }
 

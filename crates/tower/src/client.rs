@@ -58,9 +58,11 @@ impl TowerClient {
     }
 
     pub async fn connect(&self) -> Result<Connection> {
-        let response = self.send(websocket::request(self.get(CONTACT_PATH))).await?;
-        let socket = websocket::accept(response, MAX_MEMORY_BYTES).await;
-        Ok(Connection { socket: socket.map_err(|error| self.silent(error))?, reply_by: None })
+        let connecting = async {
+            let response = self.exchange(websocket::request(self.get(CONTACT_PATH))).await?;
+            websocket::accept(response, MAX_MEMORY_BYTES).await.map_err(|error| self.silent(error))
+        };
+        Ok(Connection { socket: self.addresses.try_first(connecting).await?, reply_by: None })
     }
 
     fn get(&self, path: &str) -> RequestBuilder {

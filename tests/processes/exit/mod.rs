@@ -4,6 +4,7 @@ mod damage;
 mod fuel;
 mod hangs;
 mod hung_stat;
+mod slow_names;
 mod towers_word;
 
 use std::collections::BTreeMap;
