@@ -139,7 +139,12 @@ fn describe(&WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress) -
 async fn number_of(client: &Client, payment: &Payment, payer: Address) -> Result<u64> {
     let (id, mut from) = (payment.answer.id, payment.answer.snapshot.map(|at| at.to_string()));
     loop {
-        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: Some(FEED_WAIT_MS) };
+        let query = PaymentsQuery {
+            from,
+            limit: Some(MAX_LIMIT),
+            wait_ms: Some(FEED_WAIT_MS),
+            ..Default::default()
+        };
         let page = client.payments(&payer, &query).await?;
         for item in page.payments.iter().filter(|item| Some(item.id) == id) {
             if let PaymentKind::Withdrawal { number, .. } = item.kind {

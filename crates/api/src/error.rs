@@ -21,6 +21,8 @@ pub enum ErrorCode {
     RequestTimeout,
     /// The request contradicts an earlier one.
     Conflict,
+    /// The account cannot cover a batch that must be paid whole.
+    InsufficientFunds,
     Pruned,
     TooLarge,
     RateLimited,
@@ -46,7 +48,7 @@ impl ErrorCode {
             Self::NotFound | Self::NotSaved => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
-            Self::Conflict => 409,
+            Self::Conflict | Self::InsufficientFunds => 409,
             Self::Pruned => 410,
             Self::TooLarge => 413,
             Self::RateLimited => 429,
@@ -79,19 +81,34 @@ pub struct ApiError {
     pub answer: Option<Box<TransferAnswer>>,
     /// With `conflict`: the server's own head, if the request named another.
     pub head: Option<Box<HeadId>>,
+    /// For a feed that cannot go on from the cursor given: a `from` that it can go on from.
+    pub resume_from: Option<Box<str>>,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let message = message.into();
         let (history_from, history_from_ms) = (None, None);
-        let (waiting_for, answer, head) = (None, None, None);
-        Self { code, message, waiting_for, history_from, history_from_ms, answer, head }
+        let (waiting_for, answer, head, resume_from) = (None, None, None, None);
+        Self {
+            code,
+            message,
+            waiting_for,
+            history_from,
+            history_from_ms,
+            answer,
+            head,
+            resume_from,
+        }
     }
 
     /// For a request that names a head other than `own`.
     pub fn elsewhere(own: HeadId, message: String) -> Self {
         Self { head: Some(own.into()), ..Self::new(ErrorCode::Conflict, message) }
+    }
+
+    pub fn resuming_from(self, cursor: impl ToString) -> Self {
+        Self { resume_from: Some(cursor.to_string().into()), ..self }
     }
 
     pub fn pruned(history_from: u64, time_ms: u64) -> Self {

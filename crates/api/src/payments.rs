@@ -51,6 +51,9 @@ pub struct PaymentsQuery {
     pub limit: Option<usize>,
     /// How long to wait if there is none yet.
     pub wait_ms: Option<u64>,
+    /// Also lists what moved at sub-accounts, and names other parties' exactly.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sub_accounts: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -177,7 +177,7 @@ impl Client {
         self.page(request, sizes::ROUNDS, from_binary, |page: &Vec<_>| !page.is_empty()).await
     }
 
-    /// The payments in and out of exactly this address.
+    /// The payments in and out of this address, and of its sub-accounts if the query asks.
     pub async fn payments(
         &self,
         address: &Address,
@@ -193,6 +193,19 @@ impl Client {
         query: &PaymentsQuery,
     ) -> Result<Payments, Error> {
         self.feed(&format!("/v1/owners/{owner}/payments"), query).await
+    }
+
+    /// A page of a book's links. Not yet verified: each must follow the one before.
+    pub async fn links(&self, book: &Address, query: &LinksQuery) -> Result<Links, Error> {
+        let request = self.binary(&format!("/v1/addresses/{book}/links"));
+        let has_moved = |page: &Links| page.caught_up || !page.links.is_empty();
+        self.page(
+            waiting(request, query.wait_ms).query(query),
+            sizes::LINKS,
+            from_binary,
+            has_moved,
+        )
+        .await
     }
 
     pub async fn deposit(&self, id: DepositId) -> Result<DepositProgress, Error> {

@@ -12,6 +12,8 @@ const ROUND: usize = 4 * MAX_MEMBERS * MAX_PARCEL_BYTES;
 pub const PLAIN: usize = 1 << 20;
 /// A page of a feed, which stops at 10,000 addresses, inputs and outputs.
 pub const PAYMENTS: usize = 16 << 20;
+/// A page of links, which stops at 4 MiB.
+pub const LINKS: usize = 5 << 20;
 /// It goes on to a certificate, and so may have every round that can be open.
 pub const ROUNDS: usize = (MAX_OPEN_ROUNDS as usize + 1) * ROUND;
 

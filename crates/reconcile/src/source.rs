@@ -135,7 +135,7 @@ impl Source {
         last: u64,
     ) -> Result<(Vec<RangeInclusive<u64>>, u64)> {
         let from = Some((after + 1).to_string());
-        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None };
+        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), ..Default::default() };
         let page = match (self, party) {
             (Self::Member(client), Party::Address(it)) => {
                 once_here(|| client.payments(&it, &query)).await?

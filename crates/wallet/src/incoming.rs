@@ -205,7 +205,7 @@ impl<'a> Feed<'a> {
     async fn await_hint(&self, from: Cursor, wait: Duration) {
         let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
         let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
-        let query = &PaymentsQuery { from, limit: Some(1), wait_ms };
+        let query = &PaymentsQuery { from, limit: Some(1), wait_ms, ..Default::default() };
         let ask =
             |it: Node| async move { Ok(it.client.payments(&self.account.address, query).await?) };
         let _ = timeout(wait + LONGEST_HINT, self.service.core.members.ask(ask)).await;

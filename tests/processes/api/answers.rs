@@ -103,7 +103,7 @@ async fn the_feed_resumes_at_any_member_and_wakes_a_waiting_reader() {
 
     let (mut from, mut seen) = (None, Vec::new());
     for turn in 0.. {
-        let query = PaymentsQuery { from: from.clone(), limit: Some(1), wait_ms: None };
+        let query = PaymentsQuery { from: from.clone(), limit: Some(1), ..Default::default() };
         let page = net.client(member(turn % 2)).unwrap().payments(&payee, &query).await.unwrap();
         from = Some(page.payments.first().map_or(page.next, |item| item.cursor.clone()));
         if page.payments.is_empty() && page.caught_up {
@@ -120,7 +120,7 @@ async fn the_feed_resumes_at_any_member_and_wakes_a_waiting_reader() {
     assert!(matches!(received, Received { reference, from, .. }
         if reference == b"invoice 7" && *from == [payer]));
 
-    let query = PaymentsQuery { from, limit: None, wait_ms: Some(60_000) };
+    let query = PaymentsQuery { from, wait_ms: Some(60_000), ..Default::default() };
     let client = net.client(member(1)).unwrap();
     let (page, snapshot) = tokio::join!(client.payments(&payee, &query), net.send(0, 1, 9));
     let news = page.unwrap().payments;

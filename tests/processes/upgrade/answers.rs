@@ -190,7 +190,7 @@ async fn a_reader_waits_with_an_old_cursor_that_is_ahead_of_a_stalled_head() -> 
     old.net.member(member(2)).kill();
     let (wait, began) = (Duration::from_secs(4), Instant::now());
     let (from, wait_ms) = (Some("1000000.0".into()), Some(wait.as_millis() as u64));
-    let query = PaymentsQuery { from, wait_ms, limit: None };
+    let query = PaymentsQuery { from, wait_ms, ..Default::default() };
     let page =
         old.net.client(member(BOLT))?.payments(&old.facts().addresses["guest"], &query).await?;
     assert!(page.payments.is_empty() && !page.caught_up);

@@ -111,7 +111,8 @@ impl Verifier {
         let at_hand = self.recent.run(wanted);
         let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
-        let page = client.payments(&address, &PaymentsQuery { from, limit, wait_ms: None }).await?;
+        let page =
+            client.payments(&address, &PaymentsQuery { from, limit, ..Default::default() }).await?;
         let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
