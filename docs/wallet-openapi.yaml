@@ -313,6 +313,7 @@ components:
         role:
           description: A wallet is `replaced` once another has taken its accounts over, or one of them was swept to a new key.
           enum: [catching_up, paying, standby, replaced]
+        instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
         pending: { $ref: "#/components/schemas/Count" }

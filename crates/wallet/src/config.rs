@@ -35,6 +35,8 @@ struct File {
     ledger_ca_file: Option<PathBuf>,
     #[serde(default)]
     read_all: bool,
+    #[serde(default)]
+    named_payees: bool,
     api: Api,
     members: Vec<Member>,
     partner: Option<Endpoint>,
@@ -101,6 +103,7 @@ pub struct Setup {
     pub(crate) path: PathBuf,
     pub journal: PathBuf,
     pub head: HeadId,
+    pub(crate) named_payees: bool,
     pub(crate) api: ServerConfig,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
@@ -184,7 +187,16 @@ impl Setup {
             signers.insert(name, signer);
         }
         let journal = folder.join(file.journal);
-        Ok(Self { path: path.into(), journal, head, api, verifier, signers, remotes })
+        Ok(Self {
+            path: path.into(),
+            journal,
+            head,
+            named_payees: file.named_payees,
+            api,
+            verifier,
+            signers,
+            remotes,
+        })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.

@@ -1,6 +1,8 @@
 //! Two wallets that stand by for each other. A wrong guess about whether the partner is paying
 //! costs only a sweep.
 
+mod turn;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -8,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
-use headwater_http::retry::{Retry, jittered};
+use headwater_http::retry::Retry;
 use headwater_wallet_engine::{
     Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid,
 };
@@ -21,12 +23,10 @@ use tracing::{error, warn};
 
 use crate::state::ServiceState;
 use crate::{RemoteWallet, Time};
+use turn::{PATIENCE, Partner, Turn};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// Jittered, so that two that start together do not both take over.
-const PATIENCE: Duration = Duration::from_secs(3);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(300);
 /// By then a wallet with work has tried its other members, if it has any.
 const LONGEST_IDLE_TURN: Duration = Duration::from_secs(30);
 
@@ -34,6 +34,8 @@ const LONGEST_IDLE_TURN: Duration = Duration::from_secs(30);
 struct Status {
     head: HeadId,
     role: String,
+    #[serde(default)]
+    instance: String,
     /// None if it has no member.
     condition: Option<Condition>,
     pending: usize,
@@ -85,7 +87,7 @@ async fn status_of(partner: &RemoteWallet, head: HeadId) -> Result<Status> {
 
 /// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
 pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> {
-    let (mut patience, mut due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+    let mut turn = Turn::new();
     let (mut complaint, mut unlisted, mut idle) = (String::new(), BTreeSet::new(), Idle::default());
     loop {
         sleep(INTERVAL).await;
@@ -93,7 +95,8 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
             service.core.inspect(|wallet| (wallet.standing(), wallet.is_settled())).await?;
         let condition = service.core.members.link.borrow().condition;
         let (Standing::StandingBy { .. }, Some(condition)) = (standing, condition) else {
-            (due, idle) = (Instant::now() + jittered(patience), Idle::default());
+            turn.put_off();
+            idle = Idle::default();
             continue;
         };
         let partner = service.partner()?;
@@ -115,6 +118,13 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
                 .for_each(|(former, it)| service.delivered.set(*former, it.clone()));
         }
         service.awaits_partner.store(false, SeqCst);
+        let goes_first = status.as_ref().is_ok_and(|it| {
+            !is_settled
+                && !it.has_turn()
+                && it.condition.is_some()
+                && it.instance < service.instance
+        });
+        let seen = if goes_first { Partner::GoesFirst } else { Partner::NotPaying };
         let paying = status.and_then(|status| {
             // No memo tells of the ids that fail then, so each wallet ends its own.
             ensure!(!is_settled, "the head has settled");
@@ -128,13 +138,11 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
                     warn!(why, "the partner does not take a pending order");
                     complaint = why;
                 }
-                (patience, due) = (PATIENCE, Instant::now() + jittered(PATIENCE));
+                turn.has_come(Partner::Paying);
             }
-            Err(why) if Instant::now() >= due && unlisted.is_empty() => {
+            Err(why) if unlisted.is_empty() && turn.has_come(seen) => {
                 warn!(why = format!("{why:#}"), "taking over, as the partner is not paying");
                 service.core.tell(Event::TakeOver).await;
-                // Two that reach the head but not each other would take turns for ever.
-                patience = LONGEST_PATIENCE.min(patience * 2);
             }
             Err(_) => {}
         }
@@ -213,6 +221,7 @@ mod tests {
         let mut status = Status {
             head: HeadId([1; 32]),
             role: "paying".into(),
+            instance: String::new(),
             condition: Some(Condition::Saving),
             pending: 1,
             saved: 0,

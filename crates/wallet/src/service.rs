@@ -25,6 +25,7 @@ use crate::{Journal, Setup, Verifier};
 pub struct Service {
     accounts: BTreeMap<String, Account>,
     listed: Vec<Address>,
+    named_payees: bool,
     verifier: Arc<Verifier>,
     remotes: watch::Receiver<Remotes>,
     server: Server,
@@ -82,8 +83,18 @@ impl Service {
         let core = Core::new(role, signers, contents, keeper)?;
         let server = Server::bind(&setup.api).await.context("`api`")?;
         server.reload_tokens_from(&setup.path)?;
-        let verifier = setup.verifier;
-        Ok(Self { accounts, listed: addresses, verifier, remotes, server, core, damage, delivered })
+        let (verifier, named_payees) = (setup.verifier, setup.named_payees);
+        Ok(Self {
+            accounts,
+            listed: addresses,
+            named_payees,
+            verifier,
+            remotes,
+            server,
+            core,
+            damage,
+            delivered,
+        })
     }
 
     pub fn url(&self) -> String {
@@ -92,13 +103,30 @@ impl Service {
 
     /// Answers until `shutdown` completes, or the journal fails.
     pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { accounts, listed, verifier, remotes, server, core, damage, delivered } = self;
+        let Self {
+            accounts,
+            listed,
+            named_payees,
+            verifier,
+            remotes,
+            server,
+            core,
+            damage,
+            delivered,
+        } = self;
         let (has_partner, has_webhook) =
             (remotes.borrow().partner.is_some(), remotes.borrow().webhook.is_some());
         let serving = async |core| {
             let awaits_partner = has_partner.into();
-            let service =
-                Arc::new(ServiceState { core, accounts, damage, delivered, awaits_partner });
+            let service = Arc::new(ServiceState {
+                core,
+                instance: format!("{:016x}", rand::random::<u64>()),
+                named_payees,
+                accounts,
+                damage,
+                delivered,
+                awaits_partner,
+            });
             let router = router(server.access(), service.clone());
             let background = async {
                 let standing_by =

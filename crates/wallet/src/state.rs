@@ -12,6 +12,10 @@ use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
     pub core: Handle,
+    /// Random, and new at every start. Of two standbys, the lower takes over.
+    pub instance: String,
+    /// Refuses a payee's address that names no head.
+    pub named_payees: bool,
     /// In the engine's order.
     pub accounts: BTreeMap<String, Account>,
     /// What was wrong with the journal at the start.

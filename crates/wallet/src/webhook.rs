@@ -118,8 +118,9 @@ async fn post(service: &ServiceState, payment: &Incoming) -> Option<()> {
 impl Webhook {
     pub fn new(url: &str, secret_file: &Path, ca_file: Option<&Path>) -> Result<Self> {
         let text = read_secret(secret_file)?;
-        let secret =
-            BASE64_STANDARD.decode(text.trim().trim_start_matches("whsec_")).unwrap_or_default();
+        // `openssl` and `base64` break long lines.
+        let text: String = text.split_whitespace().collect();
+        let secret = BASE64_STANDARD.decode(text.trim_start_matches("whsec_")).unwrap_or_default();
         ensure!(
             secret.len() >= LEAST_SECRET_BYTES,
             "{} needs at least {LEAST_SECRET_BYTES} bytes in Base64, as from `openssl rand -base64 32`",
@@ -153,5 +154,24 @@ impl Webhook {
         let status = status?;
         ensure!(is_taken, "it answers {status}");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_files::{Readers, replace};
+
+    use super::*;
+
+    #[test]
+    fn a_secret_is_the_same_however_its_lines_are_broken() {
+        let (folder, text) = (tempfile::tempdir().unwrap(), BASE64_STANDARD.encode([7; 64]));
+        let file = folder.path().join("secret");
+        let [whole, broken, windows] = ["", "\n", "\r\n"].map(|end| {
+            let lines = format!("{}{end}{}{end}", &text[..64], &text[64..]);
+            replace(&file, lines, Readers::OwnerOnly).unwrap();
+            Webhook::new("http://127.0.0.1:1", &file, None).unwrap().signer.finalize().into_bytes()
+        });
+        assert_eq!([broken, windows], [whole; 2]);
     }
 }

@@ -173,3 +173,15 @@ async fn a_token_that_is_limited_to_an_account_neither_sees_nor_touches_another(
     std::fs::write(firm.home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
     assert_fails(&firm.home, "wallet serve --check", "could take the ids of");
 }
+
+#[tokio::test]
+async fn a_wallet_can_insist_on_payees_that_name_its_head() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    firm.config["named_payees"] = json!(true);
+    let (firm, is_final) = (firm.started().await, |it: &Value| it["final"] == true);
+    let refusal = firm.submit("a", 5).await;
+    assert!(text(&refusal["error"]["message"]).contains("names no head"), "{refusal}");
+    let mut order = firm.order("a", 5);
+    order["to"] = json!(firm.net.head_address(member(1)));
+    assert_eq!(firm.until(Method::POST, "/v1/payments", &order, is_final).await["status"], "saved");
+}

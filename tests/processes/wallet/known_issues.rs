@@ -44,17 +44,6 @@ async fn an_id_whose_history_is_gone_is_not_paid_again_under_a_new_date() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a plain address is paid in any head")]
-async fn a_plain_address_is_not_paid_in_a_head_where_its_owner_has_no_node() {
-    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
-    let desk = Desk::new(&net, folder.path());
-    desk.account("own", 10).await;
-    let elsewhere = desk.account("elsewhere", 0).await;
-    let paid = desk.run(&format!("pay {elsewhere} 5 --key own.key"));
-    assert!(paid.is_err(), "known issue: a plain address is paid in any head");
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: a stranger's service stops a new account's commands")]
 async fn a_command_pays_although_a_strangers_service_has_swept_to_its_new_account() {
     let firm = Firm::start(FUNDS).await;

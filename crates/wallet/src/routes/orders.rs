@@ -170,6 +170,13 @@ impl IdQuery {
 impl ServiceState {
     fn order(&self, grant: &Grant, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
         let (_, from) = self.account(grant, body.account.as_deref())?;
+        if self.named_payees && !to_main_ledger && body.to.is_some_and(|it| it == it.plain().into())
+        {
+            return Err(bad(
+                "`to` names no head, so its owner may have no node in this one: ask the payee for \
+                 an address that does",
+            ));
+        }
         // An account key is hot. It should not be able to spend what has left the head.
         let to = body.to.map(|to| to.in_head(self.core.members.head)).transpose();
         let to = to

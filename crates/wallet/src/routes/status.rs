@@ -17,6 +17,7 @@ use crate::{Time, explain_refusal, incoming};
 pub struct Status {
     pub head: HeadId,
     pub role: &'static str,
+    pub instance: String,
     pub member: Option<String>,
     pub condition: Option<Condition>,
     pub pending: usize,
@@ -108,6 +109,7 @@ impl ServiceState {
                 Standing::StandingBy { was_replaced: false } => "standby",
                 Standing::StandingBy { was_replaced: true } => "replaced",
             },
+            instance: self.instance.clone(),
             member: link.member.map(|index| members.client(index).url().into()),
             condition: link.condition,
             pending,
