@@ -164,20 +164,17 @@ def caught_up_is_true(truth: Truth) -> Iterator[str]:
 def statements_are_true(truth: Truth) -> Iterator[str]:
     for event, statement in _replies(truth, "statement"):
         subject, lines = event["subject"], statement["movements"]
-        start, end = statement["opening"]["snapshot"], statement["closing"]["snapshot"]
-        claimed = [int(statement["opening"]["balance"])]
-        balances = {start: claimed[0]}
-        for line in lines:
-            claimed.append(claimed[-1] + int(line["amount"]))
-            balances[line["snapshot"]] = claimed[-1]
-        balances[end] = int(statement["closing"]["balance"])
-        if claimed[1:] != [int(line["balance"]) for line in lines] or claimed[-1] != balances[end]:
-            yield f"{where(event)}: its lines do not add up"
-        for snapshot, balance in balances.items():
-            held = (
-                truth.accounts(subject, snapshot).values()
-                if "owner" in statement
-                else truth.holding(subject, snapshot)[:1]
-            )
+        opening, closing = statement["opening"], statement["closing"]
+        is_owner = "owner" in statement
+        for prefix in ["", "others_"] if is_owner else [""]:
+            claimed = [int(opening[prefix + "balance"])]
+            for line in lines:
+                claimed.append(claimed[-1] + int(line[prefix + "amount"]))
+            stated = [int(it[prefix + "balance"]) for it in [*lines, closing]]
+            if stated != [*claimed[1:], claimed[-1]]:
+                yield f"{where(event)}: its lines do not add up"
+        for snapshot, it in {it["snapshot"]: it for it in [opening, *lines, closing]}.items():
+            balance = int(it["balance"]) + int(it.get("others_balance", 0))
+            held = truth.accounts(subject, snapshot).values() if is_owner else truth.holding(subject, snapshot)[:1]
             if balance != sum(held):
                 yield f"{where(event)}: {balance} after snapshot {snapshot}, which holds {sum(held)}"

@@ -7,9 +7,11 @@ use headwater_client::api::{MAX_LIMIT, PageQuery};
 use headwater_files::read_key;
 use headwater_format::{Address, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
+use headwater_reconcile::Holding;
 use serde_json::json;
 
 use super::client::{LedgerArgs, NodeArgs};
+use super::listed::OwnAccounts;
 use crate::output::Output;
 
 /// Show what an address holds, or all that an owner does.
@@ -17,9 +19,11 @@ use crate::output::Output;
 pub struct Args {
     /// [default: the address of --key]
     address: Option<HeadAddress>,
-    /// Instead, show this public key's total, and each of its accounts.
+    /// Instead, show what this public key has at its plain address and its --account addresses.
     #[arg(long, value_name = "PUBLIC_KEY", conflicts_with_all = ["address", "on_ledger"])]
     owner: Option<PublicKey>,
+    #[command(flatten)]
+    accounts: OwnAccounts,
     /// Look on the main ledger, not in the head.
     #[arg(long)]
     on_ledger: bool,
@@ -34,7 +38,7 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(owner) = args.owner {
-        return super::block_on(of_owner(args.node.client()?, owner, out));
+        return super::block_on(of_owner(args.node.client()?, owner, &args.accounts, out));
     }
     let address = match args.address {
         Some(address) => address,
@@ -58,7 +62,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-async fn of_owner(client: Client, owner: PublicKey, out: Output) -> Result<()> {
+async fn of_owner(client: Client, owner: PublicKey, own: &OwnAccounts, out: Output) -> Result<()> {
+    let head = client.manifest().await?.head_id();
+    let holder = own.holders(&[owner], head)?.remove(0);
     let total = client.owner_balance(&owner).await?;
     let (mut accounts, mut after) = (Vec::new(), None);
     loop {
@@ -69,13 +75,29 @@ async fn of_owner(client: Client, owner: PublicKey, out: Output) -> Result<()> {
             break;
         }
     }
-    let (head, mut text) = (client.manifest().await?.head_id(), String::new());
+    let (mut sum, mut text, mut shown) = (Holding::default(), String::new(), Vec::new());
     for account in &accounts {
-        writeln!(text, "{:>20}  {}", account.amount, account.address.named(head))?;
+        let (is_own, named) = (holder.owns(&account.address), account.address.named(head));
+        sum.add(is_own, account.amount.into());
+        let note = if is_own { "" } else { "  (not listed)" };
+        writeln!(text, "{:>20}  {named}{note}", account.amount)?;
+        let mut account = json!(account);
+        (account["head_address"], account["is_own"]) = (json!(named), json!(is_own));
+        shown.push(account);
     }
-    write!(text, "{:>20}  in all, at snapshot {}", total.amount, total.snapshot)?;
-    let mut report = json!(total);
-    report["accounts"] = json!(accounts);
+    if sum.others > 0 {
+        let advice = "name the accounts whose keys you hold with --account";
+        writeln!(text, "{:>20}  that others can spend: {advice}", sum.others)?;
+    }
+    write!(text, "{:>20}  of its own, at snapshot {}", sum.own, total.snapshot)?;
+    let report = json!({
+        "snapshot": total.snapshot,
+        "owner": owner,
+        "amount": sum.own.to_string(),
+        "others_amount": sum.others.to_string(),
+        "total": total.amount.to_string(),
+        "accounts": shown,
+    });
     out.result(&report, text);
     Ok(())
 }

@@ -17,6 +17,7 @@ mod exit;
 mod group;
 mod keygen;
 mod ledger;
+mod listed;
 mod manifest;
 mod node;
 mod overview;

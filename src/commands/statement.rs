@@ -2,15 +2,17 @@ use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::read_manifest;
+use headwater_files::{Draft, Readers, Replaces, read_manifest};
 use headwater_format::{HeadAddress, PublicKey};
 use headwater_reconcile::{
-    Archive, Bound, Format, Party, Sheet, Signed, Source, Statement, Totals, Written,
+    Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Written,
+    is_statement,
 };
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
 use super::client::NodeArgs;
+use super::listed::{self, OwnAccounts};
 use crate::output::Output;
 
 /// Write statements: opening balance, movements, closing balance, and their proofs.
@@ -19,11 +21,16 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct Args {
     /// The accounts, as their exact addresses.
-    #[arg(value_name = "ADDRESS", required_unless_present_any = ["owner", "verify"])]
+    #[arg(value_name = "ADDRESS", required_unless_present_any = ["addresses_file", "owner", "verify"])]
     addresses: Vec<HeadAddress>,
-    /// All accounts of this public key, as one statement. It can be repeated.
+    /// A file of more such addresses, one on each line.
+    #[arg(long, value_name = "FILE")]
+    addresses_file: Option<PathBuf>,
+    /// This public key's plain address and its --account addresses, as one statement. It can be repeated.
     #[arg(long, value_name = "PUBLIC_KEY")]
     owner: Vec<PublicKey>,
+    #[command(flatten)]
+    accounts: OwnAccounts,
     /// Open just after this snapshot, or at this UTC date or RFC 3339 time [default: the oldest].
     #[arg(long, value_name = "SNAPSHOT|TIME")]
     from: Option<Bound>,
@@ -36,7 +43,10 @@ pub struct Args {
     /// The balance at --from, for an archive that does not start at snapshot 1.
     #[arg(long, value_name = "AMOUNT")]
     opening_balance: Option<u64>,
-    /// Write to this file, whole or not at all [default: standard output].
+    /// Likewise what others could spend at --from, for an --owner that is not a member.
+    #[arg(long, value_name = "AMOUNT", requires_all = ["owner", "opening_balance"])]
+    opening_others_balance: Option<u64>,
+    /// Write to this file, whole or not at all. It replaces only an earlier statement [default: standard output].
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Have the wallet service at this URL name its payments, in the column payment_id.
@@ -49,7 +59,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "wallet")]
     wallet_ca_file: Option<PathBuf>,
     /// Instead, check the statements in this JSON file, offline.
-    #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "owner"])]
+    #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["addresses", "addresses_file", "owner"])]
     verify: Option<PathBuf>,
     /// For --verify: the head's manifest, from a source that you trust.
     #[arg(long, value_name = "FILE", requires = "verify")]
@@ -62,8 +72,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if let (Some(file), Some(manifest)) = (&args.verify, &args.manifest) {
         return verify(file, manifest, out);
     }
-    let is_one = args.addresses.len() + args.owner.len() == 1;
-    ensure!(is_one || args.opening_balance.is_none(), "--opening-balance fits only one account");
     super::block_on(async {
         let Some(path) = &args.out else {
             let format = if out.json { Format::Json } else { Format::Csv };
@@ -74,13 +82,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             _ if out.json => Format::Json,
             _ => Format::CsvFile,
         };
-        let unwritable = || format!("cannot write {}", path.display());
-        let draft = tempfile::NamedTempFile::new_in(Path::new(".").join(path).with_file_name(""));
-        let draft = draft.with_context(unwritable)?;
-        let all = write(&args, format, draft.as_file(), out).await?;
-        draft.as_file().sync_all().with_context(unwritable)?;
-        draft.persist(path).with_context(unwritable)?;
-        for totals @ Totals { from, to, opening, closing, movements } in &all {
+        let draft = Draft::new(path, Readers::OwnerOnly, Replaces::Earlier(is_statement))?;
+        let all = write(&args, format, draft.file(), out).await?;
+        draft.finish()?;
+        for totals @ Totals { from, to, opening, closing, movements, .. } in &all {
             let text = format!(
                 "wrote {}: {opening} at snapshot {from}, {movements} movements, {closing} at \
                  snapshot {to}",
@@ -103,10 +108,13 @@ async fn write(
         None => Source::Member(args.node.client()?),
     };
     let statement = Statement::new(source, args.from, args.to).await?;
+    let (head, list) = (statement.head(), args.addresses_file.as_deref());
     let addresses =
-        args.addresses.iter().map(|it| it.in_head(statement.head()).map(Party::Address));
-    let owners = args.owner.iter().map(|&owner| Ok(Party::Owner(owner)));
-    let parties: Vec<_> = addresses.chain(owners).collect::<Result<_, _>>()?;
+        listed::addresses(&args.addresses, list, head)?.into_iter().map(Holder::address);
+    let holders: Vec<_> = addresses.chain(args.accounts.holders(&args.owner, head)?).collect();
+    ensure!(!holders.is_empty(), "--addresses-file has no address");
+    let given = Given { own: args.opening_balance, others: args.opening_others_balance };
+    ensure!(holders.len() == 1 || given.own.is_none(), "--opening-balance fits only one account");
     if let Some(doubtful) = statement.doubtful_times() {
         out.progress(format_args!(
             "the members' clocks were wrong within snapshots {} to {}. Those may belong to this \
@@ -123,8 +131,15 @@ async fn write(
         None => Default::default(),
     };
     let (mut sheet, mut all) = (Sheet::new(format, payment_ids, BufWriter::new(file))?, Vec::new());
-    for party in parties {
-        all.push(statement.write(party, args.opening_balance, &mut sheet).await?);
+    for holder in &holders {
+        all.push(statement.write(holder, given, &mut sheet).await?);
+    }
+    let others: i128 = all.iter().map(|it| it.others_closing).sum();
+    if others > 0 {
+        out.progress(format_args!(
+            "{others} more is in accounts that you did not list, so it shows apart, as money that \
+             others can spend. Name the accounts whose keys you hold with --account"
+        ));
     }
     if sheet.unknown_ids() > 0 {
         out.progress(format_args!(
@@ -147,7 +162,9 @@ fn verify(file: &Path, manifest: &Path, out: Output) -> Result<()> {
     }
     let signed = all.into_iter().min().with_context(unreadable)?;
     let text = match signed {
-        Signed::Balance => "and every member signed its opening and closing balances",
+        Signed::Balance => {
+            "and every member signed its opening and closing totals, with what others can spend"
+        }
         Signed::Snapshot => {
             "and every member signed its snapshots, which state no account's balance"
         }

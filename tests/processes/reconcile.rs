@@ -106,7 +106,7 @@ async fn statements_archives_and_the_payout_agree() {
     let since = text(&statement["movements"][1]["time"]);
     let by_time = run(&at, &format!("statement {desk} --from {since} {node}"));
     assert_eq!(gist(&by_time), "1030, paid -200, withdrawal -5, 825");
-    let whole = format!("statement --owner {}", own.owner);
+    let whole = format!("statement --owner {} --account {desk}", own.owner);
     let expected = "0, deposit 1000000, paid -1000, received 1000, received 30, paid -200, withdrawal -5, 999825";
     assert_eq!(gist(&run(&at, &format!("{whole} {node}"))), expected);
     assert_fails(&at, &format!("{whole} --to 999999 {node}"), "runs only from");
@@ -197,7 +197,9 @@ async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance
     assert_fails(&at, &format!("{period} --archive new"), "--opening-balance");
     let given = run(&at, &format!("{period} --archive new --opening-balance 900"));
     assert_eq!(gist(&given), gist(&statement));
-    let of_owner =
-        run(&at, &format!("statement --owner {} --from {from} --archive new", own.owner));
-    assert_eq!(of_owner["basis"], "certificate");
+    let of_owner = format!("statement --owner {} --account {desk} --from {from}", own.owner);
+    let served = run(&at, &format!("{of_owner} {node}"));
+    assert_eq!(served["opening"]["balance"], DEPOSIT.to_string());
+    let given = run(&at, &format!("{of_owner} --archive new --opening-balance {DEPOSIT}"));
+    assert_eq!(gist(&given), gist(&served));
 }

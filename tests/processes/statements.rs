@@ -17,6 +17,12 @@ fn customer(net: &Net, seed: u8) -> Address {
     Address { account: Some(SecretKey::from_seed([seed; 32]).public()), ..net.address(member(0)) }
 }
 
+/// Member 0 with both of its customers.
+fn firm(net: &Net) -> String {
+    let (first, second) = (customer(net, 1), customer(net, 2));
+    format!("--owner {} --account {first} --account {second}", first.owner)
+}
+
 /// Member 1 pays two of member 0's customers, and withdraws to a stranger in between.
 async fn traded() -> (Net, String, Address) {
     let net = Net::funded(spec(2)).await;
@@ -35,9 +41,9 @@ async fn traded() -> (Net, String, Address) {
 #[tokio::test]
 async fn a_statement_proves_its_own_part_and_shows_nobody_elses() {
     let (net, node, stranger) = traded().await;
-    let (at, own) = (net.folder(member(0)), net.address(member(0)));
+    let at = net.folder(member(0));
     let peer_total = format!("\"{}\"", net.balance(member(1)).await.unwrap());
-    let (account, firm) = (customer(&net, 1).to_string(), format!("--owner {}", own.owner));
+    let (account, firm) = (customer(&net, 1).to_string(), firm(&net));
     let verify = "statement --verify made.json --manifest manifest.json";
     let mut made = Value::Null;
     for (whose, signed) in [(account, "snapshot"), (firm, "balance")] {
@@ -160,15 +166,14 @@ async fn statements_and_archives_ask_again_for_history_that_is_on_its_way() {
     assert_eq!(run(&at, &format!("archive save books {node}"))["first"], 1);
     let closing = |whose| run(&at, &format!("statement {whose} {node}"))["closing"].clone();
     assert_eq!(closing(customer(&net, 1).to_string())["balance"], "30");
-    let firm = format!("--owner {}", net.address(member(0)).owner);
-    assert_eq!(closing(firm)["balance"], (DEPOSIT + 85).to_string());
+    assert_eq!(closing(firm(&net))["balance"], (DEPOSIT + 85).to_string());
 }
 
 #[tokio::test]
 async fn a_statement_that_contradicts_itself_or_its_head_does_not_verify() {
     let (net, node, _) = traded().await;
-    let (at, owner) = (net.folder(member(0)), net.address(member(0)).owner);
-    run(&at, &format!("statement --owner {owner} --out made.json {node}"));
+    let (at, firm) = (net.folder(member(0)), firm(&net));
+    run(&at, &format!("statement {firm} --out made.json {node}"));
     let made: Value = headwater_files::read_json(&at.join("made.json")).unwrap();
     let assert_refused = |why: &str, edit: &dyn Fn(&mut Value)| {
         let mut edited = made.clone();
@@ -179,6 +184,7 @@ async fn a_statement_that_contradicts_itself_or_its_head_does_not_verify() {
     assert_refused("another head", &|it| it["head"] = "00".repeat(32).into());
     assert_refused("both", &|it| it["address"] = net.address(member(1)).to_string().into());
     assert_refused("do not add up", &|it| it["movements"][0]["balance"] = "999".into());
+    assert_refused("do not add up", &|it| it["closing"]["others_balance"] = "1".into());
     assert_refused("out of order", &|it| it["movements"][0]["snapshot"] = 0.into());
     assert_refused("has no time", &|it| {
         (it["movements"], it["closing"]) = (Value::Array(Vec::new()), it["opening"].clone());

@@ -3,12 +3,14 @@
 //! Every error names the file. Every write is whole and durable, or does not happen.
 
 mod documents;
+mod draft;
 mod folders;
 mod keys;
 mod payout;
 mod text;
 
 pub use documents::*;
+pub use draft::*;
 pub use folders::{create_folder, remove};
 pub use keys::*;
 pub use payout::*;

@@ -1,24 +1,15 @@
-//! Reading and writing text files.
+//! Reading text files.
 
-use std::fs::{File, Permissions};
-use std::io::{ErrorKind, Read, Write};
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::folders::{create_folder, folder_of, sync_folder};
-
 const MAX_FILE_BYTES: u64 = 16 << 20;
-
-/// Who may read a file that is written.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Readers {
-    OwnerOnly,
-    Anyone,
-}
 
 /// Takes UTF-8, and UTF-16 with a byte order mark, as Windows saves it.
 pub fn read_text(path: &Path) -> Result<String> {
@@ -76,43 +67,8 @@ fn at<E: std::fmt::Display>(path: &Path, error: serde_path_to_error::Error<E>) -
     }
 }
 
-/// Fails if the file exists.
-pub fn write_new(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
-    write(path, contents.as_ref(), readers, false)
-}
-
-/// A crash leaves the old contents or the new.
-pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
-    write(path, contents.as_ref(), readers, true)
-}
-
 pub fn pretty_json(value: &impl Serialize) -> String {
     serde_json::to_string_pretty(value).expect("documents have string keys") + "\n"
-}
-
-fn write(path: &Path, contents: &[u8], readers: Readers, may_replace: bool) -> Result<()> {
-    let folder = folder_of(path);
-    // A file that is replaced often should not pay for syncing every parent each time.
-    if !(may_replace && path.exists()) {
-        create_folder(folder, Readers::Anyone)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    let attempt = || {
-        let mode = if readers == Readers::OwnerOnly { 0o600 } else { 0o644 };
-        let mut draft = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(folder)?;
-        draft.write_all(contents)?;
-        draft.as_file().sync_all()?;
-        if may_replace { draft.persist(path) } else { draft.persist_noclobber(path) }?;
-        sync_folder(folder)
-    };
-    match attempt() {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists && path.exists() => {
-            bail!("{} exists already, and is left as it is: choose another name", path.display())
-        }
-        result => result.with_context(|| format!("cannot write {}", path.display())),
-    }
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
+use crate::holder::Holding;
 use crate::render::time_of;
 use crate::source::Backing;
 
@@ -17,6 +18,10 @@ pub struct Edge {
     time: Option<String>,
     #[serde_as(as = "DisplayFromStr")]
     pub balance: i128,
+    /// What others can spend under an owner's key. Statements of 0.7.0 and earlier have none.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default)]
+    pub others_balance: i128,
     pub proof: Option<EdgeProof>,
 }
 
@@ -39,7 +44,7 @@ impl Edge {
         header: &Header,
         backing: Option<&Backing>,
         member: Option<usize>,
-        balance: i128,
+        Holding { own, others }: Holding,
     ) -> Self {
         // A version 1 header shows every firm's total, and says nothing about an account.
         let backing = backing.filter(|_| member.is_some() || !header.is_v1());
@@ -48,12 +53,14 @@ impl Edge {
             total: member.and_then(|member| header.total_proof(member)),
         });
         let time = time_of(header).map(|time| format!("{time:.3}"));
-        Self { snapshot: header.number, time, balance, proof }
+        Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
     }
 
     fn verify(&self, manifest: &Manifest, member: Option<usize>) -> Result<Signed> {
+        let parts = u64::try_from(self.balance).ok().zip(u64::try_from(self.others_balance).ok());
+        let balance = parts.and_then(|(own, others)| own.checked_add(others));
         let Some(EdgeProof { header, total }) = &self.proof else {
-            ensure!(self.snapshot > 0 || self.balance == 0, "a head starts empty");
+            ensure!(self.snapshot > 0 || balance == Some(0), "a head starts empty");
             ensure!(self.snapshot > 0 || self.time.is_none(), "a head's start has no time");
             ensure!(self.snapshot == 0 || member.is_none(), "it lacks a proof");
             return Ok(if self.snapshot == 0 { Signed::Balance } else { Signed::Nothing });
@@ -66,7 +73,6 @@ impl Edge {
             "its time is not the one that was signed"
         );
         let Some(member) = member else { return Ok(Signed::Snapshot) };
-        let balance = u64::try_from(self.balance).ok();
         let is_proven = |it| header.proves_total(manifest, member, it, total.as_ref());
         ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
         Ok(Signed::Balance)
@@ -101,6 +107,12 @@ struct Movement {
     amount: i128,
     #[serde_as(as = "DisplayFromStr")]
     balance: i128,
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default)]
+    others_amount: i128,
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default)]
+    others_balance: i128,
 }
 
 impl Written {
@@ -119,10 +131,15 @@ impl Written {
                     .is_sorted(),
             "its snapshots are out of order"
         );
-        let add =
-            |sum: i128, it: &Movement| sum.checked_add(it.amount).filter(|sum| *sum == it.balance);
-        let sum = movements.iter().try_fold(opening.balance, add);
-        ensure!(sum == Some(closing.balance), "its movements do not add up");
+        let add = |(own, others): (i128, i128), it: &Movement| {
+            let sums = (own.checked_add(it.amount)?, others.checked_add(it.others_amount)?);
+            (sums == (it.balance, it.others_balance)).then_some(sums)
+        };
+        let sums = movements.iter().try_fold((opening.balance, opening.others_balance), add);
+        ensure!(
+            sums == Some((closing.balance, closing.others_balance)),
+            "its movements do not add up"
+        );
         let member = owner.and_then(|owner| member_of(Party::Owner(owner), manifest));
         Ok(opening.verify(manifest, member)?.min(closing.verify(manifest, member)?))
     }

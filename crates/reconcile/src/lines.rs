@@ -1,8 +1,6 @@
 //! A round's movements as a bookkeeper sees them: one line for each payment, and none for change.
 
-use std::collections::HashSet;
-
-use headwater_format::{Address, AppliedRound, TransferId};
+use headwater_format::{Address, AppliedRound, Output, TransferId};
 use headwater_store::{Movement, MovementKind, Party, movements};
 
 pub struct Line {
@@ -16,48 +14,52 @@ pub struct Line {
     pub reference: Vec<u8>,
 }
 
-/// Their amounts add up to the change in the party's balance.
+/// For each transfer and address, their amounts add up to the change in that address's balance.
 pub fn lines(round: &AppliedRound, party: Party) -> Vec<Line> {
-    let (mut lines, mut netted) = (Vec::new(), HashSet::new());
-    for movement in movements(round, party) {
-        let amount = movement.change();
-        let Movement { id, address, kind, .. } = movement;
-        let line = |kind, counterparties, amount, reference| Line {
-            kind,
-            id,
-            address,
-            counterparties,
-            amount,
-            reference,
-        };
-        match kind {
-            MovementKind::Deposit { .. } => lines.push(line("deposit", vec![], amount, vec![])),
-            MovementKind::Received { .. } if netted.contains(&(id, address)) => {}
-            MovementKind::Received { reference, from, .. } => {
-                lines.push(line("received", from, amount, reference));
-            }
-            // With several payers, nothing says who paid which output.
-            MovementKind::Spent { outputs, .. }
-                if outputs.iter().map(|it| i128::from(it.amount)).sum::<i128>() != -amount =>
-            {
-                lines.push(line("pooled", vec![], amount, vec![]));
-            }
-            MovementKind::Spent { outputs, .. } => {
-                netted.insert((id, address));
-                for output in
-                    outputs.into_iter().filter(|it| it.to_main_ledger || it.address != address)
-                {
-                    let kind = if output.to_main_ledger { "withdrawal" } else { "paid" };
-                    lines.push(line(
-                        kind,
-                        vec![output.address],
-                        -i128::from(output.amount),
-                        output.reference,
-                    ));
+    let (all, mut lines) = (movements(round, party).collect::<Vec<_>>(), Vec::new());
+    for transfer in all.chunk_by(|one, next| one.id == next.id) {
+        let mut payers = Vec::new();
+        for movement @ Movement { id, address, kind, .. } in transfer {
+            let (id, address, change) = (*id, *address, movement.change());
+            let mut line = |kind, counterparties, amount, reference: &[u8]| {
+                let reference = reference.into();
+                lines.push(Line { kind, id, address, counterparties, amount, reference });
+            };
+            match kind {
+                MovementKind::Deposit { .. } => line("deposit", vec![], change, &[]),
+                MovementKind::Received { reference, from, .. } if !payers.contains(&address) => {
+                    line("received", from.clone(), change, reference);
                 }
+                MovementKind::Spent { outputs, .. } if change != 0 => {
+                    payers.push(address);
+                    let (back, away): (Vec<_>, Vec<_>) =
+                        outputs.iter().partition(|it| it.address == address && !it.to_main_ledger);
+                    if sum(outputs) == -change {
+                        for it in away {
+                            let kind = if it.to_main_ledger { "withdrawal" } else { "paid" };
+                            line(kind, vec![it.address], -sum([it]), &it.reference);
+                        }
+                        continue;
+                    }
+                    // With several payers, nothing says who paid which output. So none of this is
+                    // `received`: the address may have paid it itself.
+                    let (bare, noted): (Vec<_>, Vec<_>) =
+                        back.into_iter().partition(|it| it.reference.is_empty());
+                    for it in noted {
+                        line("pooled", vec![], sum([it]), &it.reference);
+                    }
+                    let rest = change + sum(bare);
+                    if rest != 0 {
+                        line("pooled", vec![], rest, &[]);
+                    }
+                }
+                _ => {}
             }
-            MovementKind::Withdrawal { .. } => {}
         }
     }
     lines
+}
+
+fn sum<'a>(outputs: impl IntoIterator<Item = &'a Output>) -> i128 {
+    outputs.into_iter().map(|it| i128::from(it.amount)).sum()
 }

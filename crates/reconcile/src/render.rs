@@ -1,21 +1,24 @@
 //! Statements as JSON or as a table, written line by line.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::Write;
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
+use headwater_files::first_bytes;
 use headwater_format::{Header, TransferId, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde_json::{json, to_writer};
 
 use crate::edge::Edge;
+use crate::holder::Holding;
 use crate::lines::Line;
 use crate::statement::Basis;
-use crate::table::{Cell, Table};
+use crate::table::{Cell, Table, has_columns};
 
-const COLUMNS: [&str; 12] = [
+const COLUMNS: [&str; 14] = [
     "kind",
     "snapshot",
     "time",
@@ -28,7 +31,11 @@ const COLUMNS: [&str; 12] = [
     "reference_hex",
     "proof",
     "payment_id",
+    "others_amount",
+    "others_balance",
 ];
+/// Every release has started its tables with these.
+const FIRST_COLUMNS: usize = 8;
 
 /// Stands for a payment id whose text is lost. No id of a wallet's starts with it.
 const UNKNOWN_ID: &str = "?";
@@ -40,6 +47,13 @@ pub enum Format {
     CsvFile,
     Xlsx,
     Json,
+}
+
+/// Whether a [`Sheet`] wrote this file, in any format.
+pub fn is_statement(file: File) -> bool {
+    let start = String::from_utf8_lossy(&first_bytes(&file)).into_owned();
+    let is_json = start.starts_with(r#"{"head":""#) && start.contains(r#"","basis":""#);
+    is_json || has_columns(&start, file, &COLUMNS[..FIRST_COLUMNS])
 }
 
 /// One or more statements: in one table, or as one line of JSON each.
@@ -98,7 +112,17 @@ impl<W: Write + Send> Sheet<W> {
         }
     }
 
-    pub(crate) fn line(&mut self, header: &Header, line: &Line, balance: i128) -> Result<()> {
+    pub(crate) fn line(
+        &mut self,
+        header: &Header,
+        line: &Line,
+        is_own: bool,
+        balance: Holding,
+    ) -> Result<()> {
+        // So that no reader of `kind` or `amount` credits what others can take back.
+        let kind = if is_own { line.kind.into() } else { format!("others_{}", line.kind) };
+        let mut amount = Holding::default();
+        amount.add(is_own, line.amount);
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
         let payment_id = self.payment_ids.get(&line.id);
         self.unknown_ids += u64::from(payment_id == Some(&None));
@@ -108,31 +132,35 @@ impl<W: Write + Send> Sheet<W> {
                 let counterparties: Vec<_> =
                     line.counterparties.iter().map(ToString::to_string).collect();
                 table.row(&[
-                    Cell::Text(line.kind.into()),
+                    Cell::Text(kind),
                     Cell::Number(header.number.into()),
                     time_of(header).map_or(Cell::Empty, Cell::Time),
                     Cell::Text(line.id.to_string()),
                     Cell::Text(line.address.to_string()),
                     Cell::Text(counterparties.join(" ")),
-                    Cell::Number(line.amount),
-                    Cell::Number(balance),
+                    Cell::Number(amount.own),
+                    Cell::Number(balance.own),
                     text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
                     if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
                     Cell::Empty,
-                    payment_id.map_or(Cell::Empty, |id| Cell::Untrusted(id.into())),
+                    payment_id.map_or(Cell::Empty, |id| Cell::Id(id.into())),
+                    Cell::Number(amount.others),
+                    Cell::Number(balance.others),
                 ])
             }
             Kind::Json { out, separator } => {
                 out.write_all(std::mem::replace(separator, ",").as_bytes())?;
                 let movement = json!({
-                    "kind": line.kind,
+                    "kind": kind,
                     "snapshot": header.number,
                     "time": time_of(header).map(|time| format!("{time:.3}")),
                     "id": line.id,
                     "address": line.address,
                     "counterparties": line.counterparties,
-                    "amount": line.amount.to_string(),
-                    "balance": balance.to_string(),
+                    "amount": amount.own.to_string(),
+                    "balance": balance.own.to_string(),
+                    "others_amount": amount.others.to_string(),
+                    "others_balance": balance.others.to_string(),
                     "reference": text,
                     "reference_hex": hex,
                     "payment_id": payment_id,
@@ -185,6 +213,8 @@ fn edge_row(
         Cell::Empty,
         edge.proof.map_or(Cell::Empty, |proof| Cell::Text(json!(proof).to_string())),
         Cell::Empty,
+        Cell::Empty,
+        Cell::Number(edge.others_balance),
     ])
 }
 

@@ -1,12 +1,14 @@
 //! A party's opening balance, movements and closing balance between two snapshots.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use headwater_client::Client;
 use headwater_client::api::Horizon;
-use headwater_format::{HeadId, Header, Manifest};
+use headwater_format::{Address, HeadId, Header, Manifest};
 use headwater_store::{Party, movements};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
@@ -14,6 +16,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep};
 
 use crate::edge::{Edge, member_of};
+use crate::holder::{Holder, Holding};
 use crate::lines::lines;
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
@@ -54,13 +57,20 @@ impl FromStr for Bound {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Basis {
-    /// The opening header states it.
+    /// The opening header states that there is nothing.
     Certificate,
     /// All movements since the empty head.
     History,
     /// The member's present balance, less the movements since.
     Member,
     Given,
+}
+
+/// Opening balances, for when the source cannot tell them.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Given {
+    pub own: Option<u64>,
+    pub others: Option<u64>,
 }
 
 /// The two ends of a period, for which it writes any party's statement.
@@ -81,6 +91,8 @@ pub struct Totals {
     pub opening: i128,
     #[serde_as(as = "DisplayFromStr")]
     pub closing: i128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub others_closing: i128,
     pub movements: u64,
 }
 
@@ -113,72 +125,114 @@ impl Statement {
     }
 
     /// Streams it, in constant memory. After an error, what was written has no closing balance.
-    /// `given` is an opening balance, for when the source cannot tell it.
     pub async fn write(
         &self,
-        party: Party,
-        given: Option<u64>,
+        holder: &Holder,
+        given: Given,
         sheet: &mut Sheet<impl Write + Send>,
     ) -> Result<Totals> {
-        let (opening, basis) = self.opening_balance(party, given).await?;
-        if let Some(given) = given {
-            ensure!(opening == given.into(), "the opening balance is {opening}, not {given}");
+        let (party, (opening, basis)) = (holder.party(), self.opening(holder, given).await?);
+        for (found, given) in [(opening.own, given.own), (opening.others, given.others)] {
+            let given = given.map_or(found, i128::from);
+            ensure!(found == given, "the opening balance is {found}, not {given}");
         }
         let ((first, first_backing), (last, last_backing)) = (&self.opening, &self.closing);
         let member = member_of(party, &self.manifest);
-        let edge = Edge::new(first, first_backing.as_ref(), member, opening);
-        sheet.open(party, basis, &self.doubtful_times, first, edge)?;
+        let check = |balance: Holding| {
+            let is_sound = balance.own >= 0 && balance.others >= 0;
+            ensure!(is_sound, "a balance falls below zero: the opening balance is wrong");
+            Ok(())
+        };
+        let edge = |header: &Header, backing: &Option<Backing>, balance: Holding| {
+            check(balance)?;
+            ensure!(
+                self.stated_in(party, header).is_none_or(|stated| stated == balance.total()),
+                "the movements do not add up to the total in snapshot {}",
+                header.number
+            );
+            Ok(Edge::new(header, backing.as_ref(), member, balance))
+        };
+        sheet.open(
+            party,
+            basis,
+            &self.doubtful_times,
+            first,
+            edge(first, first_backing, opening)?,
+        )?;
         let (mut balance, mut count) = (opening, 0);
         let walking = self.source.walk(&self.manifest, party, first, last.number, |round| {
             for line in lines(round, party) {
-                (balance, count) = (balance + line.amount, count + 1);
-                sheet.line(&round.header, &line, balance)?;
+                let is_own = holder.owns(&line.address);
+                balance.add(is_own, line.amount);
+                count += 1;
+                sheet.line(&round.header, &line, is_own, balance)?;
             }
-            ensure!(balance >= 0, "the balance falls below zero: the opening balance is too low");
-            Ok(())
+            check(balance)
         });
         walking.await?;
-        ensure!(
-            self.stated_in(party, last).is_none_or(|stated| stated == balance),
-            "the movements do not add up to the total in snapshot {}",
-            last.number
-        );
-        sheet.close(party, last, Edge::new(last, last_backing.as_ref(), member, balance))?;
+        sheet.close(party, last, edge(last, last_backing, balance)?)?;
         Ok(Totals {
             from: first.number,
             to: last.number,
-            opening,
-            closing: balance,
+            opening: opening.own,
+            closing: balance.own,
+            others_closing: balance.others,
             movements: count,
         })
     }
 
-    async fn opening_balance(&self, party: Party, given: Option<u64>) -> Result<(i128, Basis)> {
-        let opening = &self.opening.0;
-        if let Some(stated) = self.stated_in(party, opening) {
-            return Ok((stated, Basis::Certificate));
+    async fn opening(&self, holder: &Holder, given: Given) -> Result<(Holding, Basis)> {
+        let (party, opening) = (holder.party(), &self.opening.0);
+        let (stated, mut sum) = (self.stated_in(party, opening), Holding::default());
+        if stated == Some(0) {
+            return Ok((sum, Basis::Certificate));
         }
         if *self.source.snapshots().await?.start() == 0 {
-            let sum = self.sum(party, &Header::first(&self.manifest), opening.number).await?;
+            let first = Header::first(&self.manifest);
+            let add = |_, address: &Address, change| sum.add(holder.owns(address), change);
+            self.changes(party, &first, opening.number, add).await?;
             return Ok((sum, Basis::History));
         }
-        if let Some(given) = given {
-            return Ok((given.into(), Basis::Given));
+        if let (Source::Member(client), None) = (&self.source, given.own) {
+            return Ok((self.count_back(client, holder).await?, Basis::Member));
         }
-        let (snapshot, amount) = match (&self.source, party) {
-            (Source::Member(client), Party::Address(address)) => {
-                client.balance(&address).await.map(|now| (now.snapshot, now.amount))?
-            }
-            (Source::Member(client), Party::Owner(owner)) => {
-                client.owner_balance(&owner).await.map(|now| (now.snapshot, now.amount))?
-            }
-            _ => bail!(
-                "the archive does not start at snapshot 1, so it cannot tell the balance at snapshot \
-                 {}: give it with --opening-balance, from the statement before",
+        let lacks = |option| {
+            format!(
+                "the history at hand does not start at snapshot 1, so it cannot tell the balance \
+                 at snapshot {}: give it with {option}, from the statement before",
                 opening.number
-            ),
+            )
         };
-        Ok((i128::from(amount) - self.sum(party, opening, snapshot).await?, Basis::Member))
+        let own = given.own.with_context(|| lacks("--opening-balance"))?.into();
+        let others = match (party, stated) {
+            (Party::Address(_), _) => 0,
+            (_, Some(total)) => total - own,
+            _ => given.others.with_context(|| lacks("--opening-others-balance"))?.into(),
+        };
+        Ok((Holding { own, others }, Basis::Given))
+    }
+
+    /// The member's present balances, each less the movements up to its own snapshot.
+    async fn count_back(&self, client: &Client, holder: &Holder) -> Result<Holding> {
+        let (mut own, mut read_at) = (0, HashMap::new());
+        for address in holder.own() {
+            let now = client.balance(address).await?;
+            own += i128::from(now.amount);
+            read_at.insert(address, now.snapshot);
+        }
+        let last = read_at.values().copied().max().unwrap_or(0);
+        let (mut total, total_at) = match holder.party() {
+            Party::Owner(owner) => {
+                client.owner_balance(&owner).await.map(|now| (now.amount.into(), now.snapshot))?
+            }
+            _ => (own, last),
+        };
+        let undo = |number, address: &Address, change| {
+            own -= if read_at.get(address).is_some_and(|at| number <= *at) { change } else { 0 };
+            total -= if number <= total_at { change } else { 0 };
+        };
+        self.changes(holder.party(), &self.opening.0, last.max(total_at), undo).await?;
+        Ok(Holding { own, others: total - own })
     }
 
     /// Headers state each member's total, and that the head starts empty.
@@ -188,13 +242,20 @@ impl Statement {
         total.or((header.number == 0).then_some(0)).map(i128::from)
     }
 
-    async fn sum(&self, party: Party, from: &Header, last: u64) -> Result<i128> {
-        let mut sum = 0;
-        let adding = self.source.walk(&self.manifest, party, from, last, |round| {
-            sum += movements(round, party).map(|movement| movement.change()).sum::<i128>();
+    /// Visits each change of a balance, with its snapshot's number.
+    async fn changes(
+        &self,
+        party: Party,
+        from: &Header,
+        last: u64,
+        mut visit: impl FnMut(u64, &Address, i128),
+    ) -> Result<()> {
+        let walking = self.source.walk(&self.manifest, party, from, last, |round| {
+            movements(round, party)
+                .for_each(|it| visit(round.header.number, &it.address, it.change()));
             Ok(())
         });
-        adding.await.map(|()| sum)
+        walking.await
     }
 }
 

@@ -1,8 +1,10 @@
 //! Rows that a spreadsheet reads as they are meant, as CSV or as a workbook.
 
+use std::fs::File;
 use std::io::Write;
 
 use anyhow::Result;
+use headwater_files::first_bytes;
 use jiff::Timestamp;
 use rust_xlsxwriter::{Format, Workbook, Worksheet};
 
@@ -32,6 +34,8 @@ pub enum Cell {
     Text(String),
     /// Text that a stranger wrote.
     Untrusted(String),
+    /// Books are joined on it, so it stays exact.
+    Id(String),
 }
 
 pub enum Table<W: Write> {
@@ -76,6 +80,18 @@ impl<W: Write + Send> Table<W> {
             }
         }
     }
+}
+
+/// Whether a [`Table`] that starts with these columns wrote `file`, which starts with `start`.
+pub fn has_columns(start: &str, file: File, columns: &[&str]) -> bool {
+    // A spreadsheet that saves a workbook moves these texts to another part. That file is its user's.
+    let is_book = |mut book: zip::ZipArchive<File>| {
+        let sheet = book.by_name("xl/worksheets/sheet1.xml").map_or(Vec::new(), first_bytes);
+        let sheet = String::from_utf8_lossy(&sheet);
+        columns.iter().all(|name| sheet.contains(&format!("<is><t>{name}</t></is>")))
+    };
+    start.trim_start_matches('\u{feff}').starts_with(&columns.join(","))
+        || zip::ZipArchive::new(file).is_ok_and(is_book)
 }
 
 impl Book {
@@ -127,7 +143,9 @@ fn write_cell(sheet: &mut Worksheet, row: u32, column: u16, cell: &Cell) -> Resu
         Cell::Text(text) if text.len() > CELL_CHARACTERS => {
             sheet.write_string(row, column, "too long for a cell: use --json")?
         }
-        Cell::Text(text) | Cell::Untrusted(text) => sheet.write_string(row, column, text)?,
+        Cell::Text(text) | Cell::Untrusted(text) | Cell::Id(text) => {
+            sheet.write_string(row, column, text)?
+        }
     };
     Ok(())
 }
@@ -139,9 +157,18 @@ fn csv_text(cell: &Cell) -> String {
         // With a fraction of a second, Excel shows only the minutes and seconds.
         Cell::Time(time) => time.strftime("%Y-%m-%d %H:%M:%S").to_string(),
         Cell::Text(text) => text.clone(),
+        Cell::Id(id) if !can_run(id) => id.clone(),
         // Where the list separator is a semicolon, each of those starts a new cell.
-        Cell::Untrusted(text) => text.split(';').map(as_text).collect::<Vec<_>>().join(";"),
+        Cell::Untrusted(text) | Cell::Id(text) => {
+            text.split(';').map(as_text).collect::<Vec<_>>().join(";")
+        }
     }
+}
+
+/// Whether it could start a formula, in its own cell or the next. No id that a wallet takes can.
+fn can_run(id: &str) -> bool {
+    id.split([';', '\t', '\r', '\n'])
+        .any(|it| !it.starts_with(|it: char| it.is_alphanumeric() || it == '?'))
 }
 
 fn as_text(text: &str) -> String {
@@ -164,6 +191,15 @@ fn may_pass_for_value(text: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_id_in_csv_is_exact_and_never_a_formula() {
+        let cell = |id: &str| csv_text(&Cell::Id(id.into()));
+        for id in ["550e8400-e29b-41d4-a716-446655440000", "march-0001", "0041", "true", "?"] {
+            assert_eq!(cell(id), id);
+        }
+        assert_eq!([cell("=A1"), cell("a;-A1")], ["\u{2060}=A1", "a;\u{2060}-A1"]);
+    }
 
     #[test]
     fn a_reference_in_csv_gets_no_visible_mark_and_never_starts_a_formula() {

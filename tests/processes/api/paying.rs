@@ -30,7 +30,7 @@ async fn money_goes_in_round_and_out_by_the_commands() {
 
     let payment = run(format!("pay {payee} 200 --reference inv-7 {as_desk}"));
     assert_eq!(run(format!("balance {desk} {node}"))["amount"], "700");
-    let all = run(format!("balance --owner {} {node}", own.owner));
+    let all = run(format!("balance --owner {} --account {desk} {node}", own.owner));
     assert_eq!(all["amount"], (DEPOSIT + 700).to_string());
     assert_eq!(all["accounts"].as_array().unwrap().len(), 2);
     fails(format!("pay {payee} 701 {as_desk}"), "has 700");

@@ -1,0 +1,116 @@
+//! The one way in which a file is written: whole, durably, and never over somebody else's.
+
+use std::fs::{File, Permissions};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::NamedTempFile;
+
+use crate::folders::{create_folder, folder_of, sync_folder};
+
+/// Who may read a file that is written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Readers {
+    OwnerOnly,
+    Anyone,
+}
+
+/// Which file a write may take the place of.
+#[derive(Clone, Copy)]
+pub enum Replaces {
+    Nothing,
+    /// A plain file that this test knows as an earlier output of the same writer.
+    Earlier(fn(File) -> bool),
+    /// Only for a name that the program chose in a folder of its own, or a file that it has just read.
+    Anything,
+}
+
+/// A file that gets its name only once it is whole. It vanishes if it is dropped.
+pub struct Draft {
+    file: NamedTempFile,
+    path: PathBuf,
+    replaces: Replaces,
+}
+
+impl Draft {
+    /// Fails at once if the name is taken, so that no work is wasted.
+    pub fn new(path: &Path, readers: Readers, replaces: Replaces) -> Result<Self> {
+        let folder = folder_of(path);
+        // A file that is replaced often should not pay for syncing every parent each time.
+        if !(may_replace(path, replaces)? && path.exists()) {
+            create_folder(folder, Readers::Anyone).with_context(|| unwritable(path))?;
+        }
+        let mode =
+            Permissions::from_mode(if readers == Readers::OwnerOnly { 0o600 } else { 0o644 });
+        let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder);
+        Ok(Self { file: file.with_context(|| unwritable(path))?, path: path.into(), replaces })
+    }
+
+    pub fn file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let Self { file, path, replaces } = self;
+        file.as_file().sync_all().with_context(|| unwritable(&path))?;
+        let named = match may_replace(&path, replaces)? {
+            true => file.persist(&path),
+            false => file.persist_noclobber(&path),
+        };
+        let synced = named.map_err(io::Error::from).and_then(|_| sync_folder(folder_of(&path)));
+        synced.with_context(|| unwritable(&path))
+    }
+}
+
+/// False if the name is free. It fails if the name is somebody else's.
+fn may_replace(path: &Path, replaces: Replaces) -> Result<bool> {
+    let is_earlier = match replaces {
+        Replaces::Anything => return Ok(true),
+        Replaces::Earlier(test) => test,
+        Replaces::Nothing => |_| false,
+    };
+    let found = match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        found => found.with_context(|| unwritable(path))?,
+    };
+    ensure!(
+        found.is_file() && File::open(path).is_ok_and(is_earlier),
+        "{} exists already, and is left as it is: choose another name",
+        path.display()
+    );
+    Ok(true)
+}
+
+fn unwritable(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// The start of a file, by which [`Replaces::Earlier`] can know it.
+pub fn first_bytes(file: impl Read) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    file.take(4096).read_to_end(&mut bytes).map_or(Vec::new(), |_| bytes)
+}
+
+/// A crash leaves the old contents or the new.
+pub fn write(
+    path: &Path,
+    contents: impl AsRef<[u8]>,
+    readers: Readers,
+    replaces: Replaces,
+) -> Result<()> {
+    let draft = Draft::new(path, readers, replaces)?;
+    draft.file().write_all(contents.as_ref()).with_context(|| unwritable(path))?;
+    draft.finish()
+}
+
+/// Fails if the file exists.
+pub fn write_new(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    write(path, contents, readers, Replaces::Nothing)
+}
+
+/// See [`Replaces::Anything`].
+pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
+    write(path, contents, readers, Replaces::Anything)
+}

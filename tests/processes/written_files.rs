@@ -1,0 +1,32 @@
+//! No command replaces a file that it did not write.
+
+use std::os::unix::fs::{FileTypeExt, symlink};
+use std::process::Command;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn a_statement_replaces_only_a_statement() {
+    let net = Net::funded(spec(2)).await;
+    let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let write = |out: &str| {
+        let whose = net.address(member(0));
+        let arguments = format!("statement {whose} --url {url} --token-file token --out {out}");
+        let output = Command::new(BINARY).current_dir(&at).args(arguments.split(' ')).output();
+        output.unwrap().status.success()
+    };
+    for out in ["s.csv", "s.xlsx", "s.json --json", "s.json"] {
+        assert!(write(out) && write(out), "{out}");
+    }
+    std::fs::write(at.join("wages.csv"), "id,to,amount\n").unwrap();
+    std::fs::copy(at.join("funds.key"), at.join("budget.xlsx")).unwrap();
+    symlink("funds.key", at.join("link")).unwrap();
+    for out in ["funds.key", "manifest.json", "token", "wages.csv", "budget.xlsx", "link"] {
+        let before = std::fs::read(at.join(out)).unwrap();
+        assert!(!write(out), "{out}");
+        assert_eq!(std::fs::read(at.join(out)).unwrap(), before, "{out}");
+    }
+    assert!(Command::new("mkfifo").arg(at.join("pipe")).status().unwrap().success());
+    assert!(!write("pipe"));
+    assert!(at.join("pipe").metadata().unwrap().file_type().is_fifo());
+}
