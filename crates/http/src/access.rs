@@ -24,7 +24,10 @@ use crate::{Connection, Scope, Share, Token, TokenConfig, TokenId, bearer};
 type Grants = HashMap<TokenId, Arc<Grant>>;
 
 #[derive(Clone)]
-pub struct Access(watch::Sender<Grants>);
+pub struct Access(watch::Sender<Grants>, Option<Issued>);
+
+/// Finds a token that the server has issued itself, and that is in no file.
+type Issued = Arc<dyn Fn(TokenId) -> Option<Arc<Grant>> + Send + Sync>;
 
 /// What one token allows. A handler gets it as `Extension<Arc<Grant>>`.
 pub struct Grant {
@@ -45,7 +48,19 @@ struct Gate {
 
 impl Access {
     pub fn load(tokens: &[TokenConfig]) -> anyhow::Result<Self> {
-        Ok(Self(watch::Sender::new(load_grants(tokens)?)))
+        Ok(Self(watch::Sender::new(load_grants(tokens)?), None))
+    }
+
+    /// Also admits the tokens that `find` knows.
+    pub fn with_issued(
+        &self,
+        find: impl Fn(TokenId) -> Option<Arc<Grant>> + Send + Sync + 'static,
+    ) -> Self {
+        Self(self.0.clone(), Some(Arc::new(find)))
+    }
+
+    fn issued(&self, token: TokenId) -> Option<Arc<Grant>> {
+        self.1.as_ref()?(token)
     }
 
     pub(crate) fn replace(&self, tokens: &[TokenConfig]) -> anyhow::Result<()> {
@@ -100,16 +115,8 @@ fn load_grants(tokens: &[TokenConfig]) -> anyhow::Result<Grants> {
             "api.tokens: {file} has `accounts`, so its scope must be read or pay"
         );
         check_id_prefix(config, tokens)?;
-        let grant = Grant {
-            token,
-            config: config.clone(),
-            accounts: config.accounts.as_ref().map(|all| all.iter().map(|it| it.plain()).collect()),
-            requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
-            transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
-            idle_frames: Allowance::per_second(config.requests_per_s),
-        };
         ensure!(
-            grants.insert(token, Arc::new(grant)).is_none(),
+            grants.insert(token, Arc::new(Grant::new(token, config.clone()))).is_none(),
             "api.tokens: {file} repeats another token; give each its own"
         );
     }
@@ -135,6 +142,17 @@ fn check_id_prefix(config: &TokenConfig, tokens: &[TokenConfig]) -> anyhow::Resu
 }
 
 impl Grant {
+    pub fn new(token: TokenId, config: TokenConfig) -> Self {
+        Self {
+            token,
+            accounts: config.accounts.as_ref().map(|all| all.iter().map(|it| it.plain()).collect()),
+            requests: RateLimiter::direct(Quota::per_second(config.requests_per_s)),
+            transfers: RateLimiter::direct(Quota::per_second(config.transfers_per_s)),
+            idle_frames: Allowance::per_second(config.requests_per_s),
+            config,
+        }
+    }
+
     pub fn token(&self) -> TokenId {
         self.token
     }
@@ -189,7 +207,7 @@ async fn admit(
         unauthorized("send a token from this server's api.tokens, as `Authorization: Bearer TOKEN`")
     })?;
     let grant = access.0.borrow().get(&TokenId::of(offered)).cloned();
-    let grant = grant.ok_or_else(|| {
+    let grant = grant.or_else(|| access.issued(TokenId::of(offered))).ok_or_else(|| {
         unauthorized("this server does not know that token: use one from its api.tokens")
     })?;
     let connection = Connection::of(request.extensions()).clone();
@@ -206,7 +224,7 @@ async fn admit(
     let is_read = request.method().is_safe();
     let response = next.run(request).await;
     // A long poll must not show what happened after its token was taken away.
-    if is_read && !is_current(&grant, &access.0.borrow()) {
+    if is_read && !is_current(&grant, &access.0.borrow()) && access.issued(grant.token).is_none() {
         return Err(Problem::new(ErrorCode::Busy, "a reload has changed this token: ask again"));
     }
     charge_until_read(response, &connection).await

@@ -22,14 +22,27 @@ impl TokenId {
     pub(crate) fn of(offered: &str) -> Self {
         Self(blake3::hash(offered.as_bytes()))
     }
+
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes.into())
+    }
+
+    pub fn to_bytes(self) -> [u8; 32] {
+        self.0.into()
+    }
 }
 
 impl Token {
+    pub fn generate() -> Self {
+        let secret = hex::encode(rand::random::<[u8; 24]>());
+        Self { hash: blake3::hash(secret.as_bytes()), secret }
+    }
+
     /// Writes a new random token to a private file, which must not exist.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
-        let secret = hex::encode(rand::random::<[u8; 24]>());
-        write_new(path, format!("{secret}\n"), Readers::OwnerOnly)?;
-        secret.parse()
+        let token = Self::generate();
+        write_new(path, format!("{}\n", token.secret), Readers::OwnerOnly)?;
+        Ok(token)
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
