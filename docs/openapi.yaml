@@ -537,6 +537,8 @@ components:
          not_for_main_ledger, too_many_withdrawals, unbalanced, input_spent, expired,
          head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
+         malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
+         not_at_from, too_many_records,
          history_gone]
     ErrorBody:
       type: object

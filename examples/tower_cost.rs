@@ -65,7 +65,7 @@ async fn pay_until(devnet: &Devnet, id: MemberId, end: Instant) -> Result<Vec<Du
 
 fn start_tower(binary: &Path, root: &Path, plan: &mut Plan, id: MemberId) -> Result<Process> {
     let (folder, fuel) = (root.join(format!("tower-{}", id.member)), SecretKey::generate());
-    let entry = |amount| Entry { amount, address: Address::owner_only(fuel.public()) };
+    let entry = |amount| Entry::new(amount, Address::owner_only(fuel.public()));
     plan.spec.extra_genesis.extend(fuel_plan(&plan.spec.terms).into_iter().map(entry));
     write_key(&folder.join("fuel.key"), &fuel)?;
     write_manifest(&folder.join("manifest.json"), &plan.manifests[0])?;

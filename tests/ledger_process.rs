@@ -26,7 +26,7 @@ async fn start(folder: &Path) -> (Child, LedgerClient) {
 async fn a_ledger_killed_while_it_makes_blocks_keeps_all_that_it_showed_or_took() {
     let folder = tempfile::tempdir().unwrap();
     let key = SecretKey::from_seed([1; 32]);
-    let coin = Entry { amount: 5, address: Address::owner_only(key.public()) };
+    let coin = Entry::new(5, Address::owner_only(key.public()));
     let (mut child, mut client) = start(folder.path()).await;
     for _ in 0..10 {
         let admin = client.admin(Token::read(&folder.path().join("admin.token")).unwrap());

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use headwater_format::{
+use headwater_format::{SealVersion, 
     Address, AppliedRound, Body, Chunk, Entry, EntryId, EventKind, HeadEvent, Output, Parcel, Seal,
     decode, encode,
 };
@@ -16,7 +16,7 @@ use headwater_store::{Party, check_rounds, decode_part, encode_part, movements};
 static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
     let (key, mut state) = (testkit::key("payer", 0), State::new(&HEAD.manifest, 0));
     let (address, id) = (Address::owner_only(key.public()), Default::default());
-    let kind = EventKind::Absorbed { number: 0, id, entries: vec![Entry { amount: 5, address }] };
+    let kind = EventKind::Absorbed { number: 0, id, entries: vec![Entry::new(5, address)] };
     let mut input = EntryId::of_deposit(id, 0);
     let run = |round| {
         let transfer = Body::new(vec![input], vec![Output::new(5, address)]).sign([&key]);
@@ -25,7 +25,7 @@ static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
         let (chunks, checked) = (Chunk::pack([&bytes[..]]), check_transfers([&bytes[..]]));
         let seal = Seal {
             round,
-            salt: (round > 2).then(Default::default),
+            version: if round > 2 { SealVersion::V2(Default::default()) } else { SealVersion::V1 },
             chunks: chunks.iter().map(Chunk::hash).collect(),
             clock_ms: 0,
             final_height: 1,

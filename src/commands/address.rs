@@ -29,7 +29,7 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     let Args { owner, account, .. } = args;
-    let address = Address { owner, account };
+    let address = Address::new(owner, account);
     ensure!(!address.has_small_order_key(), "anyone could sign for that key: use one from keygen");
     let named = head(&args, out)?.map(|head| address.named(head));
     let report =

@@ -193,7 +193,7 @@ async fn a_deposit_and_an_exit_outlast_another_ledger_at_their_url() -> Result<(
         Ok(())
     };
 
-    admin.faucet(&[Entry { amount: 10_000, address: net.address(member(0)) }]).await?;
+    admin.faucet(&[Entry::new(10_000, net.address(member(0)))]).await?;
     let deposit = format!(
         "deposit 1000 --id top-up --key {at}/funds.key --journal {at}/journal --url {} \
          --token-file {at}/token --ledger {}",

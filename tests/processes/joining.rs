@@ -67,7 +67,7 @@ async fn a_lone_node_and_a_group_open_a_head() {
     for (folder, configured) in join(net.root(), net.plan(), &net.plan().ledger_url()) {
         let amount = text(&configured["fuel"]).parse().unwrap();
         let address = text(&configured["fuel_address"]).parse().unwrap();
-        net.ledger_admin().unwrap().faucet(&[Entry { amount, address }]).await.unwrap();
+        net.ledger_admin().unwrap().faucet(&[Entry::new(amount, address)]).await.unwrap();
         for config in configured["files"].as_array().unwrap().iter().map(|it| folder.join(text(it)))
         {
             let node =

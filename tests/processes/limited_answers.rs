@@ -31,8 +31,8 @@ async fn a_limited_token_spends_at_no_other_address_of_its_key() {
     let net = Net::funded(spec(2)).await;
     let (key, other) = (SecretKey::from_seed([9; 32]), SecretKey::from_seed([8; 32]).public());
     let own = Address::owner_only(key.public());
-    let as_owner = Address { owner: key.public(), account: Some(other) };
-    let as_account = Address { owner: other, account: Some(key.public()) };
+    let as_owner = Address::new(key.public(), Some(other));
+    let as_account = Address::new(other, Some(key.public()));
     let (customer, firm) = (customer_of(&net, own).await, net.client(member(0)).unwrap());
     let spend = |entry, to| Body::new(vec![entry], vec![Output::new(50, to)]).sign([&key]);
     for unlisted in [as_owner, as_account] {

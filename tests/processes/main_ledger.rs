@@ -26,9 +26,7 @@ fn deposit(net: &Net, amount_and_more: &str, url: &str) -> String {
 
 async fn with_money() -> Result<Net> {
     let net = Net::funded(spec(2)).await;
-    net.ledger_admin()?
-        .faucet(&[Entry { amount: 10_000_000, address: net.address(member(0)) }])
-        .await?;
+    net.ledger_admin()?.faucet(&[Entry::new(10_000_000, net.address(member(0)))]).await?;
     Ok(net)
 }
 
@@ -215,12 +213,12 @@ async fn two_journals_that_both_find_an_id_unused_deposit_once() -> Result<()> {
     let (admin, address) = (net.ledger_admin()?, net.address(member(0)));
     let order = deposit(&net, "5000 --id march", &node);
 
-    admin.faucet(&[Entry { amount: 20_000, address }]).await?;
+    admin.faucet(&[Entry::new(20_000, address)]).await?;
     let late = result_of(&net, order.replace(&direct, &slow).replace("/journal", "/other"));
     let early = async {
         is_held.subscribe().wait_for(Option::is_some).await.unwrap();
         // So it spends another entry.
-        admin.faucet(&[Entry { amount: 6_000, address }]).await.unwrap();
+        admin.faucet(&[Entry::new(6_000, address)]).await.unwrap();
         let made = result_of(&net, order.clone()).await;
         is_held.send_replace(Some(false));
         made
@@ -236,7 +234,7 @@ async fn two_journals_that_deposit_a_whole_balance_under_one_id_both_succeed() -
     let net = Net::funded(spec(2)).await;
     let (admin, address) = (net.ledger_admin()?, net.address(member(0)));
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
-    admin.faucet(&[Entry { amount: 5001, address }]).await?;
+    admin.faucet(&[Entry::new(5001, address)]).await?;
     admin.mine(FINALITY_BLOCKS + 1).await?;
     let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
     let (slow, is_held) = gate_to(&direct).await?;
@@ -319,7 +317,7 @@ async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
 async fn a_run_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() -> Result<()> {
     let net = with_money().await?;
     let (old, new, admin) = (net.address(member(0)), net.address(member(1)), net.ledger_admin()?);
-    admin.faucet(&[Entry { amount: 10_000_000, address: new }]).await?;
+    admin.faucet(&[Entry::new(10_000_000, new)]).await?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
     admin.mine(FINALITY_BLOCKS + 1).await?;
     let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
@@ -364,7 +362,7 @@ async fn a_run_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() 
 async fn a_send_that_follows_the_old_keys_deposit_yields_to_one_by_the_new_key() -> Result<()> {
     let net = with_money().await?;
     let (old, new, admin) = (net.address(member(0)), net.address(member(1)), net.ledger_admin()?);
-    admin.faucet(&[Entry { amount: 10_000_000, address: new }]).await?;
+    admin.faucet(&[Entry::new(10_000_000, new)]).await?;
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
     admin.mine(FINALITY_BLOCKS + 1).await?;
     let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());

@@ -95,7 +95,7 @@ async fn a_url_that_moves_to_another_head_gets_no_sweep_and_no_deposit_there() {
     assert_fails(&folder, &format!("send sweep.json --to-used {moving}"), "head");
 
     let deposit = format!("deposit 5000 --id a --key funds.key --ledger {ledger}");
-    let entry = headwater_format::Entry { amount: 20_000, address: from };
+    let entry = headwater_format::Entry::new(20_000, from);
     net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap();
     assert_fails(&folder, &format!("{deposit} --timeout 1 {moving}"), "still under way");
     let (url, token) = (net.plan().member(NEXT).api_url(), net.folder(NEXT).join("token"));

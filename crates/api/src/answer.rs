@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 28] = [
+const CODES: [(&str, Answer); 35] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -102,6 +102,9 @@ const CODES: [(&str, Answer); 28] = [
     ("not_for_head", malformed(Flaw::NotForHead)),
     ("not_for_main_ledger", malformed(Flaw::NotForMainLedger)),
     ("too_many_withdrawals", malformed(Flaw::TooManyWithdrawals)),
+    ("malformed_rekey", malformed(Flaw::Rekey)),
+    ("malformed_link", malformed(Flaw::Link)),
+    ("withdrawal_to_sub_account", malformed(Flaw::WithdrawalToSubAccount)),
     ("unbalanced", Answer::Rejected(Rejection::Unbalanced)),
     ("expired", Answer::Rejected(Rejection::Expired)),
     ("head_settled", Answer::Rejected(Rejection::Settled)),
@@ -110,6 +113,7 @@ const CODES: [(&str, Answer); 28] = [
     ("catching_up", Answer::Refused(Refusal::CatchingUp)),
     ("closing", Answer::Refused(Refusal::Closing)),
     ("not_here_yet", Answer::Refused(Refusal::NotHereYet)),
+    ("upgrading", Answer::Refused(Refusal::Upgrading)),
     ("history_gone", Answer::Forgotten),
     ("bad_witness", not_applied(Invalid::BadWitness)),
     ("too_large", not_applied(Invalid::TooLarge)),
@@ -117,6 +121,9 @@ const CODES: [(&str, Answer); 28] = [
     ("not_yet_valid", not_applied(Invalid::NotYetValid)),
     ("unpaid_list_full", not_applied(Invalid::UnpaidListFull)),
     ("too_many_entries", not_applied(Invalid::TooManyEntries)),
+    ("other_book", not_applied(Invalid::OtherBook)),
+    ("not_at_from", not_applied(Invalid::NotAtFrom)),
+    ("too_many_records", not_applied(Invalid::TooManyRecords)),
 ];
 
 /// The stable code of a rejection or refusal.

@@ -29,10 +29,9 @@ impl KeyRing {
         };
         let secrets: Vec<SecretKey> = plan.keys.par_iter().enumerate().map(derive).collect();
         let address = |(custody, secret): (&Custody, &SecretKey)| match *custody {
-            Custody::Account { member } => Address {
-                owner: funds[usize::from(member)].public(),
-                account: Some(secret.public()),
-            },
+            Custody::Account { member } => {
+                Address::new(funds[usize::from(member)].public(), Some(secret.public()))
+            }
             _ => Address::owner_only(secret.public()),
         };
         let addresses = plan.keys.iter().zip(&secrets).map(address).collect();

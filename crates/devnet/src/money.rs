@@ -35,7 +35,7 @@ impl Devnet {
     pub async fn deposit(&self, deposits: &[(MemberId, u64)]) -> Result<()> {
         let (ledger, info) = (self.ledger_client(), self.ledger_client().info().await?);
         let (fee, deadline) = (info.config.min_fee, info.height + DEPOSIT_DEADLINE_BLOCKS);
-        let grant = |&(id, amount)| Entry { amount: fee + amount, address: self.address(id) };
+        let grant = |&(id, amount)| Entry::new(fee + amount, self.address(id));
         let grants: Vec<_> = deposits.iter().map(grant).collect();
         let inputs = self.ledger_admin()?.faucet(&grants).await?;
         let mut expected = std::collections::BTreeMap::new();
@@ -43,7 +43,7 @@ impl Devnet {
             let before = self.balance(id).await?;
             *expected.entry(id).or_insert(before) += amount;
             let (head, address) = (self.plan().manifests[id.head].head_id(), self.address(id));
-            let entries = vec![Entry { amount, address }];
+            let entries = vec![Entry::new(amount, address)];
             let deposit = Deposit { head, entries, refund: address, deadline };
             let operation = Some(Box::new(Operation::Deposit(deposit)));
             let body = Body { fee, operation, ..Body::new(vec![input], Vec::new()) };

@@ -179,7 +179,7 @@ impl Plan {
             let funds = &self.spec.member_funds[..];
             for (key, amounts) in [(&member.fuel_key, &fuel[..]), (&member.funds_key, funds)] {
                 let address = Address::owner_only(key.public());
-                entries.extend(amounts.iter().map(|&amount| Entry { amount, address }));
+                entries.extend(amounts.iter().map(|&amount| Entry::new(amount, address)));
             }
         }
         entries

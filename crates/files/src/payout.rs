@@ -28,7 +28,7 @@ impl Payout {
     pub fn write(&self, path: &Path) -> Result<()> {
         self.check()?;
         let (mut text, snapshot) = (format!("{HEADING}\n"), self.snapshot);
-        for Entry { amount, address } in &self.accounts {
+        for Entry { amount, address, .. } in &self.accounts {
             writeln!(text, "account,{snapshot},{address},{amount},")?;
         }
         let entry = self.ledger_entry.map(|entry| entry.to_string()).unwrap_or_default();
@@ -50,7 +50,7 @@ impl Payout {
         for line in text.strip_prefix(HEADING)?.lines().skip(1) {
             let [kind, snapshot, address, amount, entry] =
                 line.split(',').collect::<Vec<_>>().try_into().ok()?;
-            let row = Entry { amount: amount.parse().ok()?, address: address.parse().ok()? };
+            let row = Entry::new(amount.parse().ok()?, address.parse().ok()?);
             if kind == "total" {
                 let (snapshot, ledger_entry) = (snapshot.parse().ok()?, entry.parse().ok());
                 return Some(Self { snapshot, accounts, total: row, ledger_entry });

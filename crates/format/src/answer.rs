@@ -49,6 +49,8 @@ pub enum Refusal {
     Invalid(Invalid),
     #[error("the history that would tell its outcome is not here yet; ask again, or ask another")]
     NotHereYet,
+    #[error("the head takes links, Rekeys and sub-accounts once every member has upgraded")]
+    Upgrading,
 }
 
 impl Invalid {

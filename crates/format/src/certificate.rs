@@ -101,14 +101,15 @@ fn digest(head: HeadId, number: u64, header: Option<Hash>) -> Hash {
 
 impl BorshSerialize for Hold {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_start(self.number, self.header.as_ref(), writer)?;
+        write_start(self.number, self.header.map(|header| (2, header)), writer)?;
         BorshSerialize::serialize(&self.signature, writer)
     }
 }
 
 impl BorshDeserialize for Hold {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (number, header) = read_start(reader)?;
+        let (number, added) = read_start(2, reader)?;
+        let header = added.map(|(_, header)| header);
         Ok(Self { number, header, signature: Signature::deserialize_reader(reader)? })
     }
 }

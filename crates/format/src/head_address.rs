@@ -4,11 +4,11 @@ use std::{fmt, str::FromStr};
 
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
-use crate::address::{KEY_KIND, from_bech32m, write_bech32m};
+use crate::address::{from_bech32m, write_bech32m};
 use crate::{Address, BadAddress, HeadId, encode};
 
-/// Only in text. In a transfer, an address is always of [`KEY_KIND`].
-const NAMED_KIND: u8 = 1;
+/// The bit of an address's kind that says that it names a head. Only text has it.
+const NAMED: u8 = 1;
 
 /// The start of a head's id: the first 16 digits of its fingerprint.
 type HeadTag = [u8; 8];
@@ -66,7 +66,7 @@ impl fmt::Display for HeadAddress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut bytes = encode(&self.address);
         if let Some(head) = self.head {
-            bytes[0] = NAMED_KIND;
+            bytes[0] |= NAMED;
             bytes.extend(head);
         }
         write_bech32m(f, &bytes)
@@ -79,7 +79,9 @@ impl FromStr for HeadAddress {
     fn from_str(text: &str) -> Result<Self, BadAddress> {
         let bytes = from_bech32m(text)?;
         let (plain, head) = match bytes.split_last_chunk() {
-            Some(([NAMED_KIND, keys @ ..], head)) => ([&[KEY_KIND], keys].concat(), Some(*head)),
+            Some(([kind, rest @ ..], head)) if kind & NAMED != 0 => {
+                ([&[kind & !NAMED], rest].concat(), Some(*head))
+            }
             _ => (bytes, None),
         };
         match crate::decode::<Address>(&plain) {

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
-    DepositId, Entry, Hash, HeadId, HeaderVersion, Manifest, PublicKey, RoundInputs, hash_bytes,
-    hash_of, merkle,
+    AssetTotals, DepositId, Entry, Hash, HeadId, HeaderVersion, Manifest, PublicKey, RoundInputs,
+    hash_bytes, hash_of, merkle,
 };
 
 #[serde_as]
@@ -157,11 +157,35 @@ impl Header {
         self.version == HeaderVersion::V1
     }
 
+    pub fn version_number(&self) -> u8 {
+        match self.version {
+            HeaderVersion::V1 => 1,
+            HeaderVersion::V2 { .. } => 2,
+            HeaderVersion::V3 { .. } => 3,
+        }
+    }
+
+    /// The root over the accounts' records. None before version 3, which has no records.
+    pub fn accounts_root(&self) -> Option<Hash> {
+        match self.version {
+            HeaderVersion::V3 { accounts, .. } => Some(accounts),
+            _ => None,
+        }
+    }
+
+    /// The sums in each asset other than the coin, whose own are the header's other fields.
+    pub fn assets(&self) -> &[AssetTotals] {
+        match &self.version {
+            HeaderVersion::V3 { assets, .. } => assets,
+            _ => &[],
+        }
+    }
+
     /// The hash of the manifest whose members sign it. A head's id is that of its first manifest.
     pub fn manifest_hash(&self) -> Hash {
         match self.version {
             HeaderVersion::V1 => Hash(self.head.0),
-            HeaderVersion::V2 { manifest, .. } => manifest,
+            HeaderVersion::V2 { manifest, .. } | HeaderVersion::V3 { manifest, .. } => manifest,
         }
     }
 
@@ -169,7 +193,7 @@ impl Header {
     pub fn record(&self) -> Option<Hash> {
         match self.version {
             HeaderVersion::V1 => None,
-            HeaderVersion::V2 { record, .. } => Some(record),
+            HeaderVersion::V2 { record, .. } | HeaderVersion::V3 { record, .. } => Some(record),
         }
     }
 
@@ -177,30 +201,44 @@ impl Header {
     pub fn set_applied(&mut self, ids: Vec<Hash>, record: impl FnOnce() -> Hash) {
         self.transfer_count = ids.len() as u32;
         self.transfers_root = merkle::root(self.transfer_leaves(ids));
-        if let HeaderVersion::V2 { record: field, .. } = &mut self.version {
+        if let HeaderVersion::V2 { record: field, .. } | HeaderVersion::V3 { record: field, .. } =
+            &mut self.version
+        {
             *field = record();
         }
     }
 
     /// Turns this header into the start of the next: its version, number, links and time.
     ///
-    /// It has version 2 unless it `stays_v1`. After a version 2 header there is no way back.
-    pub fn begin_round(&mut self, inputs: &RoundInputs, stays_v1: bool) {
+    /// It rises to `version`, and never goes back to an earlier one.
+    pub fn begin_round(&mut self, inputs: &RoundInputs, version: u8) {
         self.previous = self.hash();
         (self.number, self.inputs) = (inputs.number, inputs.digest());
-        if self.is_v1() && !stays_v1 {
-            let (manifest, record) = (self.manifest_hash(), Hash::default());
-            self.version = HeaderVersion::V2 { manifest, record, time_fall: None };
+        if version > self.version_number() {
+            let (manifest, time_fall) = (self.manifest_hash(), self.time_fall());
+            let (record, accounts, assets) = Default::default();
+            self.version = match version {
+                2 => HeaderVersion::V2 { manifest, record, time_fall },
+                _ => HeaderVersion::V3 { manifest, record, time_fall, accounts, assets },
+            };
         }
         self.take_time(&inputs.parcels);
     }
 
-    /// The value of all entries in the head.
+    /// The value of all entries of the coin in the head.
     pub fn held(&self) -> u128 {
         self.member_totals.iter().chain([&self.other_owners.total]).map(|&t| u128::from(t)).sum()
     }
 
+    /// In each asset by itself.
     pub fn conserves_value(&self) -> bool {
+        let adds_up = |it: &AssetTotals| {
+            !it.asset.is_coin()
+                && it.member_totals.len() == self.member_totals.len()
+                && it.conserves_value()
+        };
         self.held().checked_add(self.withdrawals.total) == Some(self.deposits.total)
+            && self.assets().is_sorted_by(|a, b| a.asset < b.asset)
+            && self.assets().iter().all(adds_up)
     }
 }

@@ -1,4 +1,4 @@
-//! Hashing a version 2 header in parts, so that a proof shows one part and hides the others.
+//! Hashing a header in parts, so that a proof shows one part and hides the others.
 //!
 //! Every hidden value is hashed with a salt that comes from the header's `inputs`. That digest
 //! covers each member's secret salt for the round and is itself hidden, so guesses cannot be tested.
@@ -6,9 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, HeadId, Header, HeaderVersion, hash_bytes, hash_of, merkle};
+use crate::account_proof::salted_accounts;
+use crate::{Hash, HeadId, Header, hash_bytes, hash_of, merkle};
 
-/// What a version 2 header says, with all amounts hidden behind hashes.
+/// What a header after version 1 says, with all amounts hidden behind hashes.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -21,16 +22,25 @@ pub struct HeaderSummary {
     pub totals_root: Hash,
     /// The hash of all other fields.
     pub hidden: Hash,
+    /// The salted root over the accounts' records. None in version 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub accounts: Option<Hash>,
 }
 
 impl HeaderSummary {
     /// All that [`chained_hash`] needs of a header to pass over it.
     pub fn digest(&self) -> Hash {
-        hash_of("summary", self)
+        let Self { manifest, time_ms, transfer_count, transfers_root, totals_root, hidden, .. } =
+            self;
+        let common = (manifest, time_ms, transfer_count, transfers_root, totals_root, hidden);
+        match self.accounts {
+            None => hash_of("summary", &common),
+            Some(accounts) => hash_of("summary", &(common, accounts)),
+        }
     }
 }
 
-/// The hash of a version 2 header, from the [`HeaderSummary::digest`] of its summary.
+/// The hash of a header after version 1, from the [`HeaderSummary::digest`] of its summary.
 pub fn chained_hash(head: HeadId, number: u64, previous: Hash, summary: Hash) -> Hash {
     hash_bytes("header", &[&[2], &head.0, &number.to_le_bytes(), &previous.0, &summary.0])
 }
@@ -56,18 +66,28 @@ impl Header {
 
     /// None for version 1, which can only be shown whole.
     pub fn summary(&self) -> Option<HeaderSummary> {
-        let HeaderVersion::V2 { manifest, record, time_fall } = self.version else { return None };
+        let (record, time_fall, accounts) =
+            (self.record()?, self.time_fall(), self.accounts_root());
         let Self { inputs, ledger_height, other_owners, deposits, withdrawals, .. } = self;
         let funds = (other_owners, deposits, withdrawals);
         let hidden = (inputs, record, time_fall, ledger_height, funds, self.checkpoint, self.last);
         Some(HeaderSummary {
-            manifest,
+            manifest: self.manifest_hash(),
             time_ms: self.time_ms,
             transfer_count: self.transfer_count,
             transfers_root: self.transfers_root,
             totals_root: merkle::root(self.total_leaves()),
-            hidden: hash_of("hidden", &hidden),
+            hidden: match accounts {
+                None => hash_of("hidden", &hidden),
+                Some(_) => hash_of("hidden", &(hidden, self.assets())),
+            },
+            accounts: accounts.map(|root| salted_accounts(self.accounts_salt(), root)),
         })
+    }
+
+    /// Keeps a receipt from showing whether, or how, any record has changed.
+    pub fn accounts_salt(&self) -> Hash {
+        hash_bytes("accounts salt", &[&self.inputs.0])
     }
 
     /// The leaves of `transfers_root`, from the ids of the transfers that this snapshot applied.

@@ -9,7 +9,7 @@ use crate::{
     Manifest, Signature, TotalProof, all_valid, chained_hash, merkle,
 };
 
-/// A version 2 header with no amounts in it.
+/// A header after version 1, with no amounts in it.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -24,7 +24,7 @@ pub struct PublicHeader {
 /// As much of a header as a proof shows.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(untagged, expecting = "a header, a public header or a summary's digest")]
-pub enum Link {
+pub enum HeaderLink {
     Whole(Box<Header>),
     Public(Box<PublicHeader>),
     /// Its [`HeaderSummary::digest`]. The link before gives the rest.
@@ -39,7 +39,7 @@ pub(crate) struct Place {
     pub hash: Hash,
 }
 
-impl Link {
+impl HeaderLink {
     pub(crate) fn public(header: &Header) -> Self {
         let Header { head, number, previous, .. } = *header;
         match header.summary() {
@@ -58,6 +58,14 @@ impl Link {
         match self {
             Self::Whole(header) => Some(header.time_ms),
             Self::Public(header) => Some(header.summary.time_ms),
+            Self::Digest(_) => None,
+        }
+    }
+
+    pub fn version_number(&self) -> Option<u8> {
+        match self {
+            Self::Whole(header) => Some(header.version_number()),
+            Self::Public(header) => Some(2 + u8::from(header.summary.accounts.is_some())),
             Self::Digest(_) => None,
         }
     }
@@ -95,29 +103,29 @@ impl Link {
 /// A certificate without its amounts and withdrawals.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedLink {
-    pub header: Link,
+    pub header: HeaderLink,
     pub signatures: Vec<Signature>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct HeaderProof {
     /// From the proven header up to just before the certified one. Empty if they are the same.
-    pub links: Vec<Link>,
+    pub links: Vec<HeaderLink>,
     pub certificate: SignedLink,
 }
 
 impl HeaderProof {
     /// `headers` run from the one to prove up to just before the certificate's.
     pub fn new(headers: &[Header], certificate: &Certificate) -> Self {
-        let first = headers.iter().take(1).map(Link::public);
-        let links = first.chain(headers.iter().skip(1).map(Link::digest)).collect();
+        let first = headers.iter().take(1).map(HeaderLink::public);
+        let links = first.chain(headers.iter().skip(1).map(HeaderLink::digest)).collect();
         let (header, signatures) =
-            (Link::public(&certificate.header), certificate.signatures.clone());
+            (HeaderLink::public(&certificate.header), certificate.signatures.clone());
         Self { links, certificate: SignedLink { header, signatures } }
     }
 
     /// The header that it proves.
-    pub fn header(&self) -> &Link {
+    pub fn header(&self) -> &HeaderLink {
         self.links.first().unwrap_or(&self.certificate.header)
     }
 
@@ -135,8 +143,8 @@ impl HeaderProof {
         opening: Option<&TotalProof>,
     ) -> bool {
         match (self.header(), opening) {
-            (Link::Whole(header), _) => header.member_totals.get(member) == Some(&total),
-            (Link::Public(header), Some(TotalProof { salt, proof })) => {
+            (HeaderLink::Whole(header), _) => header.member_totals.get(member) == Some(&total),
+            (HeaderLink::Public(header), Some(TotalProof { salt, proof })) => {
                 let (leaf, members) = (total_leaf(*salt, total), manifest.members.len() as u64);
                 merkle::root_from_proof(leaf, member as u64, members, proof)
                     == Some(header.summary.totals_root)

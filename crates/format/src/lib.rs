@@ -2,9 +2,12 @@
 //!
 //! The binary encoding is Borsh; `docs/format.md` is the schema. In JSON, amounts are strings.
 
+mod account;
+mod account_proof;
 mod address;
 mod answer;
 mod applied;
+mod asset;
 mod bytes32;
 mod certificate;
 mod chain;
@@ -28,9 +31,12 @@ mod validate;
 mod version;
 mod view;
 
+pub use account::*;
+pub use account_proof::*;
 pub use address::*;
 pub use answer::*;
 pub use applied::*;
+pub use asset::*;
 pub use bytes32::*;
 pub use certificate::*;
 pub use chain::*;

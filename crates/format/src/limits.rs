@@ -15,6 +15,7 @@ pub const MAX_TRANSFER_BYTES: usize = 16 * 1024;
 pub const MAX_INPUTS: usize = 128;
 pub const MAX_OUTPUTS: usize = 300;
 pub const MAX_REFERENCE_BYTES: usize = 36;
+pub const MAX_NOTE_BYTES: usize = 1024;
 pub const MAX_DEPOSIT_ENTRIES: usize = 64;
 
 // These three keep every ledger operation within one transaction.

@@ -1,12 +1,12 @@
-//! What a main-ledger transfer can do to a head.
+//! What a transfer can do besides moving money.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::PAGE_OWNERS;
 use crate::{
-    Address, Certificate, DepositId, Entry, Hash, HeadId, Header, Manifest, OtherOwners,
-    OwnerTotal, PublicKey, merkle,
+    Address, Certificate, DepositId, Entry, Hash, HeadId, Header, Link, Manifest, OtherOwners,
+    OwnerTotal, PublicKey, Rekey, merkle,
 };
 
 /// An operation with a certificate is for the head that its header names.
@@ -46,6 +46,9 @@ pub enum Operation {
         head: HeadId,
         page: Page,
     },
+    /// Only in a head, as is a link. All the others are only on the main ledger.
+    Rekey(Rekey),
+    Link(Link),
 }
 
 impl Operation {
@@ -69,6 +72,11 @@ impl Certificate {
         let (old, new) = (&on_ledger.withdrawals, &self.header.withdrawals);
         let listed_yet_paid = usize::try_from(old.count.checked_sub(new.first_unpaid)?).ok()?;
         let due = self.unpaid.get(listed_yet_paid..)?;
+        // The main ledger has no sub-accounts, and has issued no other asset.
+        let is_payable = |entry: &Entry| entry.asset.is_coin() && !entry.address.is_sub_account();
+        if !due.iter().all(is_payable) || !self.header.assets().is_empty() {
+            return None;
+        }
         let value: u128 = due.iter().map(|entry| u128::from(entry.amount)).sum();
         (old.total.checked_add(value) == Some(new.total)).then_some(due)
     }

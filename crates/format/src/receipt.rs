@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::header_proof::Place;
 use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
-    BadCertificate, Body, Certificate, Hash, Header, HeaderProof, Hold, Link, Manifest, TransferId,
-    all_valid, merkle,
+    BadCertificate, Body, Certificate, Hash, Header, HeaderLink, HeaderProof, Hold, Manifest,
+    TransferId, all_valid, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Receipt {
     pub snapshot: HeaderProof,
     /// The headers after the certified one, up to the highest hold or the settled one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub later: Vec<Link>,
+    pub later: Vec<HeaderLink>,
     /// One from each member, or none if a much later certificate or a settlement stands in.
     pub holds: Vec<Hold>,
 }
@@ -144,9 +144,9 @@ impl Receipt {
     fn is_in_its_snapshot(&self) -> bool {
         let (header, id) = (self.snapshot.header(), Hash(self.id.0));
         let (count, root) = match header {
-            Link::Whole(it) => (it.transfer_count, it.transfers_root),
-            Link::Public(it) => (it.summary.transfer_count, it.summary.transfers_root),
-            Link::Digest(_) => return false,
+            HeaderLink::Whole(it) => (it.transfer_count, it.transfers_root),
+            HeaderLink::Public(it) => (it.summary.transfer_count, it.summary.transfers_root),
+            HeaderLink::Digest(_) => return false,
         };
         let leaf = self.salt.map_or(id, |salt| merkle::parent(&salt, &id));
         self.salt.is_none() == header.is_v1()
@@ -155,7 +155,7 @@ impl Receipt {
     }
 }
 
-fn follow(start: Place, links: &[Link]) -> Option<Vec<Place>> {
+fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {
     let mut chain = vec![start];
     for link in links {
         chain.push(link.place(chain.last().copied())?);
@@ -172,7 +172,7 @@ fn link_holds(
     certified: &Header,
     holds: Vec<Hold>,
     snapshots: &impl Snapshots,
-) -> io::Result<Option<(Vec<Link>, Vec<Hold>)>> {
+) -> io::Result<Option<(Vec<HeaderLink>, Vec<Hold>)>> {
     let Header { head, number, .. } = *certified;
     if holds.is_empty() {
         return Ok(None);
@@ -187,9 +187,13 @@ fn link_holds(
 }
 
 /// Empty after a version 1 header, which is covered by number.
-fn links_after(certified: &Header, last: u64, snapshots: &impl Snapshots) -> io::Result<Vec<Link>> {
+fn links_after(
+    certified: &Header,
+    last: u64,
+    snapshots: &impl Snapshots,
+) -> io::Result<Vec<HeaderLink>> {
     let numbers = (certified.number + 1..=last).take_while(|_| !certified.is_v1());
-    Ok(headers(snapshots, numbers)?.iter().flatten().map(Link::digest).collect())
+    Ok(headers(snapshots, numbers)?.iter().flatten().map(HeaderLink::digest).collect())
 }
 
 fn first_certificate(

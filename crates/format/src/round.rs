@@ -8,8 +8,8 @@ use bytes::Bytes;
 use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
-    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt, Signature,
-    TransferId, Witness, encode, hash_of,
+    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt, SealVersion,
+    Signature, TransferId, Witness, encode, hash_of,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -110,8 +110,7 @@ pub struct Proposals {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Seal {
     pub round: u64,
-    /// Keeps outsiders from guessing what the round's header hides. None in version 1.
-    pub salt: Option<Salt>,
+    pub version: SealVersion,
     /// The hash of each chunk of the parcel.
     pub chunks: Vec<Hash>,
     pub clock_ms: u64,
@@ -128,7 +127,11 @@ impl Seal {
 
     /// The height that its round reaches at least, whatever the other seals say.
     pub fn least_height(&self) -> u64 {
-        let is_bounding = self.salt.is_some_and(|salt| salt.0.ends_with(&Salt::BOUNDING));
+        let is_bounding = match self.version {
+            SealVersion::V1 => false,
+            SealVersion::V2(salt) => salt.0.ends_with(&Salt::BOUNDING),
+            SealVersion::V3(_) => true,
+        };
         if is_bounding { self.final_height.saturating_sub(MAX_HEIGHT_LAG) } else { 0 }
     }
 }
@@ -150,16 +153,22 @@ impl Salt {
 
 impl BorshSerialize for Seal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_start(self.round, self.salt.as_ref(), writer)?;
+        let added = self.version.salt().map(|salt| (self.version.number(), salt));
+        write_start(self.round, added, writer)?;
         (&self.chunks, self.clock_ms, self.final_height, &self.proposals).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Seal {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (round, salt) = read_start(reader)?;
+        let (round, added) = read_start(3, reader)?;
+        let version = match added {
+            None => SealVersion::V1,
+            Some((2, salt)) => SealVersion::V2(salt),
+            Some((_, salt)) => SealVersion::V3(salt),
+        };
         let (chunks, clock_ms, final_height, proposals) = <_>::deserialize_reader(reader)?;
-        Ok(Self { round, salt, chunks, clock_ms, final_height, proposals })
+        Ok(Self { round, version, chunks, clock_ms, final_height, proposals })
     }
 }
 
@@ -216,6 +225,12 @@ pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Sea
     let heights = seals.map(|seal| (seal.final_height, seal.least_height()));
     let (lowest, least) = heights.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))).unwrap_or_default();
     lowest.max(least).max(previous)
+}
+
+/// The version of a new round with these seals, unless the header before has a higher one. Only a
+/// round that all had sealed before an upgrade can have been signed before it.
+pub fn sealed_version<'a>(seals: impl Iterator<Item = &'a Seal>) -> u8 {
+    seals.map(|seal| seal.version.number()).max().unwrap_or(1)
 }
 
 impl RoundInputs {

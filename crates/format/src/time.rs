@@ -23,7 +23,7 @@ impl Header {
     pub fn time_fall(&self) -> Option<TimeFall> {
         match self.version {
             HeaderVersion::V1 => None,
-            HeaderVersion::V2 { time_fall, .. } => time_fall,
+            HeaderVersion::V2 { time_fall, .. } | HeaderVersion::V3 { time_fall, .. } => time_fall,
         }
     }
 
@@ -36,7 +36,7 @@ impl Header {
     pub(crate) fn take_time(&mut self, parcels: &[Parcel]) {
         let (clock_ms, peak_ms) = (median_clock_ms(parcels), self.highest_time_ms());
         match &mut self.version {
-            HeaderVersion::V2 { time_fall, .. }
+            HeaderVersion::V2 { time_fall, .. } | HeaderVersion::V3 { time_fall, .. }
                 if self.time_ms.saturating_sub(clock_ms) > TIME_SLACK_MS =>
             {
                 *time_fall = Some(TimeFall { number: self.number, peak_ms });

@@ -1,11 +1,13 @@
 //! The one transaction type of the main ledger and the heads.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 
 use crate::{
-    Address, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadId, LedgerId, Operation,
+    Address, Asset, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadId, LedgerId, Operation,
     PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode, encoded_len,
     hash_bytes, hash_of,
 };
@@ -13,12 +15,14 @@ use crate::{
 const ID_DOMAIN: &str = "transfer";
 
 #[serde_as]
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Output {
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
     pub address: Address,
+    #[serde(default, skip_serializing_if = "Asset::is_coin")]
+    pub asset: Asset,
     /// The payer's note to the payee. Empty for none.
     #[serde_as(as = "Hex")]
     #[serde(default)]
@@ -29,12 +33,27 @@ pub struct Output {
 }
 
 impl Output {
+    /// Of the coin.
     pub fn new(amount: u64, address: Address) -> Self {
-        Self { amount, address, reference: Vec::new(), to_main_ledger: false }
+        Self { amount, address, asset: Asset::COIN, reference: Vec::new(), to_main_ledger: false }
     }
 
     pub fn entry(&self) -> Entry {
-        Entry { amount: self.amount, address: self.address }
+        Entry { amount: self.amount, address: self.address, asset: self.asset }
+    }
+}
+
+impl BorshSerialize for Output {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.entry(), &self.reference, self.to_main_ledger), writer)
+    }
+}
+
+impl BorshDeserialize for Output {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (Entry { amount, address, asset }, reference, to_main_ledger) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { amount, address, asset, reference, to_main_ledger })
     }
 }
 
@@ -58,7 +77,7 @@ pub struct Body {
     pub valid_from: Option<u64>,
     /// The last main-ledger height at which it is valid.
     pub valid_until: Option<u64>,
-    /// Only on the main ledger.
+    /// In a head, only a link or a `Rekey`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub operation: Option<Box<Operation>>,
 }
@@ -165,5 +184,15 @@ impl EntryId {
     /// Money that a ledger starts with.
     pub fn of_genesis(ledger: LedgerId, index: u64) -> Self {
         Self::derive(6, &ledger.0, index)
+    }
+
+    /// The entry of no value that an account's next `Rekey` spends.
+    pub fn of_key(head: HeadId, account: &Address, rekeys: u32) -> Self {
+        Self(hash_of("entry", &(7u8, head, account.account(), rekeys)).0)
+    }
+
+    /// The entry of no value that the link after `last` spends.
+    pub fn of_tip(head: HeadId, book: &Address, last: TransferId) -> Self {
+        Self(hash_of("entry", &(8u8, head, book.account(), last)).0)
     }
 }

@@ -3,10 +3,17 @@
 //! [`validate`] is all of them. A head calls its three steps apart, because the first two need no
 //! state and so run in batches, ahead of the round.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID};
-use crate::{Entry, EntryId, Transfer, VERSION, all_valid, encoded_len};
+use crate::limits::{
+    MAX_INPUTS, MAX_NOTE_BYTES, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID,
+};
+use crate::{
+    Account, Address, Asset, Body, Entry, EntryId, HeadId, Operation, Transfer, VERSION, all_valid,
+    encoded_len,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Venue {
@@ -19,7 +26,9 @@ pub enum Venue {
 pub enum Invalid {
     #[error("{0}")]
     Malformed(Flaw),
-    #[error("a signature is wrong, or an input has no signature by its owner or account key")]
+    #[error(
+        "a signature is wrong, or an input has no signature by its owner or present account key"
+    )]
     BadWitness,
     #[error("the transfer with its witnesses is over {MAX_TRANSFER_BYTES} bytes")]
     TooLarge,
@@ -35,6 +44,12 @@ pub enum Invalid {
     UnpaidListFull,
     #[error("this member has used its room for entries: spend as many as the transfer makes")]
     TooManyEntries,
+    #[error("the link names an account that is bound to another book; a Rekey can change that")]
+    OtherBook,
+    #[error("the link spends an entry that is not at its `from` address")]
+    NotAtFrom,
+    #[error("this member has used its room for account records: send it to another member")]
+    TooManyRecords,
 }
 
 /// A fault in the body itself: no transfer with this id can ever be valid.
@@ -60,12 +75,18 @@ pub enum Flaw {
     LongReference,
     #[error("the validity interval ends before it begins")]
     EmptyInterval,
-    #[error("a transfer in a head has no fee and no operation")]
+    #[error("a transfer in a head has no fee, and no operation but a link or a Rekey")]
     NotForHead,
-    #[error("a withdrawal can only be made in a head")]
+    #[error("withdrawals, links, Rekeys and sub-accounts exist only in heads")]
     NotForMainLedger,
     #[error("a transfer has at most {MAX_UNPAID} withdrawals")]
     TooManyWithdrawals,
+    #[error("a Rekey has one input and no output, and names no sub-account")]
+    Rekey,
+    #[error("a link's book is no sub-account, and its note has at most {MAX_NOTE_BYTES} bytes")]
+    Link,
+    #[error("a withdrawal cannot pay a sub-account, as the main ledger has none")]
+    WithdrawalToSubAccount,
 }
 
 impl From<Flaw> for Invalid {
@@ -100,17 +121,12 @@ pub fn check_shape(transfer: &Transfer, venue: Venue) -> Result<(), Invalid> {
         require(!output.address.has_small_order_key(), Flaw::SmallOrderKey)?;
         require(output.reference.len() <= MAX_REFERENCE_BYTES, Flaw::LongReference)?;
     }
-    require(value_needed(transfer) <= u64::MAX.into(), Flaw::Overflow)?;
+    require(assets(body).all(|it| value_needed(body, it) <= u64::MAX.into()), Flaw::Overflow)?;
     let interval = body.valid_from.unwrap_or(0)..=body.valid_until.unwrap_or(u64::MAX);
     require(!interval.is_empty(), Flaw::EmptyInterval)?;
-    let withdrawals = body.outputs.iter().filter(|output| output.to_main_ledger).count();
     match venue {
-        Venue::MainLedger => require(withdrawals == 0, Flaw::NotForMainLedger)?,
-        Venue::Head => {
-            require(body.fee == 0 && body.operation.is_none(), Flaw::NotForHead)?;
-            require(!body.outputs.is_empty(), Flaw::OutputCount)?;
-            require(withdrawals <= MAX_UNPAID, Flaw::TooManyWithdrawals)?;
-        }
+        Venue::MainLedger => require(is_for_main_ledger(body), Flaw::NotForMainLedger)?,
+        Venue::Head => check_shape_in_head(body)?,
     }
     // Witnesses are not part of the id, so a fault in them must never count as a flaw. The one
     // beyond the inputs' is for the member who closes a head.
@@ -118,33 +134,119 @@ pub fn check_shape(transfer: &Transfer, venue: Venue) -> Result<(), Invalid> {
     require(encoded_len(transfer) <= MAX_TRANSFER_BYTES, Invalid::TooLarge)
 }
 
-/// The rules that need the unspent entries. Shape and signatures must have passed.
-///
-/// Any error but `InputMissing` shows that every input is unspent, and so that the transfer was
-/// never applied. Final answers to clients rest on that order.
+fn is_for_main_ledger(body: &Body) -> bool {
+    let is_refundable = match body.operation.as_deref() {
+        Some(Operation::Deposit(deposit)) => !deposit.refund.is_sub_account(),
+        _ => true,
+    };
+    is_refundable
+        && body.chained_account().is_none()
+        && body.outputs.iter().all(|it| !it.to_main_ledger && !it.address.is_sub_account())
+}
+
+fn check_shape_in_head(body: &Body) -> Result<(), Invalid> {
+    require(body.fee == 0, Flaw::NotForHead)?;
+    match body.operation.as_deref() {
+        None => require(!body.outputs.is_empty(), Flaw::OutputCount)?,
+        Some(Operation::Rekey(rekey)) => {
+            let named = || rekey.book.iter().chain([&rekey.account]);
+            let is_bare = body.inputs.len() == 1 && body.outputs.is_empty();
+            require(is_bare && !named().any(Address::is_sub_account), Flaw::Rekey)?;
+            let is_weak = rekey.key.is_some_and(|key| key.has_small_order());
+            require(!is_weak && !named().any(Address::has_small_order_key), Flaw::SmallOrderKey)?;
+        }
+        Some(Operation::Link(link)) => {
+            require(!link.book.is_sub_account() && link.note.len() <= MAX_NOTE_BYTES, Flaw::Link)?;
+            let is_weak = link.book.has_small_order_key() || link.from.has_small_order_key();
+            require(!is_weak, Flaw::SmallOrderKey)?;
+        }
+        Some(_) => return Err(Flaw::NotForHead.into()),
+    }
+    let mut withdrawals = body.outputs.iter().filter(|output| output.to_main_ledger);
+    require(withdrawals.clone().count() <= MAX_UNPAID, Flaw::TooManyWithdrawals)?;
+    require(!withdrawals.any(|it| it.address.is_sub_account()), Flaw::WithdrawalToSubAccount)
+}
+
+/// [`check_spend_in_head`] where accounts have no records, as on the main ledger.
 pub fn check_spend(
     transfer: &Transfer,
     height: u64,
-    mut find: impl FnMut(&EntryId) -> Option<Entry>,
+    find: impl FnMut(&EntryId) -> Option<Entry>,
 ) -> Result<(), Invalid> {
-    let body = &transfer.body;
-    let (mut value, mut witnessed) = (0u128, true);
-    for input in &body.inputs {
-        let entry = find(input).ok_or(Invalid::InputMissing)?;
-        value += u128::from(entry.amount);
-        witnessed &= transfer.witnesses.iter().any(|by| entry.address.is_spendable_by(&by.key));
+    check_spend_in_head(transfer, HeadId::default(), height, find, Account::initial)
+}
+
+/// The rules that need the unspent entries, and each account's `record`. Shape and signatures must
+/// have passed. `find` is asked for the money inputs, in order.
+///
+/// Any error but `InputMissing` shows that every input is unspent, and so that the transfer was
+/// never applied. Final answers to clients rest on that order, and none rests on a key or a binding.
+pub fn check_spend_in_head(
+    transfer: &Transfer,
+    head: HeadId,
+    height: u64,
+    mut find: impl FnMut(&EntryId) -> Option<Entry>,
+    record: impl Fn(&Address) -> Account,
+) -> Result<(), Invalid> {
+    let (body, link) = (&transfer.body, transfer.body.link());
+    let is_witnessed = |address: &Address| {
+        transfer.is_witnessed_by(&address.owner)
+            || record(&address.account()).key.is_some_and(|key| transfer.is_witnessed_by(&key))
+    };
+    let mut witnessed = true;
+    if let Some(link) = link {
+        require(body.follows(head, record(&link.book).last), Invalid::InputMissing)?;
+        witnessed = is_witnessed(&link.book) && is_witnessed(&link.from);
+    } else if let Some(rekey) = body.rekey() {
+        // No key entry follows the highest count, so none is ever spent twice.
+        let rekeys = record(&rekey.account).rekeys;
+        let is_next = body.inputs == [EntryId::of_key(head, &rekey.account, rekeys)];
+        require(is_next && rekeys < u32::MAX, Invalid::InputMissing)?;
+        witnessed = transfer.is_witnessed_by(&rekey.account.owner);
     }
-    require(value == value_needed(transfer), Invalid::Unbalanced)?;
+    let (mut coins, mut others, mut is_at_from) = (0u128, BTreeMap::<_, u128>::new(), true);
+    for input in body.money_inputs() {
+        let Entry { amount, address, asset } = find(input).ok_or(Invalid::InputMissing)?;
+        *if asset.is_coin() { &mut coins } else { others.entry(asset).or_default() } +=
+            u128::from(amount);
+        match link {
+            Some(link) => is_at_from &= address == link.from,
+            None => witnessed &= is_witnessed(&address),
+        }
+    }
+    let given =
+        |it: Asset| if it.is_coin() { coins } else { others.get(&it).copied().unwrap_or(0) };
+    let mut all = assets(body).chain(others.keys().copied());
+    require(all.all(|asset| given(asset) == value_needed(body, asset)), Invalid::Unbalanced)?;
     require(body.valid_until.is_none_or(|last| height <= last), Invalid::Expired)?;
+    require(is_at_from, Invalid::NotAtFrom)?;
     require(witnessed, Invalid::BadWitness)?;
+    if let Some(link) = link {
+        let is_free = |account| record(&account).book.is_none_or(|book| book == link.book);
+        require(body.accounts().all(is_free), Invalid::OtherBook)?;
+    }
     require(body.valid_from.is_none_or(|first| height >= first), Invalid::NotYetValid)
 }
 
-fn value_needed(transfer: &Transfer) -> u128 {
-    let body = &transfer.body;
-    let outputs: u128 = body.outputs.iter().map(|output| u128::from(output.amount)).sum();
-    let locked = body.operation.as_ref().map_or(0, |operation| operation.locked_value());
-    outputs + u128::from(body.fee) + locked
+/// What the inputs must cover besides the fee.
+fn made(body: &Body) -> impl Iterator<Item = (Asset, u64)> {
+    let locked = match body.operation.as_deref() {
+        Some(Operation::Deposit(deposit)) => &deposit.entries[..],
+        _ => &[],
+    };
+    let outputs = body.outputs.iter().map(|output| (output.asset, output.amount));
+    outputs.chain(locked.iter().map(|entry| (entry.asset, entry.amount)))
+}
+
+/// The coin, and then each other asset that the transfer makes entries of, once.
+fn assets(body: &Body) -> impl Iterator<Item = Asset> {
+    let others: BTreeSet<_> = made(body).map(|it| it.0).filter(|it| !it.is_coin()).collect();
+    [Asset::COIN].into_iter().chain(others)
+}
+
+fn value_needed(body: &Body, asset: Asset) -> u128 {
+    let amounts = made(body).chain([(Asset::COIN, body.fee)]).filter(|it| it.0 == asset);
+    amounts.map(|(_, amount)| u128::from(amount)).sum()
 }
 
 fn require(holds: bool, otherwise: impl Into<Invalid>) -> Result<(), Invalid> {

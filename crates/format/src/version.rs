@@ -1,16 +1,14 @@
-//! Telling the two versions of headers, seals and holds apart.
+//! Telling the versions of headers, seals and holds apart.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, TimeFall};
+use crate::{AssetTotals, Hash, Salt, TimeFall};
 
 /// A header's version, with the fields that only that version has.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[borsh(use_discriminant = true)]
 #[serde(try_from = "VersionFields", into = "VersionFields")]
 #[repr(u8)]
@@ -25,9 +23,19 @@ pub enum HeaderVersion {
         record: Hash,
         time_fall: Option<TimeFall>,
     } = 2,
+    /// Its rounds know accounts' records and assets.
+    V3 {
+        manifest: Hash,
+        record: Hash,
+        time_fall: Option<TimeFall>,
+        /// The root of the tree over all [`crate::Account`] records.
+        accounts: Hash,
+        /// For each asset other than the coin, rising.
+        assets: Vec<AssetTotals>,
+    } = 3,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct VersionFields {
     version: u8,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -36,14 +44,23 @@ struct VersionFields {
     record: Option<Hash>,
     #[serde(skip_serializing_if = "Option::is_none")]
     time_fall: Option<TimeFall>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    accounts: Option<Hash>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    assets: Vec<AssetTotals>,
 }
 
 impl From<HeaderVersion> for VersionFields {
     fn from(version: HeaderVersion) -> Self {
         match version {
-            HeaderVersion::V1 => Self { version: 1, manifest: None, record: None, time_fall: None },
+            HeaderVersion::V1 => Self { version: 1, ..Self::default() },
             HeaderVersion::V2 { manifest, record, time_fall } => {
-                Self { version: 2, manifest: Some(manifest), record: Some(record), time_fall }
+                let (manifest, record) = (Some(manifest), Some(record));
+                Self { version: 2, manifest, record, time_fall, ..Self::default() }
+            }
+            HeaderVersion::V3 { manifest, record, time_fall, accounts, assets } => {
+                let [manifest, record, accounts] = [manifest, record, accounts].map(Some);
+                Self { version: 3, manifest, record, time_fall, accounts, assets }
             }
         }
     }
@@ -53,42 +70,75 @@ impl TryFrom<VersionFields> for HeaderVersion {
     type Error = &'static str;
 
     fn try_from(fields: VersionFields) -> Result<Self, Self::Error> {
-        match (fields.version, fields.manifest, fields.record, fields.time_fall) {
-            (1, None, None, None) => Ok(Self::V1),
-            (2, Some(manifest), Some(record), time_fall) => {
+        let VersionFields { version, manifest, record, time_fall, accounts, assets } = fields;
+        match (version, manifest, record, accounts) {
+            (1, None, None, None) if time_fall.is_none() && assets.is_empty() => Ok(Self::V1),
+            (2, Some(manifest), Some(record), None) if assets.is_empty() => {
                 Ok(Self::V2 { manifest, record, time_fall })
             }
-            _ => Err("a header is of version 1, or of version 2 with `manifest` and `record`"),
+            (3, Some(manifest), Some(record), Some(accounts)) => {
+                Ok(Self::V3 { manifest, record, time_fall, accounts, assets })
+            }
+            _ => Err("a header has version 1, 2 or 3, and exactly the fields of that version"),
+        }
+    }
+}
+
+/// A seal's version. A salt keeps outsiders from guessing what the round's header hides.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum SealVersion {
+    V1,
+    V2(Salt),
+    V3(Salt),
+}
+
+impl SealVersion {
+    pub fn number(self) -> u8 {
+        match self {
+            Self::V1 => 1,
+            Self::V2(_) => 2,
+            Self::V3(_) => 3,
+        }
+    }
+
+    pub fn salt(self) -> Option<Salt> {
+        match self {
+            Self::V1 => None,
+            Self::V2(salt) | Self::V3(salt) => Some(salt),
         }
     }
 }
 
 /// Version 1 seals and holds start with a round number, and have no version byte. That number is
-/// never 0, so version 2 starts with a 0 in its place, and then a version byte.
-const V2_TAG: (u64, u8) = (0, 2);
+/// never 0, so later versions start with a 0 in its place, and then a version byte.
+const VERSION_FOLLOWS: u64 = 0;
 
-/// Writes the start of a seal or a hold. `added` is the field that only version 2 has.
+/// Writes the start of a seal or a hold. `added` is a version after 1, and the field that it adds.
 pub(crate) fn write_start<T: BorshSerialize>(
     number: u64,
-    added: Option<&T>,
+    added: Option<(u8, T)>,
     writer: &mut impl io::Write,
 ) -> io::Result<()> {
     match added {
         None => BorshSerialize::serialize(&number, writer),
-        Some(added) => BorshSerialize::serialize(&(V2_TAG, number, added), writer),
+        Some((version, added)) => {
+            BorshSerialize::serialize(&(VERSION_FOLLOWS, version, number, added), writer)
+        }
     }
 }
 
+/// Takes the versions up to `newest`.
 pub(crate) fn read_start<T: BorshDeserialize>(
+    newest: u8,
     reader: &mut impl io::Read,
-) -> io::Result<(u64, Option<T>)> {
+) -> io::Result<(u64, Option<(u8, T)>)> {
     let first = u64::deserialize_reader(reader)?;
-    if first != V2_TAG.0 {
+    if first != VERSION_FOLLOWS {
         return Ok((first, None));
     }
-    if u8::deserialize_reader(reader)? != V2_TAG.1 {
+    let (version, number, added) = BorshDeserialize::deserialize_reader(reader)?;
+    if !(2..=newest).contains(&version) {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "an unknown version"));
     }
-    let (number, added) = BorshDeserialize::deserialize_reader(reader)?;
-    Ok((number, Some(added)))
+    Ok((number, Some((version, added))))
 }

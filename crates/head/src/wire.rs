@@ -106,8 +106,14 @@ mod tests {
     fn parcel(hashes: usize, chunks: usize) -> Message {
         let (chunk, proposals) = (Chunk::pack([&[][..]]).remove(0), Default::default());
         let (chunks, hashes) = (vec![chunk.clone(); chunks], vec![chunk.hash(); hashes]);
-        let seal =
-            Seal { round: 1, salt: None, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+        let seal = Seal {
+            round: 1,
+            version: headwater_format::SealVersion::V1,
+            chunks: hashes,
+            clock_ms: 0,
+            final_height: 0,
+            proposals,
+        };
         let parcel = Parcel { seal, signature: Default::default(), chunks };
         Message::Parcel { member: 0, parcel, is_bulk: false, best: None }
     }

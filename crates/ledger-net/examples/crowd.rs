@@ -110,8 +110,7 @@ async fn main() -> anyhow::Result<()> {
         .collect();
     let seats = (0..SUBSCRIBERS).map(|index| (&heads[index % HEADS], index / HEADS));
     let address = |head: &Head, seat: usize| testkit::address(&head.keys.members[seat].head);
-    let fuel =
-        seats.clone().map(|(head, seat)| Entry { amount: FUEL, address: address(head, seat) });
+    let fuel = seats.clone().map(|(head, seat)| Entry::new(FUEL, address(head, seat)));
     admin.faucet(&fuel.collect::<Vec<_>>()).await?;
 
     let mut info = client.info().await?;

@@ -25,10 +25,7 @@ impl Running {
 
     async fn include(&self, operation: Operation) -> headwater_format::TransferId {
         let payer = testkit::key("payer", 0);
-        let grant = Entry {
-            amount: 1 + operation.locked_value() as u64,
-            address: testkit::address(&payer),
-        };
+        let grant = Entry::new(1 + operation.locked_value() as u64, testkit::address(&payer));
         let body = Body::new(self.admin.faucet(&[grant]).await.unwrap(), Vec::new());
         let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
         self.client.offer(&transfer).await.unwrap();
@@ -43,7 +40,7 @@ impl Running {
         let deposit = self.include(head.deposit(0, 1000, 100)).await;
         self.include(head.absorb(&[deposit])).await;
         head.credit(0, 1000);
-        head.withdraw(0, Entry { amount: 5, address });
+        head.withdraw(0, Entry::new(5, address));
         let (certificate, approved, absorb) = (head.certify(), Vec::new(), Vec::new());
         self.include(Operation::Sync { certificate, approved, absorb }).await;
         head

@@ -59,7 +59,7 @@ impl Running {
     async fn funded(&self, key: &SecretKey, fee: u64, operation: Option<Operation>) -> Transfer {
         let locked = operation.as_ref().map_or(0, Operation::locked_value) as u64;
         let address = testkit::address(key);
-        let inputs = self.admin.faucet(&[Entry { amount: fee + locked + 1, address }]).await;
+        let inputs = self.admin.faucet(&[Entry::new(fee + locked + 1, address)]).await;
         let body = Body::new(inputs.unwrap(), vec![Output::new(1, address)]);
         Body { fee, operation: operation.map(Box::new), ..body }.sign([key])
     }
@@ -128,7 +128,7 @@ async fn long_lists_come_in_pages() {
     let folder = TempDir::new().unwrap();
     let ledger = start(options(&folder)).await;
     let address = testkit::address(&payer());
-    let ids = ledger.admin.faucet(&vec![Entry { amount: 1, address }; 10_001]).await.unwrap();
+    let ids = ledger.admin.faucet(&vec![Entry::new(1, address); 10_001]).await.unwrap();
     assert_eq!(ledger.client.all_entries(&address).await.unwrap().len(), ids.len());
     let found = ledger.client.entries_by_id(&ids).await.unwrap();
     assert!(found.iter().map(|found| found.unwrap().id).eq(ids));
@@ -251,7 +251,7 @@ async fn it_serves_tls() {
 #[tokio::test]
 async fn a_restart_keeps_the_chain_the_queue_the_settings_and_the_congestion() {
     let folder = TempDir::new().unwrap();
-    let genesis = vec![Entry { amount: 5, address: testkit::address(&payer()) }];
+    let genesis = vec![Entry::new(5, testkit::address(&payer()))];
     let options = ServerOptions { genesis, ..options(&folder) };
     let ledger = start(options.clone()).await;
     let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());

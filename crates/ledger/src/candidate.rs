@@ -107,7 +107,7 @@ impl Candidate {
             | Operation::Close { head, .. }
             | Operation::Settle { head, .. }
             | Operation::Fanout { head, .. } => Some(*head),
-            Operation::Recover { .. } => None,
+            Operation::Recover { .. } | Operation::Rekey(_) | Operation::Link(_) => None,
         }
     }
 

@@ -126,6 +126,9 @@ impl<'a> Planner<'a> {
             Operation::Contest { certificate } => self.contest(Some(certificate))?,
             Operation::Settle { last, .. } => self.settle(last.as_ref())?,
             Operation::Fanout { page, .. } => self.fan_out(page)?,
+            Operation::Rekey(_) | Operation::Link(_) => {
+                unreachable!("a candidate's shape is checked")
+            }
         });
         Ok(())
     }
@@ -231,7 +234,7 @@ impl<'a> Planner<'a> {
         for (member, (card, &amount)) in
             manifest.members.iter().zip(&header.member_totals).enumerate()
         {
-            let entry = Entry { amount, address: Address::owner_only(card.keys.funds) };
+            let entry = Entry::new(amount, Address::owner_only(card.keys.funds));
             self.pay(&mut head, PayoutReason::Member { member }, entry)?;
         }
         for number in
@@ -255,7 +258,7 @@ impl<'a> Planner<'a> {
         require(self.candidate.proves_page(page, owners), Violation::ForgedPage)?;
         for (offset, owner) in page.owners.iter().enumerate() {
             let leaf = page.index * PAGE_OWNERS as u64 + offset as u64;
-            let entry = Entry { amount: owner.total, address: Address::owner_only(owner.owner) };
+            let entry = Entry::new(owner.total, Address::owner_only(owner.owner));
             self.pay(&mut head, PayoutReason::Owner { leaf }, entry)?;
         }
         self.plan.page = Some(page.index);
@@ -318,5 +321,5 @@ impl<'a> Planner<'a> {
 
 fn refund_of(record: &DepositRecord) -> Entry {
     let amount = record.terms.value().try_into().expect("a transfer's amounts fit in 64 bits");
-    Entry { amount, address: record.terms.refund }
+    Entry::new(amount, record.terms.refund)
 }

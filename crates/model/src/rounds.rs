@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
     Address, DepositId, Entry, EntryId, EventKind, Flaw, HeadEvent, Invalid, Manifest, PublicKey,
-    RoundInputs, RoundResults, Transfer, Venue, check_shape, decode,
+    RoundInputs, RoundResults, SealVersion, Transfer, Venue, check_shape, decode,
 };
 
 use crate::{Owner, Totals};
@@ -61,10 +61,12 @@ impl Model {
         let seals = inputs.parcels.iter().map(|parcel| &parcel.seal);
         let lowest = seals.clone().map(|seal| seal.final_height).min();
         self.height = lowest.unwrap_or(0).max(self.height);
-        for seal in seals.clone().filter(|it| it.salt.is_some_and(|it| it.0.ends_with(b"lag1"))) {
+        for seal in
+            seals.clone().filter(|it| it.version.salt().is_some_and(|it| it.0.ends_with(b"lag1")))
+        {
             self.height = self.height.max(seal.final_height.saturating_sub(MAX_HEIGHT_LAG));
         }
-        self.is_version_1 &= seals.clone().all(|seal| seal.salt.is_none());
+        self.is_version_1 &= seals.clone().all(|seal| seal.version == SealVersion::V1);
         inputs.events.iter().for_each(|event| self.take_in(event));
         let (mut results, lanes) = (RoundResults::default(), inputs.parcels.len());
         for lane in (0..lanes).map(|turn| (inputs.number as usize + turn) % lanes) {

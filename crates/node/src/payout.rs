@@ -47,7 +47,7 @@ async fn write(backend: &Backend, member: usize) -> Result<()> {
     let payout = Payout {
         snapshot: header.number,
         accounts,
-        total: Entry { amount, address: Address::owner_only(owner) },
+        total: Entry::new(amount, Address::owner_only(owner)),
         ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member)),
     };
     let path = backend.data_dir.join(PAYOUT_FILE);

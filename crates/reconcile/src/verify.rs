@@ -50,7 +50,7 @@ impl Unspent {
     fn run(&mut self, round: &AppliedRound) -> Result<()> {
         for movement in movements(round, Party::Everyone) {
             let MovementKind::Deposit { entry, .. } = movement.kind else { break };
-            self.0.insert(entry, Entry { amount: movement.amount, address: movement.address });
+            self.0.insert(entry, Entry::new(movement.amount, movement.address));
         }
         round
             .transfers

@@ -49,7 +49,7 @@ impl World {
         amounts: &[u64],
     ) -> Vec<headwater_format::EntryId> {
         let address = Address::owner_only(key.public());
-        let entries: Vec<_> = amounts.iter().map(|&amount| Entry { amount, address }).collect();
+        let entries: Vec<_> = amounts.iter().map(|&amount| Entry::new(amount, address)).collect();
         self.ledger.faucet(&entries).expect("the faucet gives small amounts to sound keys")
     }
 
@@ -212,5 +212,6 @@ fn name_of(operation: &Operation) -> &'static str {
         Operation::Settle { last: None, .. } => "ledger: Settle",
         Operation::Settle { .. } => "ledger: Settle with no window",
         Operation::Fanout { .. } => "ledger: Fanout",
+        Operation::Rekey(_) | Operation::Link(_) => panic!("the ledger took what is for heads"),
     }
 }

@@ -176,9 +176,8 @@ impl World {
     }
 
     pub(crate) fn deposit_at_random(&mut self, head: usize) {
-        let entry = |_| Entry {
-            amount: self.dice.up_to(100_000),
-            address: self.dice.one_of(&self.heads[head].cast.addresses),
+        let entry = |_| {
+            Entry::new(self.dice.up_to(100_000), self.dice.one_of(&self.heads[head].cast.addresses))
         };
         let entries = (0..2).map(entry).collect();
         let blocks = 1 + self.dice.up_to(40);

@@ -231,7 +231,7 @@ impl World {
     fn does_money_move(&mut self, head: usize) -> Verdict<bool> {
         let has_room = self.heads[head].model.last_saved().entries.len() + 20
             < self.setup.terms.max_entries as usize;
-        let entry = Entry { amount: 1, address: self.heads[head].cast.addresses[0] };
+        let entry = Entry::new(1, self.heads[head].cast.addresses[0]);
         let deposit = has_room.then(|| self.deposit(head, vec![entry], FUNDING_BLOCKS));
         let is_funded = |world: &Self| {
             let saved = world.heads[head].model.last_saved();

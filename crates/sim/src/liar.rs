@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SecretKey, Signature,
-    Transfer, decode, encode,
+    Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SealVersion,
+    SecretKey, Signature, Transfer, decode, encode,
 };
 use headwater_head::{
     Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing, Succession,
@@ -173,7 +173,7 @@ impl World {
             }
             // A garbled seal can be for round 0, which version 1 has no bytes for.
             (Lie::OldSeals, Message::Seal { seal, .. }) if seal.round > 0 => {
-                vec![self.seal_as(node, Seal { salt: None, ..seal })]
+                vec![self.seal_as(node, Seal { version: SealVersion::V1, ..seal })]
             }
             (Lie::TwoLeaders | Lie::TwoRuns | Lie::UnsignedSeals, mut message) => {
                 match &mut message {
@@ -251,8 +251,14 @@ impl World {
             (Lie::CheckFlood, next @ Message::Synced { .. }) => {
                 let chunk = Chunk::pack(std::iter::repeat_n(&[][..], 1_000)).remove(0);
                 let (chunks, proposals) = (vec![chunk.hash()], Default::default());
-                let seal =
-                    Seal { round: 1, salt: None, chunks, clock_ms: 0, final_height: 0, proposals };
+                let seal = Seal {
+                    round: 1,
+                    version: SealVersion::V1,
+                    chunks,
+                    clock_ms: 0,
+                    final_height: 0,
+                    proposals,
+                };
                 let pair = [Message::Chunk(chunk), self.seal_as(node, seal)];
                 std::iter::repeat_n(pair, 40).flatten().chain([next]).collect()
             }
@@ -295,8 +301,10 @@ impl World {
     /// A version of the liar's seal for `to` alone.
     fn fork(&self, (node, to): (usize, usize), lie: Lie, seal: &mut Seal) -> Signature {
         seal.clock_ms ^= to as u64;
-        if lie == Lie::TwoRuns {
-            seal.salt.iter_mut().for_each(|salt| salt.0[0] ^= to as u8);
+        if lie == Lie::TwoRuns
+            && let SealVersion::V2(salt) | SealVersion::V3(salt) = &mut seal.version
+        {
+            salt.0[0] ^= to as u8;
         }
         let domain = if lie == Lie::UnsignedSeals { Domain::Link } else { Domain::Seal };
         self.head_key(node).sign(domain, &seal.digest(self.heads[self.nodes[node].head].id))

@@ -140,7 +140,7 @@ impl World {
     pub fn fund(&mut self) {
         for head in 0..self.heads.len() {
             let addresses = self.heads[head].cast.addresses.clone();
-            let entry = |address| Entry { amount: self.dice.within(1_000..=1_000_000), address };
+            let entry = |address| Entry::new(self.dice.within(1_000..=1_000_000), address);
             let entries = addresses.into_iter().map(entry).collect();
             self.deposit(head, entries, 200);
         }

@@ -62,7 +62,7 @@ impl Traffic {
             return Address::owner_only(key);
         }
         let owner = self.manifest.members[(number % MEMBERS) as usize].keys.funds;
-        Address { owner, account: Some(key) }
+        Address::new(owner, Some(key))
     }
 
     /// Zipf with exponent 0.8.
@@ -79,7 +79,7 @@ impl Traffic {
             let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
             let seal = Seal {
                 round: number,
-                salt: Some(Default::default()),
+                version: SealVersion::V2(Default::default()),
                 chunks: chunks.iter().map(Chunk::hash).collect(),
                 clock_ms: number,
                 final_height: number,
@@ -99,7 +99,7 @@ impl Traffic {
             let made = self.coins.len() as u64;
             let address = if made < self.options.addresses { made } else { self.skewed_address() };
             self.coins.push((EntryId::of_deposit(id, index as usize), address, AMOUNT));
-            entries.push(Entry { amount: AMOUNT, address: self.address(address) });
+            entries.push(Entry::new(AMOUNT, self.address(address)));
         }
         let mut inputs = self.round(state, &[]);
         let kind = EventKind::Absorbed { number, id, entries };
@@ -165,7 +165,7 @@ fn resident_kib() -> u64 {
 fn measure_checks(round: usize) {
     let transfer = |_| {
         let key = SecretKey::generate();
-        let address = Address { owner: key.public(), account: Some(key.public()) };
+        let address = Address::new(key.public(), Some(key.public()));
         let inputs = vec![EntryId([1; 32]), EntryId([2; 32])];
         encode(&Body::new(inputs, vec![Output::new(1, address); 2]).sign([&key]))
     };

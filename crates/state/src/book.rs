@@ -67,7 +67,7 @@ fn halves(key: &[u8; 32]) -> (u128, u128) {
 
 fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
     let key = (account.has_key != 0).then_some(PublicKey(account.key));
-    Address { owner: PublicKey(owner.key), account: key }
+    Address::new(PublicKey(owner.key), key)
 }
 
 impl Book {
@@ -108,7 +108,7 @@ impl Book {
         let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0)?;
         let entry = &self.entries.slots[slot];
         let address = self.address(&self.accounts.slots[entry.account]);
-        Some((slot, Entry { amount: entry.amount, address }))
+        Some((slot, Entry::new(entry.amount, address)))
     }
 
     pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address, charge: Charge) {

@@ -2,7 +2,7 @@
 
 use headwater_format::{
     Chunk, Entry, Hash, HeadEvent, Header, Invalid, Parcel, Round, RoundInputs, RoundResults,
-    check_spend, lane_order, next_ledger_height, record_hash,
+    SealVersion, check_spend, lane_order, next_ledger_height, record_hash,
 };
 use headwater_mutants::mutant;
 
@@ -25,7 +25,7 @@ impl State {
         checked: &[&Checked],
     ) -> Round {
         // Only a round that all sealed before an upgrade can have been signed before it.
-        let is_old = |parcel: &Parcel| parcel.seal.salt.is_none();
+        let is_old = |parcel: &Parcel| parcel.seal.version == SealVersion::V1;
         let stays_v1 =
             parcels.iter().all(is_old) || (mutant("one-old-seal") && parcels.iter().any(is_old));
         let seals = parcels.iter().map(|parcel| &parcel.seal);
@@ -77,7 +77,7 @@ impl State {
 
         let header = &mut self.header;
         let was_version_1 = header.is_v1();
-        header.begin_round(&inputs, stays_v1);
+        header.begin_round(&inputs, if stays_v1 { 1 } else { 2 });
         if was_version_1 && !header.is_v1() {
             self.schedule.leave_version_1();
         }

@@ -74,10 +74,7 @@ fn address(account: u64) -> Address {
     let key = |seed: u64| PublicKey(random(!seed).random());
     match account % 10 {
         9 => Address::owner_only(key(account)),
-        _ => Address {
-            owner: key((1 << 32) + account % MEMBERS as u64),
-            account: Some(key(account)),
-        },
+        _ => Address::new(key((1 << 32) + account % MEMBERS as u64), Some(key(account))),
     }
 }
 
@@ -90,7 +87,7 @@ fn transfer(nonce: u64) -> (Transfer, Entry) {
     let payee = address(ACCOUNTS as u64 - ACCOUNTS.powf(rng.random()) as u64);
     let output = |address| Output::new(rng.random_range(1..1 << 20), address);
     let outputs: Vec<_> = [payee, payer].into_iter().take(outputs).map(output).collect();
-    let debit = Entry { amount: outputs.iter().map(|it| it.amount).sum(), address: payer };
+    let debit = Entry::new(outputs.iter().map(|it| it.amount).sum(), payer);
     let body = Body::new((0..inputs).map(|_| EntryId(rng.random())).collect(), outputs);
     let body = Body { valid_from: Some(7), valid_until: Some(9000), ..body };
     let witness =
@@ -103,8 +100,9 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let (transfers, debits): (Vec<_>, Vec<_>) =
         (number * count..(number + 1) * count).map(transfer).unzip();
     let (bytes, mut rng) = (transfers.iter().map(encode).collect::<Vec<_>>(), random(number << 32));
-    let (salt, chunks, proposals) = (Some(Salt::default()), Vec::new(), Proposals::default());
-    let seal = Seal { round: number, salt, chunks, clock_ms: 0, final_height: 0, proposals };
+    let (version, chunks, proposals) =
+        (SealVersion::V2(Salt::default()), Vec::new(), Proposals::default());
+    let seal = Seal { round: number, version, chunks, clock_ms: 0, final_height: 0, proposals };
     let mut parcels =
         vec![Parcel { seal, signature: Signature::default(), chunks: Vec::new() }; MEMBERS];
     parcels[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));

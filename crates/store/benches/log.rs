@@ -60,8 +60,7 @@ fn transfer(nonce: u64) -> Transfer {
     let mut bytes = [0; 8 * 32];
     noise.fill(&mut bytes);
     let (input, keys, signature): ([u8; 32], [PublicKey; 5], _) = decode(&bytes).unwrap();
-    let output =
-        |at: usize| Output::new(9, Address { owner: keys[at], account: Some(keys[at + 1]) });
+    let output = |at: usize| Output::new(9, Address::new(keys[at], Some(keys[at + 1])));
     let body = Body::new(vec![EntryId(input)], vec![output(0), output(2)]);
     Transfer { body, witnesses: vec![Witness { key: keys[4], signature }] }
 }
@@ -77,7 +76,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
         let (hashes, proposals) = (vec![Hash::default(); chunks.len()], Proposals::default());
         let seal = Seal {
             round: number,
-            salt: Some(Default::default()),
+            version: SealVersion::V2(Default::default()),
             chunks: hashes,
             clock_ms: 0,
             final_height: 0,

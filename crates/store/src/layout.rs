@@ -1,6 +1,6 @@
 //! Finds a transfer's keys in its bytes. Decoding it would cost more than all else that the store does.
 
-use headwater_format::{Address, EntryId, PublicKey};
+use headwater_format::{Address, Entry, EntryId, PublicKey};
 
 const KEY_BYTES: usize = 32;
 const WITNESS_BYTES: usize = KEY_BYTES + 64;
@@ -48,12 +48,16 @@ impl<'a> Layout<'a> {
     fn next_payee(&mut self) -> Option<(usize, Address)> {
         self.outputs_left = self.outputs_left.checked_sub(1)?;
         let rest = &mut self.rest;
-        let (_amount, [_kind]) = (take::<8>(rest)?, take(rest)?);
+        let (_amount, [mut kind]) = (take::<8>(rest)?, take(rest)?);
+        if kind == Entry::ASSET_TAG {
+            [.., kind] = take::<5>(rest)?;
+        }
         let (left, owner, [has_account]) = (rest.len(), PublicKey(take(rest)?), take(rest)?);
         let account = if has_account == 0 { None } else { Some(PublicKey(take(rest)?)) };
+        let number = if kind == 0 { 0 } else { u32::from_le_bytes(take(rest)?) };
         let reference_bytes = take_length(rest)?;
         let (_reference, [_to_main_ledger]) = (rest.split_off(..reference_bytes)?, take(rest)?);
-        Some((left, Address { owner, account }))
+        Some((left, Address { owner, account, number }))
     }
 
     /// Notes where each key starts, and the fee and validity, given the offset of the transfer's `end`.
@@ -62,7 +66,7 @@ impl<'a> Layout<'a> {
             note_keys(end - left, &address, starts);
         }
         starts.push((end - self.rest.len()) as u32);
-        // All before the witnesses is shorter than one of them.
+        // Unless it is a link or a `Rekey`, all before the witnesses is shorter than one of them.
         let witnesses = (1..=self.rest.len() / WITNESS_BYTES).rev();
         starts.extend(witnesses.map(|left| (end - left * WITNESS_BYTES) as u32));
     }
@@ -77,7 +81,7 @@ pub fn note_keys(start: usize, address: &Address, starts: &mut Vec<u32>) {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Body, Output, Transfer, encode};
+    use headwater_format::{Asset, Body, Output, Transfer, encode};
     use proptest::prelude::*;
 
     use super::*;
@@ -86,12 +90,13 @@ mod tests {
         #[test]
         fn it_finds_what_decoding_does(
             inputs: Vec<[u8; 32]>,
-            outputs: Vec<(u64, [u8; 32], Option<[u8; 32]>, Vec<u8>, bool)>,
+            outputs: Vec<(u64, [u8; 32], Option<[u8; 32]>, Vec<u8>, bool, Option<u32>, Option<u32>)>,
             cut: usize,
         ) {
-            let output = |(amount, owner, account, reference, to_main_ledger)| {
-                let address = Address { owner: PublicKey(owner), account: Option::map(account, PublicKey) };
-                Output { amount, address, reference, to_main_ledger }
+            let output = |(amount, owner, account, reference, to_main_ledger, number, asset)| {
+                let address = Address::new(PublicKey(owner), Option::map(account, PublicKey));
+                let (address, asset) = (address.sub_account(Option::unwrap_or(number, 0)), Asset(Option::unwrap_or(asset, 0)));
+                Output { amount, address, asset, reference, to_main_ledger }
             };
             let inputs = inputs.into_iter().map(EntryId).collect();
             let body = Body::new(inputs, outputs.into_iter().map(output).collect());

@@ -122,7 +122,7 @@ fn movement(
     step: u64,
     item: usize,
     id: TransferId,
-    Entry { amount, address }: Entry,
+    Entry { amount, address, .. }: Entry,
     kind: MovementKind,
 ) -> Movement {
     let position = step * STEP_POSITIONS + item as u64;

@@ -246,8 +246,8 @@ mod tests {
         let key = head.members[0].funds.public();
         head.credit(0, 1000);
         for _ in 0..MAX_UNPAID {
-            let address = Address { owner: key, account: Some(key) };
-            head.withdraw(0, Entry { amount: 1, address });
+            let address = Address::new(key, Some(key));
+            head.withdraw(0, Entry::new(1, address));
         }
         let largest = with_marks(head.certify(), MAX_MARKS);
         let open = || open(folder.path(), &head).unwrap();

@@ -65,8 +65,7 @@ impl Stage {
     async fn post(&self, operation: Operation) -> TransferId {
         let (key, fee) = (&self.head.members[0].head, testkit::terms().dispute_fee);
         let amount = fee + operation.locked_value() as u64;
-        let inputs =
-            self.admin.faucet(&[Entry { amount, address: testkit::address(key) }]).await.unwrap();
+        let inputs = self.admin.faucet(&[Entry::new(amount, testkit::address(key))]).await.unwrap();
         let body = headwater_format::Body::new(inputs, Vec::new());
         let transfer =
             headwater_format::Body { fee, operation: Some(operation.into()), ..body }.sign([key]);
@@ -77,7 +76,7 @@ impl Stage {
 
     async fn fuel(&self, label: &str) -> SecretKey {
         let key = testkit::key(label, 0);
-        let entry = |amount| Entry { amount, address: testkit::address(&key) };
+        let entry = |amount| Entry::new(amount, testkit::address(&key));
         let entries: Vec<_> = fuel_plan(&testkit::terms()).into_iter().map(entry).collect();
         self.admin.faucet(&entries).await.unwrap();
         key

@@ -153,7 +153,7 @@ impl Setup {
                 account.no_other_former || former.as_ref().is_some_and(Vec::is_empty);
             let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
             let address = match owner {
-                Some(owner) => Address { owner, account: Some(key.public()) },
+                Some(owner) => Address::new(owner, Some(key.public())),
                 None => Address::owner_only(key.public()),
             };
             ensure!(

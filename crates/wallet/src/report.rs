@@ -175,7 +175,7 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
     let not_ready = |why: &str| (ErrorCode::NotReady, why.into());
     let (code, message) = match refusal {
         Refusal::Conflict(order) => {
-            let Order { from, output: Output { amount, address, reference, to_main_ledger } } =
+            let Order { from, output: Output { amount, address, reference, to_main_ledger, .. } } =
                 &**order;
             let kind = if *to_main_ledger { "withdrawal" } else { "payment" };
             let reference = String::from_utf8_lossy(reference);

@@ -87,11 +87,11 @@ impl Order {
         }
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
-        Ok(Self { client, manifest, purse, entry: Entry { amount, address } })
+        Ok(Self { client, manifest, purse, entry: Entry::new(amount, address) })
     }
 
     fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
-        let Entry { amount, address } = self.entry;
+        let Entry { amount, address, .. } = self.entry;
         payer.journal(self.manifest.head_id(), &format!("deposit {amount} to {address}"))
     }
 
@@ -125,7 +125,7 @@ impl Order {
         deadline: Instant,
         out: Output,
     ) -> Result<()> {
-        let (id, Entry { amount, address }) = (transfer.id(), self.entry);
+        let (id, Entry { amount, address, .. }) = (transfer.id(), self.entry);
         out.progress(format_args!("deposit {id}"));
         out.progress(format_args!("its fee is {}", transfer.body.fee));
         let following = async {

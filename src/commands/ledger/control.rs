@@ -109,10 +109,8 @@ impl Control {
                 );
             }
             Self::Faucet { address, amounts, admin } => {
-                let entries: Vec<_> = amounts
-                    .iter()
-                    .map(|&amount| Entry { amount, address: address.plain() })
-                    .collect();
+                let entries: Vec<_> =
+                    amounts.iter().map(|&amount| Entry::new(amount, address.plain())).collect();
                 let ids = admin.client()?.faucet(&entries).await?;
                 let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
                 out.result(&json!({ "entries": ids }), lines.join("\n"));

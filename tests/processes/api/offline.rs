@@ -118,7 +118,7 @@ async fn a_prepared_deposit_adds_nothing_once_another_journal_has_used_its_id() 
     let prepare =
         |file| format!("{deposit} --journal books --from {funds} --prepare {file} {node}");
     let grant = async |amount| {
-        let entry = headwater_format::Entry { amount, address: funds };
+        let entry = headwater_format::Entry::new(amount, funds);
         net.ledger_admin().unwrap().faucet(&[entry]).await.unwrap()
     };
     grant(20_000).await;
@@ -179,7 +179,7 @@ async fn only_one_of_two_prepared_deposits_of_a_whole_balance_succeeds() {
     let Shell { folder, node, ledger, .. } = Shell::at(&net, 0);
     let address = text(&run(&folder, "keygen whole.key")["address"]).parse().unwrap();
     let admin = net.ledger_admin().unwrap();
-    admin.faucet(&[Entry { amount: 5010, address }]).await.unwrap();
+    admin.faucet(&[Entry::new(5010, address)]).await.unwrap();
     // Both are prepared on one block.
     let block_ms = net.ledger_client().info().await.unwrap().config.block_ms;
     admin.set_block_ms(600_000).await.unwrap();

@@ -155,7 +155,7 @@ async fn only_one_of_like_deposits_of_a_whole_balance_succeeds_even_if_an_offer_
     let key = run(&folder, "keygen whole.key");
     let address = Address::owner_only(text(&key["public_key"]).parse().unwrap());
     let admin = net.ledger_admin().unwrap();
-    admin.faucet(&[Entry { amount: 5010, address }]).await.unwrap();
+    admin.faucet(&[Entry::new(5010, address)]).await.unwrap();
     // Both are signed on one block.
     let block_ms = net.ledger_client().info().await.unwrap().config.block_ms;
     admin.set_block_ms(600_000).await.unwrap();

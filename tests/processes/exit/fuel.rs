@@ -33,7 +33,7 @@ async fn a_node_whose_last_fee_went_to_a_contest_asks_for_one_to_settle() -> Res
     stage.wait_for_dispute(saved).await?;
     net.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel == 0).await;
     wait_for_alarm(net, "fuel is low").await?;
-    net.ledger_admin()?.faucet(&[Entry { amount, address }]).await?;
+    net.ledger_admin()?.faucet(&[Entry::new(amount, address)]).await?;
     net.wait_for_status(HONEST, |it| !it.ledger.as_ref().unwrap().needs_fuel).await;
     stage.see_dispute_through(saved).await
 }
@@ -48,7 +48,7 @@ async fn a_node_notices_a_later_head_with_its_fuel_key() -> Result<()> {
     manifest.members[0] = MemberCard::new(&members[0].head, &fuel, &members[0].funds);
     let open = TestHead::of(manifest, members).open();
     let payer = SecretKey::generate();
-    let grant = Entry { amount: 1, address: Address::owner_only(payer.public()) };
+    let grant = Entry::new(1, Address::owner_only(payer.public()));
     let body = Body::new(net.ledger_admin()?.faucet(&[grant]).await?, Vec::new());
     net.ledger_client()
         .offer(&Body { fee: 1, operation: Some(open.into()), ..body }.sign([&payer]))

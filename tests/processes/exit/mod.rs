@@ -41,7 +41,7 @@ impl Watchtower {
     /// For the honest member. The ledger is not up yet.
     async fn start(plan: &mut Plan) -> Result<Self> {
         let (folder, fuel) = (tempfile::tempdir()?, SecretKey::generate());
-        let entry = |amount| Entry { amount, address: Address::owner_only(fuel.public()) };
+        let entry = |amount| Entry::new(amount, Address::owner_only(fuel.public()));
         plan.spec.extra_genesis.extend(fuel_plan(&plan.spec.terms).into_iter().map(entry));
         write_key(&folder.path().join("fuel.key"), &fuel)?;
         write_manifest(&folder.path().join("manifest.json"), &plan.manifests[0])?;
@@ -251,7 +251,7 @@ async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
     assert_ne!(status.condition, Condition::Closing);
 
     let address = Address::owner_only(fuel.public());
-    stage.devnet.ledger_admin()?.faucet(&[Entry { amount: fee, address }]).await?;
+    stage.devnet.ledger_admin()?.faucet(&[Entry::new(fee, address)]).await?;
     stage.devnet.wait_for_status(HONEST, |it| it.ledger.as_ref().unwrap().fuel > 0).await;
     run(&stage.devnet.folder(HONEST), &close);
     stage.wait_for_dispute(0).await

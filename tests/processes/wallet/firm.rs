@@ -59,7 +59,7 @@ impl Firm {
     pub async fn prepare_in(spec: Spec, funds: u64) -> Self {
         let (net, folder) = (Net::funded(spec).await, tempfile::tempdir().unwrap());
         let (at, key, owner) = (folder.path(), SecretKey::generate(), net.address(member(0)).owner);
-        let account = Address { owner, account: Some(key.public()) };
+        let account = Address::new(owner, Some(key.public()));
         if funds > 0 {
             net.pay(member(0), Output::new(funds, account)).await.unwrap();
         }

@@ -76,7 +76,7 @@ fn deposits(case: Case, paid: &mut Unexplained, breaches: &mut Breaches) {
             _ => false,
         };
         let amount = head.plan.sole_coin(deposit.step).amount;
-        let due = is_refund_due.then_some(Entry { amount, address: deposit.refund });
+        let due = is_refund_due.then_some(Entry::new(amount, deposit.refund));
         let got = paid.take(PaidFor::Refund { deposit: head.ids[deposit.step] });
         let is_over = ledger.height > deposit.deadline || ledger.head.phase != Phase::Open;
         let (name, fate) = (case.name(deposit.step), deposit.fate);
@@ -96,7 +96,7 @@ fn withdrawals(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut
     for (number, &step) in (0..).zip(&model.withdrawals) {
         let coin = head.plan.sole_coin(step);
         let address = Address::owner_only(head.addresses[coin.key as usize].owner);
-        let due = (number < shown).then_some(Entry { amount: coin.amount, address });
+        let due = (number < shown).then_some(Entry::new(coin.amount, address));
         let got = paid.take(PaidFor::Withdrawal { number });
         if got != due {
             breaches.add(7, format_args!("{} was paid {got:?}, not {due:?}", case.name(step)));

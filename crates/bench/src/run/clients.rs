@@ -120,7 +120,7 @@ impl Clients {
         let (signed, refund) = (&self.senders.board.signed, self.purse.address());
         clock.sleep_until(signed.plan.steps[step].due_us).await;
         let coin = signed.plan.sole_coin(step);
-        let entry = Entry { amount: coin.amount, address: signed.addresses[coin.key as usize] };
+        let entry = Entry::new(coin.amount, signed.addresses[coin.key as usize]);
         let offered_height = stage.height();
         let deadline = offered_height + stage.workload.ledger.deposit_deadline_blocks;
         let transfer = self.purse.deposit(grant, entry, deadline);

@@ -123,6 +123,7 @@ fn block_use(block: &Block) -> BlockUse {
             Some(Operation::Contest { .. }) => "contest",
             Some(Operation::Settle { .. }) => "settle",
             Some(Operation::Fanout { .. }) => "fanout",
+            Some(Operation::Rekey(_) | Operation::Link(_)) => "only for a head",
         };
         *used.operations.entry(name.to_owned()).or_default() += 1;
         used.largest_tx_bytes = used.largest_tx_bytes.max(encoded_len(&**transfer));

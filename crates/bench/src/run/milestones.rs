@@ -88,7 +88,7 @@ impl Milestones {
     }
 
     async fn post(&self, milestone: Milestone, amount: u64) -> Result<()> {
-        let entries = [Entry { amount, address: milestone.address() }];
+        let entries = [Entry::new(amount, milestone.address())];
         let posted = patiently(|| self.admin.faucet(&entries)).await;
         posted.map(drop).context("do all hosts have the same file, options and secret?")
     }

@@ -41,8 +41,7 @@ impl Purse {
     }
 
     pub async fn grants_at(&self, stage: &Stage, values: &[u64], fee: u64) -> Result<Vec<Grant>> {
-        let entry =
-            |value: &u64| Entry { amount: value.saturating_add(fee), address: self.address() };
+        let entry = |value: &u64| Entry::new(value.saturating_add(fee), self.address());
         let entries: Vec<_> = values.iter().map(entry).collect();
         let ids = patiently(|| stage.admin.faucet(&entries)).await?;
         Ok(ids.into_iter().map(|entry| Grant { entry, fee }).collect())

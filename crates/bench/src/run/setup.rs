@@ -60,7 +60,7 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
 
     let purse = Purse::new(stage.devnet.plan().manifests[head].head_id());
     let coin = plan.sole_coin(0);
-    let entry = Entry { amount: coin.amount, address: keys.addresses[coin.key as usize] };
+    let entry = Entry::new(coin.amount, keys.addresses[coin.key as usize]);
     let grant = purse.grants(&stage, &[entry.amount]).await?[0];
     let offered_height = patiently(|| stage.ledger.info()).await?.height;
     let deadline = offered_height + FUNDING_DEADLINE_BLOCKS;

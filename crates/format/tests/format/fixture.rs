@@ -28,7 +28,7 @@ pub fn key(seed_byte: u8) -> SecretKey {
 }
 
 pub fn address(owner: u8, account: Option<u8>) -> Address {
-    Address { owner: key(owner).public(), account: account.map(|seed| key(seed).public()) }
+    Address::new(key(owner).public(), account.map(|seed| key(seed).public()))
 }
 
 pub fn head_keys() -> [SecretKey; 3] {
@@ -52,7 +52,7 @@ pub fn leaves(count: u8) -> Vec<Hash> {
 }
 
 pub fn unpaid() -> Vec<Entry> {
-    vec![Entry { amount: 30, address: address(1, None) }]
+    vec![Entry::new(30, address(1, None))]
 }
 
 pub fn approved() -> Vec<DepositId> {
@@ -127,7 +127,10 @@ fn seal_round(is_v2: bool) -> RoundInputs {
         let chunks = Chunk::pack([&encode(&case.value)[..]]);
         let seal = Seal {
             round: 7,
-            salt: is_v2.then(|| key.seal_salt(header().head, 7)),
+            version: match is_v2 {
+                true => SealVersion::V2(key.seal_salt(header().head, 7)),
+                false => SealVersion::V1,
+            },
             chunks: chunks.iter().map(Chunk::hash).collect(),
             clock_ms: header().time_ms,
             final_height: 42,

@@ -31,7 +31,7 @@ impl Chain {
         let mut headers = vec![header.clone()];
         while header.number < last {
             let number = header.number + 1;
-            header.begin_round(&RoundInputs { number, ..round(true) }, false);
+            header.begin_round(&RoundInputs { number, ..round(true) }, 2);
             header.set_applied(Vec::new(), Hash::default);
             headers.push(header.clone());
         }
@@ -157,11 +157,12 @@ pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<Header>)> {
         open("a long proof", Err(Proof), |it| it.proof.push(Hash::default())),
         open("a changed link", Err(Links), |it| {
             *it = far();
-            it.snapshot.links[5] = Link::Digest(Hash::default());
+            it.snapshot.links[5] = HeaderLink::Digest(Hash::default());
         }),
         open("a digest as the first link", Err(Links), |it| {
             *it = linked();
-            it.snapshot.links[0] = Link::Digest(recent().headers[0].summary().unwrap().digest());
+            it.snapshot.links[0] =
+                HeaderLink::Digest(recent().headers[0].summary().unwrap().digest());
         }),
         open("another manifest", Err(BadCertificate::OtherHead.into()), |it| {
             public(it).summary.manifest = Hash::default()
@@ -176,7 +177,7 @@ pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<Header>)> {
 }
 
 fn public(receipt: &mut Receipt) -> &mut PublicHeader {
-    let Link::Public(header) = &mut receipt.snapshot.certificate.header else { panic!() };
+    let HeaderLink::Public(header) = &mut receipt.snapshot.certificate.header else { panic!() };
     header
 }
 

@@ -12,7 +12,7 @@ pub const SIGNERS: [u8; 3] = [1, 2, 3];
 
 pub fn unspent() -> [(EntryId, Entry); 3] {
     [(1, 1_000, address(1, Some(2))), (2, 500, address(3, None)), (3, u64::MAX, address(2, None))]
-        .map(|(byte, amount, address)| (EntryId([byte; 32]), Entry { amount, address }))
+        .map(|(byte, amount, address)| (EntryId([byte; 32]), Entry::new(amount, address)))
 }
 
 fn check(transfer: &Transfer, venue: Venue) -> Result<(), Invalid> {
@@ -163,7 +163,7 @@ pub fn undecodable() -> Vec<(&'static str, Vec<u8>)> {
 }
 
 pub fn deposit() -> Transfer {
-    let entries = vec![Entry { amount: 590, address: address(1, Some(2)) }];
+    let entries = vec![Entry::new(590, address(1, Some(2)))];
     let deposit =
         Deposit { head: manifest().head_id(), entries, refund: address(1, None), deadline: 160 };
     let operation = Some(Box::new(Operation::Deposit(deposit)));

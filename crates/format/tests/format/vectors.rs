@@ -139,7 +139,7 @@ fn head_v2() {
     let (header, mut fallen) = (header_v2(), header_v2());
     let mut inputs = RoundInputs { number: 8, ..crate::fixture::round(true) };
     inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.clock_ms = 5);
-    fallen.begin_round(&inputs, false);
+    fallen.begin_round(&inputs, 2);
     let headers = [&header, &fallen].map(|header| {
         json!({ "header": header, "bytes": bytes(header), "summary": header.summary(), "hash": header.hash() })
     });

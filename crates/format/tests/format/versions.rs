@@ -9,7 +9,7 @@ fn next(header: &Header, mut inputs: RoundInputs, clock_ms: u64) -> Header {
     inputs.number = header.number + 1;
     inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.clock_ms = clock_ms);
     let mut next = header.clone();
-    next.begin_round(&inputs, inputs.parcels.iter().all(|parcel| parcel.seal.salt.is_none()));
+    next.begin_round(&inputs, sealed_version(inputs.parcels.iter().map(|parcel| &parcel.seal)));
     next
 }
 
@@ -51,7 +51,7 @@ fn knowing_all_but_one_members_salt_does_not_let_one_test_a_guess() {
         header.summary().unwrap()
     };
     let mut guess = round(true);
-    guess.parcels[2].seal.salt = Some(Salt::default());
+    guess.parcels[2].seal.version = SealVersion::V2(Salt::default());
     let (real, guess) = (summary(round(true)), summary(guess));
     assert_ne!(real.totals_root, guess.totals_root);
     assert_ne!(real.transfers_root, guess.transfers_root);

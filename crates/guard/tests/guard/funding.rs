@@ -153,7 +153,7 @@ fn deposits_are_refunded_at_a_close_but_dust_costs_no_fuel() {
     let (stranger, head) = (testkit::key("stranger", 0), world.heads[0].script.id);
     let [dust, real] = [1, 500].map(|amount| {
         let refund = testkit::address(&stranger);
-        let entries = vec![Entry { amount, address: refund }];
+        let entries = vec![Entry::new(amount, refund)];
         world.post(
             &stranger,
             1,

@@ -10,7 +10,7 @@ use crate::world::{STAKE, WINDOW, World};
 type Change = fn(&mut TestHead);
 
 fn withdraw(script: &mut TestHead, to: usize, amount: u64) {
-    script.withdraw(0, Entry { amount, address: testkit::address(&script.members[to].funds) });
+    script.withdraw(0, Entry::new(amount, testkit::address(&script.members[to].funds)));
 }
 
 /// Member 1 signed `hidden_count` rounds that start with `hidden`, and lost its disk. It then saved

@@ -46,7 +46,7 @@ impl Head {
     }
 
     pub fn withdraw(&mut self, amount: u64) {
-        self.script.withdraw(0, Entry { amount, address: self.funds(0) });
+        self.script.withdraw(0, Entry::new(amount, self.funds(0)));
         self.certify();
     }
 
@@ -167,7 +167,7 @@ impl World {
 
     pub fn grant(&mut self, key: &SecretKey, amounts: &[u64]) {
         let address = testkit::address(key);
-        let entries: Vec<_> = amounts.iter().map(|&amount| Entry { amount, address }).collect();
+        let entries: Vec<_> = amounts.iter().map(|&amount| Entry::new(amount, address)).collect();
         self.ledger.faucet(&entries).unwrap();
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Domain, Manifest, Parcel, Round, Salt, Seal, SecretKey, decode,
+    Certificate, Domain, Manifest, Parcel, Round, Salt, Seal, SealVersion, SecretKey, decode,
 };
 use headwater_state::State;
 use headwater_store::{Database, FakeDisk, Record, StoreConfig};
@@ -79,8 +79,9 @@ fn runs_in_version_1_if_signed_at(
     let manifest = stored().0;
     let (head, members) = (manifest.head_id(), manifest.members.len());
     let parcel = |member| {
-        let (salt, (chunks, proposals)) = ((member != ME).then(Salt::default), Default::default());
-        let seal = Seal { round: 1, salt, chunks, clock_ms: 0, final_height: 0, proposals };
+        let version = if member == ME { SealVersion::V1 } else { SealVersion::V2(Salt::default()) };
+        let (chunks, proposals) = Default::default();
+        let seal = Seal { round: 1, version, chunks, clock_ms: 0, final_height: 0, proposals };
         Parcel {
             signature: key(member).sign(Domain::Seal, &seal.digest(head)),
             seal,

@@ -3,7 +3,7 @@
 //! Only peers' signatures can show which. So a member that has all of them tries version 1 first.
 //! It does so once, or a lone peer could keep a head in that version.
 
-use headwater_format::Header;
+use headwater_format::{Header, SealVersion};
 
 use crate::config::Identity;
 use crate::jobs::state::FullRound;
@@ -30,7 +30,8 @@ impl Trial {
         if *self != Self::Unused || !previous.is_v1() {
             return;
         }
-        let old = round.parcels.iter().filter(|parcel| parcel.seal.salt.is_none()).count();
+        let old =
+            round.parcels.iter().filter(|parcel| parcel.seal.version == SealVersion::V1).count();
         let has_signed = |peer| votes.signing().has_signature(previous.number + 1, peer);
         if (1..round.parcels.len()).contains(&old) && identity.peers().all(has_signed) {
             (*self, round.keeps_version_1) = (Self::Running, true);

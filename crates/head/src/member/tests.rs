@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Certificate, Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Proposals, Seal,
-    decode, encode,
+    SealVersion, decode, encode,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::{self, TestHead};
@@ -65,7 +65,7 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
         let (chunks, proposals) = (vec![chunk.hash()], Proposals::default());
         let seal = Seal {
             round,
-            salt: Some(Default::default()),
+            version: SealVersion::V2(Default::default()),
             chunks,
             clock_ms: 0,
             final_height: 0,
@@ -143,7 +143,14 @@ fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
         assert!(sent < 10 << 20, "it is still being read");
         // A seal for an old round takes the chunk out of every other limit.
         let (chunks, proposals) = (vec![chunk.hash()], Proposals::default());
-        let seal = Seal { round: 1, salt: None, chunks, clock_ms: 0, final_height: 0, proposals };
+        let seal = Seal {
+            round: 1,
+            version: SealVersion::V1,
+            chunks,
+            clock_ms: 0,
+            final_height: 0,
+            proposals,
+        };
         for message in [Message::Chunk(chunk.clone()), Message::Seal { seal, signature }] {
             member.handle(at(0), Event::Message { link: LINK, message });
             for effect in member.poll(at(0)) {

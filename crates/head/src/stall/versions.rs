@@ -94,8 +94,8 @@ fn judge(
     if !identity.is_sealed_by(author, &own.seal, own.signature) {
         return Some(Finding::Guilty);
     }
-    let is_one_run =
-        (other.salt.is_some() && other.salt == own.seal.salt) || mutant("blame-resealing");
+    let is_one_run = (other.version.salt().is_some() && other.version == own.seal.version)
+        || mutant("blame-resealing");
     let is_signed = identity.is_sealed_by(author, other, *signature) || mutant("trust-shown-seals");
     is_signed.then_some(if is_one_run { Finding::Guilty } else { Finding::SealedAgain })
 }

@@ -32,7 +32,7 @@ impl Rig {
 
     fn paid(&self, payer: &SecretKey, operation: Operation) -> Transfer {
         let fee = testkit::terms().dispute_fee;
-        let grant = Entry { amount: fee, address: testkit::address(payer) };
+        let grant = Entry::new(fee, testkit::address(payer));
         let body = Body::new(self.admission.service.faucet(vec![grant]).unwrap(), Vec::new());
         Body { fee, operation: Some(Box::new(operation)), ..body }.sign([payer])
     }

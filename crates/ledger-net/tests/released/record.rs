@@ -61,7 +61,7 @@ impl Released {
         operation: Option<Operation>,
     ) -> Transfer {
         let amount = more + operation.as_ref().map_or(0, Operation::locked_value) as u64;
-        let grant = Entry { amount, address: testkit::address(&self.payer) };
+        let grant = Entry::new(amount, testkit::address(&self.payer));
         inputs.extend(self.admin.faucet(&[grant]).await.unwrap());
         let body = Body::new(inputs, Vec::new());
         Body { fee: held + more, operation: operation.map(Box::new), ..body }.sign([&self.payer])

@@ -132,7 +132,7 @@ impl Bidder {
     ) -> Option<Transfer> {
         let address = address(&self.key);
         let held: u64 = inputs.iter().filter_map(|id| Some(ledger.entry(id)?.entry.amount)).sum();
-        inputs.extend(ledger.faucet(&[Entry { amount: body.fee + 1, address }]).ok()?);
+        inputs.extend(ledger.faucet(&[Entry::new(body.fee + 1, address)]).ok()?);
         let body = Body { inputs, outputs: vec![Output::new(held + 1, address)], ..body };
         let transfer = body.sign([&self.key].into_iter().chain(closer));
         ledger.offer(transfer.clone()).ok().map(|_| transfer)

@@ -37,7 +37,7 @@ pub fn terms() -> Terms {
 pub fn funded_body(ledger: &mut Ledger, payer: &SecretKey, fee: u64, operation: Operation) -> Body {
     let (change, address) = (1, address(payer));
     let amount = u64::try_from(operation.locked_value()).expect("a small deposit") + fee + change;
-    let inputs = ledger.faucet(&[Entry { amount, address }]).expect("a valid grant");
+    let inputs = ledger.faucet(&[Entry::new(amount, address)]).expect("a valid grant");
     let outputs = vec![Output::new(change, address)];
     Body { fee, operation: Some(Box::new(operation)), ..Body::new(inputs, outputs) }
 }
@@ -154,7 +154,7 @@ impl TestHead {
     /// A deposit of one entry for `member`, refunded to it too.
     pub fn deposit(&self, member: usize, amount: u64, deadline: u64) -> Operation {
         let address = address(&self.members[member].funds);
-        let entries = vec![Entry { amount, address }];
+        let entries = vec![Entry::new(amount, address)];
         Operation::Deposit(Deposit { head: self.id, entries, refund: address, deadline })
     }
 

@@ -11,7 +11,7 @@ use crate::world::*;
 
 fn long_entry(index: usize) -> Entry {
     let address = Address { account: Some(stranger(0).owner), ..stranger(index as u64) };
-    Entry { amount: 1, address }
+    Entry::new(1, address)
 }
 
 /// Pays with as many inputs and change outputs as a guard ever uses, and two witnesses.

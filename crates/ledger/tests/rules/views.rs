@@ -85,7 +85,7 @@ fn entries_are_listed_by_exact_address_largest_first() {
     let amounts = (0..100).map(|index| 1 + index / 2);
     amounts.clone().for_each(|amount| _ = world.coin(amount));
     let shared = Address { account: Some(stranger(0).owner), ..address };
-    world.ledger.faucet(&[headwater_format::Entry { amount: 999, address: shared }]).unwrap();
+    world.ledger.faucet(&[headwater_format::Entry::new(999, shared)]).unwrap();
 
     let (mut listed, mut after) = (Vec::new(), None);
     for _ in 0..4 {

@@ -93,7 +93,7 @@ impl World {
     }
 
     pub fn coin(&mut self, amount: u64) -> EntryId {
-        self.ledger.faucet(&[Entry { amount, address: testkit::address(&self.payer) }]).unwrap()[0]
+        self.ledger.faucet(&[Entry::new(amount, testkit::address(&self.payer))]).unwrap()[0]
     }
 
     /// Spends `inputs` on `fee` and `operation`, with the rest as change.
@@ -186,7 +186,7 @@ pub fn stranger(index: u64) -> Address {
 }
 
 pub fn to_stranger(index: u64, amount: u64) -> Entry {
-    Entry { amount, address: stranger(index) }
+    Entry::new(amount, stranger(index))
 }
 
 /// Stranger `i` owns `i + 1`.

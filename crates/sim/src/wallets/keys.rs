@@ -23,7 +23,7 @@ impl World {
             self.head.apply(&body.sign([&old.key]));
         }
         // Payers go on using it.
-        self.deposit(Entry { amount: 1000, address: old.address });
+        self.deposit(Entry::new(1000, old.address));
         self.books.origins.insert(to, self.books.origin(old.address));
         self.old_keys.push((old, has_memo));
         // Only a memo that it can read stops a wallet that is left running.

@@ -124,7 +124,7 @@ impl World {
         let (address, count) = (self.any_account(), if self.dice.percent(4) { 140 } else { 1 });
         for _ in 0..count {
             let amount = self.dice.up_to(2000);
-            self.deposit(Entry { amount, address });
+            self.deposit(Entry::new(amount, address));
         }
     }
 
@@ -136,6 +136,7 @@ impl World {
         let address = if self.dice.percent(15) { self.any_account() } else { outsider };
         let output = Output {
             amount,
+            asset: Default::default(),
             address,
             reference: id.clone().into(),
             to_main_ledger: self.dice.percent(10),
@@ -264,7 +265,7 @@ impl World {
         }
         for attempt in 1.. {
             let address = self.any_account();
-            self.deposit(Entry { amount: 1000, address });
+            self.deposit(Entry::new(1000, address));
             self.head.final_withdrawals = self.head.withdrawals;
             self.run_us(2 * SECOND_US)?;
             let Some(open) = self.find_unended()? else { break };

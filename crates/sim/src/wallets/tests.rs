@@ -41,7 +41,7 @@ impl World {
     }
 
     fn fund(&mut self, account: usize, amount: u64) -> Verdict {
-        self.deposit(Entry { amount, address: self.signers[account].address });
+        self.deposit(Entry::new(amount, self.signers[account].address));
         self.wait(1)
     }
 
@@ -369,7 +369,7 @@ fn pay_with_a_cache_that_skipped_history() -> Verdict<u64> {
     let mut world = World::new(0);
     (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
     let (from, payee) = (world.signers[0].address, account(&world.owner, 1).address);
-    world.deposit(Entry { amount: 1000, address: from });
+    world.deposit(Entry::new(1000, from));
     let order =
         Order { from, output: Output { reference: "rent".into(), ..Output::new(5, payee) } };
     world.books.open("rent".into(), order.clone(), None);
@@ -410,7 +410,7 @@ fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
     (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
     world.wallets.resize_with(2, Default::default);
     let from = world.signers[0].address;
-    world.deposit(Entry { amount: 1000, address: from });
+    world.deposit(Entry::new(1000, from));
     let order = |amount| Order { from, output: Output::new(amount, from) };
     let request = |action| Request { id: "rent".into(), action, created_at_ms: None };
     world.books.open("rent".into(), order(5), None);

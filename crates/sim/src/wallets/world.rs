@@ -96,7 +96,7 @@ pub struct World {
 
 pub fn account(owner: &SecretKey, number: usize) -> Signer {
     let key = cast::key("wallet account", number);
-    let address = Address { owner: owner.public(), account: Some(key.public()) };
+    let address = Address::new(owner.public(), Some(key.public()));
     Signer::new(key, address)
 }
 
@@ -362,7 +362,7 @@ impl World {
                 let coins = head.coins(address);
                 if !self.is_calm && self.dice.percent(self.tease_percent) {
                     self.head.begin_round(0);
-                    self.head.deposit(Entry { amount: 3000, address });
+                    self.head.deposit(Entry::new(3000, address));
                     self.wallets
                         .iter_mut()
                         .flat_map(|it| &mut it.engine)

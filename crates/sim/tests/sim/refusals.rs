@@ -14,7 +14,7 @@ const PAUSE: Fault = Fault::Pause { node: 0 };
 
 /// A payment, and one that spends what it pays.
 pub fn parent_and_child(world: &mut World) -> (Transfer, Transfer) {
-    let coin = Entry { amount: 500, address: world.address(1) };
+    let coin = Entry::new(500, world.address(1));
     let parent = world.spend(vec![Output::new(coin.amount, coin.address)]);
     let coin = (EntryId::of_output(parent.id(), 0), coin);
     let outputs = vec![Output::new(coin.1.amount, world.address(0))];

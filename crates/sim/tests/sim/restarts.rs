@@ -438,7 +438,7 @@ pub fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
     let mut wallets = world.wallets(0);
     let largest = wallets.snapshot.entries.iter().max_by_key(|(_, entry)| entry.amount);
     let mut coins: Vec<_> = largest.map(|(id, entry)| (*id, *entry)).into_iter().collect();
-    let Entry { amount, address } = coins[0].1;
+    let Entry { amount, address, .. } = coins[0].1;
     let link = |crumbs: u64| {
         let crumb = Output { reference: vec![0; 36], ..Output::new(1, address) };
         let mut outputs = vec![crumb; crumbs as usize];

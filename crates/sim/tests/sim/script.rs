@@ -93,7 +93,7 @@ impl Script for World {
     }
 
     fn deposit_for(&mut self, owner: usize, blocks: u64) -> DepositId {
-        self.deposit(0, vec![Entry { amount: DEPOSIT, address: self.address(owner) }], blocks)
+        self.deposit(0, vec![Entry::new(DEPOSIT, self.address(owner))], blocks)
     }
 
     fn deposit_state(&self, id: DepositId) -> Option<DepositState> {

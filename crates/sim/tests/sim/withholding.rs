@@ -1,6 +1,6 @@
 //! Ways to hold a head up that once named nobody, or had no end.
 
-use headwater_format::{Hold, Operation, Proposals, Seal};
+use headwater_format::{Hold, Operation, Proposals, Seal, SealVersion};
 use headwater_head::{Debt, Message, Owed};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
@@ -22,7 +22,8 @@ fn a_seal_that_never_runs_pays_no_proposal() -> Verdict {
         world.run_blocks(1)?;
         let (round, chunks, proposals) = (world.saved(), Vec::new(), proposals.clone());
         let final_height = world.ledger.tip().height;
-        let seal = Seal { round, salt: None, chunks, clock_ms: 0, final_height, proposals };
+        let seal =
+            Seal { round, version: SealVersion::V1, chunks, clock_ms: 0, final_height, proposals };
         world.tell(LIAR, 0, Message::Seal { seal, signature: Default::default() });
     }
     assert_eq!(world.status_of(0)?.owed, [Debt { member: LIAR, what: Owed::DepositProposal }]);

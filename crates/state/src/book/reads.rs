@@ -33,10 +33,8 @@ impl Book {
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
         let list = self.owner(key).map_or(List::EMPTY, |owner| owner.accounts);
-        self.accounts.list(list, after, limit, |account| Entry {
-            amount: account.balance,
-            address: self.address(account),
-        })
+        self.accounts
+            .list(list, after, limit, |account| Entry::new(account.balance, self.address(account)))
     }
 
     pub fn page(&self, index: u64) -> Option<Page> {

@@ -31,7 +31,7 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
         let amount = entries.iter().map(|(_, amount)| amount).sum();
         assert_eq!(state.balance(&address), (amount, entries.len() as u64));
         assert_eq!(all_pages(|after| state.entries(&address, after, 3)), entries);
-        accounts.entry(address.owner).or_default().push(Entry { amount, address });
+        accounts.entry(address.owner).or_default().push(Entry::new(amount, address));
     }
     let mut others = model.owner_totals();
     for (owner, total) in &others {

@@ -66,7 +66,7 @@ fn images_of_many_pieces_agree() {
 fn an_image_shrinks_with_the_state() {
     let mut state = State::new(&manifest(10_000, 1), 0);
     let address = Address::owner_only(made_up_key(0));
-    let ids = credit(&mut state, vec![Entry { amount: 1, address }; 5_000]);
+    let ids = credit(&mut state, vec![Entry::new(1, address); 5_000]);
     let merge = |ids: &[EntryId]| {
         let body = Body::new(ids.to_vec(), vec![Output::new(100, address)]);
         unsigned(body, [address.owner])
@@ -78,8 +78,8 @@ fn an_image_shrinks_with_the_state() {
 
 fn some_image(manifest: &Manifest) -> Vec<Vec<u8>> {
     let mut state = State::new(manifest, 0);
-    let address = |n| Address { owner: made_up_key(n % 3), account: Some(made_up_key(n % 4)) };
-    credit(&mut state, (1..9).map(|n| Entry { amount: n, address: address(n) }).collect());
+    let address = |n| Address::new(made_up_key(n % 3), Some(made_up_key(n % 4)));
+    credit(&mut state, (1..9).map(|n| Entry::new(n, address(n))).collect());
     image(&mut state)
 }
 
@@ -172,7 +172,7 @@ fn empty_rounds_make_a_checkpoint_due_only_after_many_of_them() {
 #[test]
 fn a_larger_state_waits_for_more_work() {
     let mut state = State::new(&manifest(10_000, 1), 0);
-    let entry = Entry { amount: 1, address: Address::owner_only(made_up_key(0)) };
+    let entry = Entry::new(1, Address::owner_only(made_up_key(0)));
     credit(&mut state, vec![entry; 4_000]);
     replay_lane(&mut state, &vec![vec![0]; 1_939]);
     assert_eq!(state.pending_checkpoint(), None);

@@ -45,7 +45,7 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
     let number = header.number + 1;
     let seal = Seal {
         round: number,
-        salt: Some(Default::default()),
+        version: SealVersion::V2(Default::default()),
         chunks: Vec::new(),
         clock_ms: 0,
         final_height: height,

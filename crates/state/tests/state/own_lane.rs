@@ -50,7 +50,7 @@ fn judge_in(lane: &OwnLane, state: &State, one: &Checked, height: u64) -> Result
 
 fn funded(max_entries: u64) -> (State, Vec<EntryId>) {
     let mut state = State::new(&manifest(max_entries, 1_000), 0);
-    let ids = credit(&mut state, vec![Entry { amount: 60, address: address() }; 2]);
+    let ids = credit(&mut state, vec![Entry::new(60, address()); 2]);
     (state, ids)
 }
 

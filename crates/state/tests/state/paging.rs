@@ -15,7 +15,7 @@ fn a_cursor_works_at_any_member_after_its_own_entry_is_spent() {
     let manifest = manifest(100_000, 100_000);
     let address = Address::owner_only(made_up_key(0));
     let mut members = [1, 2].map(|seed| State::new(&manifest, seed));
-    let entries = vec![Entry { amount: 1, address }; 3_000];
+    let entries = vec![Entry::new(1, address); 3_000];
     let [first, _] = members.each_mut().map(|state| credit(state, entries.clone()));
     let mut unspent: BTreeSet<_> = first.iter().copied().collect();
     let mut rng = StdRng::seed_from_u64(1);
@@ -48,7 +48,7 @@ fn a_cursor_works_at_any_member_after_its_own_entry_is_spent() {
 fn odd_cursors_and_limits_are_harmless() {
     let mut state = State::new(&manifest(100, 100), 0);
     let address = Address::owner_only(made_up_key(0));
-    let ids = credit(&mut state, vec![Entry { amount: 5, address }; 2]);
+    let ids = credit(&mut state, vec![Entry::new(5, address); 2]);
     assert_eq!(state.entries(&address, Some(u64::MAX), usize::MAX), (vec![], None));
     assert_eq!(state.entries(&address, None, 2), (vec![(ids[0], 5), (ids[1], 5)], None));
     assert_eq!(all_pages(|after| state.entries(&address, after, 0)).len(), 2);

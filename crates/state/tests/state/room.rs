@@ -23,7 +23,7 @@ impl Head {
         let (amount, state) = (1 << 40, State::new(&manifest(MAX_ENTRIES, 1_000_000), 0));
         let coins = std::array::from_fn(|at| (EntryId::of_deposit(deposit_id(0), at), amount));
         let mut head = Self { state, coins, is_version_1 };
-        let entries = vec![Entry { amount, address: address() }; MEMBERS];
+        let entries = vec![Entry::new(amount, address()); MEMBERS];
         head.run(1, |inputs| inputs.events.push(absorbed(1, 0, entries)));
         head
     }
@@ -32,7 +32,7 @@ impl Head {
         let header = self.state.header();
         let mut inputs = empty_round(header, header.ledger_height + blocks);
         if self.is_version_1 {
-            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.salt = None);
+            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.version = SealVersion::V1);
         }
         fill(&mut inputs);
         self.state.replay(inputs)

@@ -13,7 +13,7 @@ fn address(number: u8) -> Address {
 /// A head in which member 0 has `count` entries of `amount`.
 fn funded(max_entries: u64, count: usize, amount: u64) -> (State, Vec<EntryId>) {
     let mut state = State::new(&manifest(max_entries, 1_000), 0);
-    let ids = credit(&mut state, vec![Entry { amount, address: address(0) }; count]);
+    let ids = credit(&mut state, vec![Entry::new(amount, address(0)); count]);
     (state, ids)
 }
 
@@ -118,8 +118,7 @@ fn a_deposit_is_credited_once_in_its_turn_and_leaves_the_approved_list() {
     let mut state = State::new(&manifest(100, 1_000), 0);
     propose_deposits(&mut state, 1, [&[0, 1]; 3]);
     let mut inputs = empty_round(state.header(), 2);
-    let event =
-        |height, number| absorbed(height, number, vec![Entry { amount: 5, address: address(0) }]);
+    let event = |height, number| absorbed(height, number, vec![Entry::new(5, address(0))]);
     inputs.events = vec![event(2, 0), event(2, 0), event(2, 2), event(3, 1)];
     inputs
         .parcels
@@ -149,7 +148,8 @@ fn one_liar_moves_neither_time_nor_the_end() {
 fn round_at(state: &State, heights: [u64; MEMBERS]) -> RoundInputs {
     let mut inputs = empty_round(state.header(), 0);
     for (Parcel { seal, .. }, height) in inputs.parcels.iter_mut().zip(heights) {
-        (seal.final_height, seal.salt) = (height, Some(Salt::bounding(Hash::default())));
+        (seal.final_height, seal.version) =
+            (height, SealVersion::V2(Salt::bounding(Hash::default())));
     }
     inputs
 }
@@ -177,7 +177,7 @@ fn a_round_that_all_sealed_before_an_upgrade_takes_its_lowest_height() {
         let mut inputs = round_at(&state, [5, 100, 99]);
         for (place, parcel) in inputs.parcels.iter_mut().enumerate().take(count) {
             let key = SecretKey::from_seed([place as u8; 32]);
-            parcel.seal.salt = Some(key.seal_salt(state.header().head, 1));
+            parcel.seal.version = SealVersion::V2(key.seal_salt(state.header().head, 1));
         }
         state.replay(inputs).header.ledger_height
     };

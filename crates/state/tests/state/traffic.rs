@@ -47,17 +47,15 @@ impl Traffic {
         let height = header.ledger_height + self.rng.random_range(0..2);
         let mut inputs = empty_round(header, height);
         if inputs.number <= self.last_of_version_1 {
-            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.salt = None);
+            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.version = SealVersion::V1);
         }
         if height > header.ledger_height {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());
             let kind = EventKind::WithdrawalsPaid { count: count as u64 };
             inputs.events.extend(self.rng.random_bool(0.2).then_some(HeadEvent { height, kind }));
             if !self.merging {
-                let entries = (0..self.rng.random_range(1..=4 * self.size)).map(|_| Entry {
-                    amount: self.rng.random_range(1..999),
-                    address: self.address(),
-                });
+                let entries = (0..self.rng.random_range(1..=4 * self.size))
+                    .map(|_| Entry::new(self.rng.random_range(1..999), self.address()));
                 inputs.events.push(absorbed(height, header.deposits.count, entries.collect()));
             }
         }
@@ -89,7 +87,7 @@ impl Traffic {
         let among = if self.rng.random_bool(0.3) { &self.owners[..MEMBERS] } else { &self.owners };
         let owner = *among.choose(&mut self.rng).unwrap();
         let account = self.rng.random_bool(0.5).then(|| made_up_key(self.rng.random_range(0..9)));
-        Address { owner, account }
+        Address::new(owner, account)
     }
 
     /// Spends from `coins` and adds to them, so rounds have chains as well as rival spends.

@@ -61,8 +61,10 @@ fn record_of(AppliedRound { events, transfers, .. }: &AppliedRound) -> Option<Ha
         transfers.iter().flat_map(|it| it.debits.iter().map(|debit| (it.position, *debit)));
     let witnesses = transfers.iter().map(|applied| &applied.transfer.witnesses[..]);
     // The hash has the debits as one list, so this is what ties each to its transfer.
-    let is_shaped = transfers.iter().all(|applied| !applied.debits.is_empty())
-        && transfers.is_sorted_by(|a, b| a.position < b.position);
+    let has_debits =
+        |it: &AppliedTransfer| it.debits.is_empty() == it.transfer.body.money_inputs().is_empty();
+    let is_shaped =
+        transfers.iter().all(has_debits) && transfers.is_sorted_by(|a, b| a.position < b.position);
     is_shaped.then(|| record_hash(events, &debits.collect::<Vec<_>>(), witnesses))
 }
 

@@ -36,11 +36,10 @@ impl KeptTransfer<'_> {
         block.extend_from_slice(&self.bytes);
         Layout::of(&self.bytes).note_repeats(block.len(), starts);
         (self.debits.len() as u32).serialize(block)?;
-        self.debits().try_for_each(|Entry { amount, address }| {
-            amount.serialize(block)?;
-            // The address starts with its kind.
-            note_keys(block.len() + 1, address, starts);
-            address.serialize(block)
+        self.debits().try_for_each(|debit| {
+            // In an entry of the coin, the amount and the address's kind come first.
+            note_keys(block.len() + 9, &debit.address, starts);
+            debit.serialize(block)
         })
     }
 }

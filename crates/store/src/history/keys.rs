@@ -27,7 +27,7 @@ impl Key {
             Self::Transfer(id) => checksum(secret, 0, &id.0),
             Self::Spent(id) => checksum(secret, 1, &id.0),
             Self::Owner(owner) => checksum(secret, 2, &owner.0),
-            Self::Address(Address { owner, account }) => {
+            Self::Address(Address { owner, account, .. }) => {
                 checksum(secret, 3, [owner.0, account.unwrap_or_default().0].as_flattened())
             }
         };

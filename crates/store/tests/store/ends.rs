@@ -97,7 +97,7 @@ fn a_round_that_fills_an_offer_is_sent_alone() {
     };
     let mut coins = Vec::new();
     for _ in 0..3 {
-        coins.extend(head.deposit(vec![Entry { amount: 100, address: address(ALICE) }; 60]));
+        coins.extend(head.deposit(vec![Entry::new(100, address(ALICE)); 60]));
         head.save(&[]);
     }
     let transfers: Vec<_> = coins.into_iter().map(payees).collect();

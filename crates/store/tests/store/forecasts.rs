@@ -20,7 +20,7 @@ fn an_age_limit_hides_a_filling_disk_only_if_that_much_history_fits() {
     let as_much_again = head.db.history_status(0).unwrap().bytes + 16_384;
     assert_eq!(forecast(&head, as_much_again), None);
 
-    let mut coin = head.deposit(vec![Entry { amount: 1_000_000, address: address(ALICE) }])[0];
+    let mut coin = head.deposit(vec![Entry::new(1_000_000, address(ALICE))])[0];
     for round in 1..=30 {
         let mut outputs = vec![Output::new(1_000_000 - 100 * round, address(ALICE))];
         outputs.extend((100..200).map(|payee| Output::new(1, address(payee))));

@@ -45,23 +45,23 @@ pub struct Head {
 #[derive(Clone, Copy)]
 struct Kind {
     config: StoreConfig,
-    salt: Option<Salt>,
+    version: SealVersion,
     round_ms: u64,
 }
 
 impl Head {
     /// With round 1 saved, at ledger height 1.
     pub fn new() -> Self {
-        Self::funded(Kind { config: UNPRUNED, salt: None, round_ms: 1000 })
+        Self::funded(Kind { config: UNPRUNED, version: SealVersion::V1, round_ms: 1000 })
     }
 
     /// Of version 2, with fast rounds and a short log.
     pub fn busy() -> Self {
-        Self::funded(Kind { config: TINY, salt: Some(Salt::default()), round_ms: 2 })
+        Self::funded(Kind { config: TINY, version: SealVersion::V2(Salt::default()), round_ms: 2 })
     }
 
     pub fn of_version_1() -> Self {
-        Self::funded(Kind { config: TINY, salt: None, round_ms: 2 })
+        Self::funded(Kind { config: TINY, version: SealVersion::V1, round_ms: 2 })
     }
 
     fn on(disk: FakeDisk, kind: Kind) -> Self {
@@ -89,7 +89,7 @@ impl Head {
 
     fn funded(kind: Kind) -> Self {
         let mut head = Self::on(FakeDisk::new(1), kind);
-        head.coins = head.deposit(vec![Entry { amount: 100, address: address(ALICE) }; 20]);
+        head.coins = head.deposit(vec![Entry::new(100, address(ALICE)); 20]);
         head.save(&[]);
         head
     }
@@ -115,7 +115,7 @@ impl Head {
             parcels[member] = parcel(number, lanes.next().unwrap_or_default());
             parcels[member].seal.final_height = self.height;
             parcels[member].seal.clock_ms = self.kind.round_ms * number;
-            parcels[member].seal.salt = self.kind.salt;
+            parcels[member].seal.version = self.kind.version;
         }
         let checked = check_transfers(bytes.iter().map(Vec::as_slice));
         let events = std::mem::take(&mut self.events);

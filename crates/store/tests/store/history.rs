@@ -93,7 +93,7 @@ impl Past {
 }
 
 fn alices(amount: u64) -> Entry {
-    Entry { amount, address: address(ALICE) }
+    Entry::new(amount, address(ALICE))
 }
 
 fn offer(from: &Database, to: &Database) -> Option<Vec<u8>> {

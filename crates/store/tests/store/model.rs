@@ -42,7 +42,14 @@ pub fn transfer(nonce: u64) -> Transfer {
 pub fn parcel(round: u64, transfers: &[Vec<u8>]) -> Parcel {
     let chunks = Chunk::pack(transfers.iter().map(Vec::as_slice));
     let (hashes, proposals) = (chunks.iter().map(Chunk::hash).collect(), Proposals::default());
-    let seal = Seal { round, salt: None, chunks: hashes, clock_ms: 0, final_height: 0, proposals };
+    let seal = Seal {
+        round,
+        version: SealVersion::V1,
+        chunks: hashes,
+        clock_ms: 0,
+        final_height: 0,
+        proposals,
+    };
     Parcel { seal, signature: Signature([5; 64]), chunks }
 }
 

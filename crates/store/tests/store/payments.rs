@@ -20,7 +20,7 @@ fn withdrawal(amount: u64, to: u8) -> Output {
 fn busy_head() -> Head {
     let mut head = Head::new();
     for coins in head.coins.clone().chunks(4) {
-        let bobs = head.deposit(vec![Entry { amount: 7, address: address(BOB) }]);
+        let bobs = head.deposit(vec![Entry::new(7, address(BOB))]);
         let invoice = Output { reference: b"invoice".to_vec(), ..Output::new(30, desk()) };
         let outputs = vec![invoice, withdrawal(5, 50), Output::new(165, address(ALICE))];
         let split = by_alice(Body::new(coins[..2].to_vec(), outputs));
@@ -85,7 +85,7 @@ fn only_what_an_address_gains_from_a_transfer_is_new_money() {
         [(&[60][..], 0), (&[100], 0), (&[105], 5), (&[4, 100], 4), (&[50, 56], 6)]
     {
         let mut head = Head::new();
-        let bobs = head.deposit(vec![Entry { amount: 7, address: address(BOB) }]);
+        let bobs = head.deposit(vec![Entry::new(7, address(BOB))]);
         let mut outputs = vec![Output::new(107 - amounts.iter().sum::<u64>(), desk())];
         outputs.extend(amounts.iter().map(|&amount| Output::new(amount, address(ALICE))));
         let joint = Body::new(vec![head.coins[0], bobs[0]], outputs).sign([&key(ALICE), &key(BOB)]);
@@ -114,7 +114,7 @@ fn withdrawals_carry_their_numbers_for_payers_and_payees() {
             _ => None,
         });
         let checked = withdrawals.inspect(|&(number, &Movement { amount, address, .. })| {
-            assert_eq!(unpaid[number], Entry { amount, address });
+            assert_eq!(unpaid[number], Entry::new(amount, address));
         });
         assert_eq!(checked.count(), count);
     }

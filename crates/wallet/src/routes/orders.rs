@@ -187,7 +187,10 @@ impl ServiceState {
             return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
         }
         let (amount, reference) = (body.amount.get(), body.reference.into_bytes());
-        let order = Order { from, output: Output { amount, address, reference, to_main_ledger } };
+        let order = Order {
+            from,
+            output: Output { reference, to_main_ledger, ..Output::new(amount, address) },
+        };
         let created_at_ms = body.created_at.map(|time| time.0);
         let action = if body.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
         Ok(Request { id: body.id.0, action, created_at_ms })

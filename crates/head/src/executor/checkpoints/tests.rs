@@ -21,8 +21,10 @@ const STEP_US: u64 = 1_000;
 fn run_round(state: &mut State, work: usize, events: Vec<HeadEvent>) {
     let number = state.header().number + 1;
     let chunks = Chunk::pack(std::iter::repeat_n(&[0][..], work));
-    let (salt, clock_ms, proposals) = (Some(Default::default()), 0, Proposals::default());
-    let seal = Seal { round: number, salt, chunks: vec![], clock_ms, final_height: 1, proposals };
+    let (version, clock_ms, proposals) =
+        (SealVersion::V2(Default::default()), 0, Proposals::default());
+    let seal =
+        Seal { round: number, version, chunks: vec![], clock_ms, final_height: 1, proposals };
     let parcels = vec![Parcel { seal, signature: Signature::default(), chunks }];
     state.replay(RoundInputs { number, parcels, events, forged: Vec::new() });
 }
@@ -37,7 +39,7 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
         (Default::default(), [MemberCard::new(&key, &key, &key)]);
     let manifest = Manifest { version: VERSION, ledger, nonce, terms, members: members.into() };
     let mut state = State::new(&manifest, 0);
-    let entries = vec![Entry { amount: 1, address: Address::owner_only(key.public()) }; ENTRIES];
+    let entries = vec![Entry::new(1, Address::owner_only(key.public())); ENTRIES];
     let kind = EventKind::Absorbed { number: 0, id: DepositId::default(), entries };
     run_round(&mut state, ENTRIES / 2, vec![HeadEvent { height: 1, kind }]);
 

@@ -23,8 +23,9 @@ fn fill_from(peers: [Peer; 2]) -> (u64, usize) {
     let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
     let mut state = State::new(&head.manifest, 0);
     let run = |number| {
-        let (salt, (chunks, clock_ms, proposals)) = (Some(Salt::default()), Default::default());
-        let seal = Seal { round: number, salt, chunks, clock_ms, final_height: 1, proposals };
+        let (version, (chunks, clock_ms, proposals)) =
+            (SealVersion::V2(Salt::default()), Default::default());
+        let seal = Seal { round: number, version, chunks, clock_ms, final_height: 1, proposals };
         let parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
         state.replay(RoundInputs { number, parcels, events: vec![], forged: vec![] })
     };

@@ -33,13 +33,13 @@ enum Peer {
 fn rounds(head: &TestHead) -> Vec<Round> {
     let (mut state, payer) = (State::new(&head.manifest, 0), testkit::key("payer", 0));
     let (id, address) = (DepositId::default(), Address::owner_only(payer.public()));
-    let entries = vec![Entry { amount: 5, address }];
+    let entries = vec![Entry::new(5, address)];
     let deposit = HeadEvent { height: 1, kind: EventKind::Absorbed { number: 0, id, entries } };
     let body = Body::new(vec![EntryId::of_deposit(id, 0)], vec![Output::new(5, address)]);
     let payment = encode(&body.sign([&payer]));
     let run = |number| {
-        let (salt, chunks, clock_ms, proposals) = Default::default();
-        let seal = Seal { round: number, salt, chunks, clock_ms, final_height: 1, proposals };
+        let (version, (chunks, clock_ms, proposals)) = (SealVersion::V1, Default::default());
+        let seal = Seal { round: number, version, chunks, clock_ms, final_height: 1, proposals };
         let mut parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
         parcels[0].chunks = Chunk::pack((number == PAID_IN).then_some(&payment[..]));
         state.replay(RoundInputs { number, parcels, events: vec![deposit.clone()], forged: vec![] })

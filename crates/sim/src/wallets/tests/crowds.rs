@@ -16,7 +16,7 @@ impl World {
     pub(super) fn sweep_in_strangers(&mut self, count: usize) -> Verdict {
         for number in 0..count {
             let stranger = account(&self.owner, 100 + number);
-            self.deposit(Entry { amount: 1, address: stranger.address });
+            self.deposit(Entry::new(1, stranger.address));
             self.run_us(SECOND_US / 10)?;
             self.sweep_to_side(&stranger)?;
         }
@@ -302,7 +302,7 @@ mod known_issues {
         let while_stopped = |world: &mut World| {
             world.stop_service();
             for _ in 0..3 {
-                world.deposit(Entry { amount: 1, address: account(&world.owner, 9).address });
+                world.deposit(Entry::new(1, account(&world.owner, 9).address));
                 world.wait(1)?;
             }
             world.forget_all();

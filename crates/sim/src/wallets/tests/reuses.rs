@@ -109,7 +109,7 @@ fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     let (first, second) = (world.move_side_to(2)?, world.move_side_to(3)?);
     world.serve_side_anew(&[&first, &second])?;
     let ends = world.former_ends();
-    world.deposit(Entry { amount: 1, address: second.address });
+    world.deposit(Entry::new(1, second.address));
     world.wait(1)?;
     let output =
         Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(1, first.address) };
@@ -131,10 +131,10 @@ impl World {
     /// A thief with both keys sweeps `sender` to `reused`, pays in there, takes that back, and sweeps the
     /// rest to the side account. Gives the snapshot of his payment.
     fn fake_a_payment(&mut self, reused: &Signer, sender: &Signer) -> Verdict<u64> {
-        self.deposit(Entry { amount: 1, address: sender.address });
+        self.deposit(Entry::new(1, sender.address));
         self.wait(1)?;
         self.sweep_between(sender, reused)?;
-        self.deposit(Entry { amount: 500, address: reused.address });
+        self.deposit(Entry::new(500, reused.address));
         self.wait(1)?;
         let paid_in = self.head.saved();
         let coin = self.head.coins(reused.address).into_iter().find(|it| it.amount == 500).unwrap();
@@ -406,7 +406,7 @@ fn strangers_that_the_wallet_reads_leave_room_for_a_sweep_back() -> Verdict {
     let (second, first) = (world.replace_side_key(SIDE), world.signers[SIDE].clone());
     for number in (200..200 + MAX_FORMERS).chain(100..100 + MAX_FORMERS) {
         let stranger = account(&world.owner, number);
-        world.deposit(Entry { amount: 1, address: stranger.address });
+        world.deposit(Entry::new(1, stranger.address));
         world.run_us(SECOND_US / 10)?;
         world.sweep_between(&stranger, &first)?;
     }
@@ -432,13 +432,13 @@ fn feed_of_a_reused_address_that_is_swept_last(meanwhile: Meanwhile) -> Verdict<
     let mut world = World::with_balances([0, 100])?;
     world.move_side_to(2)?;
     let other = world.move_side_to(SIDE)?;
-    (0..30).for_each(|_| world.deposit(Entry { amount: 1, address: other.address }));
+    (0..30).for_each(|_| world.deposit(Entry::new(1, other.address)));
     world.wait(1)?;
     let reused = world.replace_side_key(3);
     world.sweep_to_side(&other)?;
     let mut paid_in = [0; 2];
     for (snapshot, amount) in paid_in.iter_mut().zip([7, 8]) {
-        world.deposit(Entry { amount, address: reused.address });
+        world.deposit(Entry::new(amount, reused.address));
         world.wait(1)?;
         *snapshot = world.head.saved();
     }

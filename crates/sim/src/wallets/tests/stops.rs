@@ -34,7 +34,7 @@ fn serving(balances: [u64; 2]) -> Verdict<World> {
 fn new_money_that_waits_to_be_merged_holds_up_no_payment() -> Verdict {
     let mut world = serving([1000, 1000])?;
     let address = world.signers[MAIN].address;
-    (0..20_000).for_each(|_| world.deposit(Entry { amount: 1, address }));
+    (0..20_000).for_each(|_| world.deposit(Entry::new(1, address)));
     let merges =
         |world: &World| world.wallets[SERVICE].engine.as_ref().unwrap().summary().counts.merges;
     let before = merges(&world);
@@ -176,7 +176,7 @@ fn a_cancellation_for_one_account_takes_no_entry_of_another() -> Verdict {
 fn a_stranger_whose_history_is_gone_puts_no_id_in_doubt_unless_it_is_listed() -> Verdict {
     let mut world = serving([1000, 0])?;
     let (stranger, side) = (account(&world.owner, 7), world.signers[SIDE].address);
-    world.deposit(Entry { amount: 1, address: stranger.address });
+    world.deposit(Entry::new(1, stranger.address));
     world.wait(2)?;
     world.forget_all();
     let output = Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(1, side) };

@@ -1,0 +1,142 @@
+//! What a head knows of an account, and the two operations that change it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use serde_with::{hex::Hex, serde_as};
+
+use crate::{Address, Body, EntryId, HeadId, Operation, Output, PublicKey, TransferId};
+
+/// An account's record in one head. Its sub-accounts share it.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Account {
+    /// Who can spend besides the owner.
+    pub key: Option<PublicKey>,
+    pub rekeys: u32,
+    /// The only book whose links may name this account.
+    pub book: Option<Address>,
+    /// The newest link of this account's own book. Zeros if it has none.
+    pub last: TransferId,
+}
+
+impl Account {
+    /// What holds for an account that has no record.
+    pub fn initial(address: &Address) -> Self {
+        Self { key: address.account, rekeys: 0, book: None, last: TransferId::default() }
+    }
+
+    /// This must be the record of `address`.
+    pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
+        address.owner == *key || self.key.as_ref() == Some(key)
+    }
+}
+
+/// The owner's word on who else can spend from an account, in one head.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Rekey {
+    pub account: Address,
+    /// With none, only the owner can spend.
+    pub key: Option<PublicKey>,
+    /// With none, the account stays bound as it is.
+    pub book: Option<Address>,
+}
+
+impl Rekey {
+    /// For an account that has had so many `rekeys`.
+    pub fn into_body(self, head: HeadId, rekeys: u32) -> Body {
+        let inputs = vec![EntryId::of_key(head, &self.account, rekeys)];
+        Body { operation: Some(Box::new(Operation::Rekey(self))), ..Body::new(inputs, Vec::new()) }
+    }
+}
+
+/// Makes a transfer the next in a book's chain.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub book: Address,
+    /// Where all of its money comes from.
+    pub from: Address,
+    /// For the book's wallets. The head does not read it.
+    #[serde_as(as = "Hex")]
+    #[serde(default)]
+    pub note: Vec<u8>,
+}
+
+impl Link {
+    /// For a book whose newest link is `last`.
+    pub fn into_body(
+        self,
+        head: HeadId,
+        last: TransferId,
+        mut inputs: Vec<EntryId>,
+        outputs: Vec<Output>,
+    ) -> Body {
+        inputs.insert(0, EntryId::of_tip(head, &self.book, last));
+        Body { operation: Some(Box::new(Operation::Link(self))), ..Body::new(inputs, outputs) }
+    }
+}
+
+impl Body {
+    pub fn link(&self) -> Option<&Link> {
+        match self.operation.as_deref() {
+            Some(Operation::Link(link)) => Some(link),
+            _ => None,
+        }
+    }
+
+    pub fn rekey(&self) -> Option<&Rekey> {
+        match self.operation.as_deref() {
+            Some(Operation::Rekey(rekey)) => Some(rekey),
+            _ => None,
+        }
+    }
+
+    /// The inputs after a link's tip or a `Rekey`'s key entry, which have no value.
+    pub fn money_inputs(&self) -> &[EntryId] {
+        self.inputs.get(usize::from(self.chained_account().is_some())..).unwrap_or_default()
+    }
+
+    /// Whether it is a link that comes right after `last` in its book.
+    pub fn follows(&self, head: HeadId, last: TransferId) -> bool {
+        self.link()
+            .is_some_and(|it| self.inputs.starts_with(&[EntryId::of_tip(head, &it.book, last)]))
+    }
+
+    /// The account whose key entry or tip is the first input.
+    pub fn chained_account(&self) -> Option<Address> {
+        self.rekey().map(|rekey| rekey.account).or_else(|| self.link().map(|link| link.book))
+    }
+
+    /// The accounts whose records it changes, each once.
+    pub fn accounts(&self) -> impl Iterator<Item = Address> + use<> {
+        let (first, from) = (self.chained_account(), self.link().map(|link| link.from.account()));
+        first.into_iter().chain(from.filter(|_| from != first))
+    }
+
+    /// What the transfer with this `id` makes of the record of one of its [`Self::accounts`].
+    pub fn record_after(&self, id: TransferId, account: &Address, before: Account) -> Account {
+        match self.operation.as_deref() {
+            Some(&Operation::Rekey(Rekey { key, book, .. })) => {
+                // The key entry's check has ruled out the highest count.
+                let rekeys = before.rekeys.saturating_add(1);
+                Account { key, rekeys, book: book.or(before.book), ..before }
+            }
+            Some(&Operation::Link(Link { book, .. })) => {
+                let last = if *account == book { id } else { before.last };
+                Account { book: Some(book), last, ..before }
+            }
+            _ => before,
+        }
+    }
+
+    /// Whether it has bytes that rounds before version 3 cannot read.
+    pub fn needs_version_3(&self) -> bool {
+        let is_new = |output: &Output| output.address.is_sub_account() || !output.asset.is_coin();
+        self.chained_account().is_some() || self.outputs.iter().any(is_new)
+    }
+}
