@@ -109,7 +109,7 @@ def receipts_hide_others(truth: Truth) -> Iterator[str]:
     for event in truth.record["receipt"]:
         if "error" not in (receipt := event["reply"]):
             links = [*receipt["links"], receipt["certificate"]["header"], *receipt.get("later", [])]
-            if any(isinstance(link, dict) and link.get("version") == 2 for link in links):
+            if any(isinstance(link, dict) and link.get("version", 0) > 1 for link in links):
                 yield f"{where(event)}: it shows a whole header, with every firm's total"
 
 

@@ -1,4 +1,4 @@
-"""Headers of both versions: their bytes, their JSON form and their hashes."""
+"""Headers of every version: their bytes, their JSON form and their hashes."""
 
 from blake3 import blake3
 
@@ -23,10 +23,27 @@ def _time_fall_bytes(header: Json) -> bytes:
     return optional(u64(fall["number"]) + u64(fall["peak_ms"]) if fall else None)
 
 
+def _assets_bytes(header: Json) -> bytes:
+    return counted(
+        u32(each["asset"])
+        + counted(map(u64, each["member_totals"]))
+        + u64(each["other_total"])
+        + u128(each["deposited"])
+        + u128(each["withdrawn"])
+        for each in header.get("assets", [])
+    )
+
+
+def _version_bytes(header: Json) -> bytes:
+    if header["version"] == 1:
+        return b""
+    rest = _time_fall_bytes(header) if header["version"] == 2 else raw(header["accounts"]) + _assets_bytes(header)
+    return raw(header["manifest"] + header["record"]) + rest
+
+
 def header_bytes(header: Json) -> bytes:
     fields = [
-        u8(header["version"]),
-        raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) if header["version"] == 2 else b"",
+        u8(header["version"]) + _version_bytes(header),
         raw(header["head"]) + u64(header["number"]),
         raw(header["previous"] + header["inputs"]) + u32(header["transfer_count"]) + raw(header["transfers_root"]),
         u64(header["ledger_height"]) + u64(header["time_ms"]) + counted(map(u64, header["member_totals"])),
@@ -34,11 +51,26 @@ def header_bytes(header: Json) -> bytes:
     return b"".join(fields) + _sums_bytes(header)
 
 
+def _read_asset(reader: Reader) -> Json:
+    number = reader.number
+    asset, totals = number(4), [number(8) for _ in range(number(4))]
+    return {
+        "asset": asset,
+        "member_totals": totals,
+        "other_total": number(8),
+        "deposited": number(16),
+        "withdrawn": number(16),
+    }
+
+
 def read_header(reader: Reader) -> Json:
     number, hashed = reader.number, reader.hash
     header: Json = {"version": number(1)}
-    if header["version"] == 2:
+    if header["version"] > 1:
         header |= {"manifest": hashed(), "record": hashed()}
+    if header["version"] == 3:
+        header |= {"accounts": hashed(), "assets": [_read_asset(reader) for _ in range(number(4))]}
+    if header["version"] == 2:
         header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
     return header | {
         "head": hashed(),
@@ -59,15 +91,18 @@ def read_header(reader: Reader) -> Json:
 
 
 def public_header(header: Json) -> Json:
-    """What a receipt shows of a whole version 2 header."""
+    """What a receipt shows of a whole header of version 2 or 3."""
     inputs = raw(header["inputs"])
     totals = [
         digest("total", raw(digest("total salt", inputs + u32(place))) + u64(total))
         for place, total in enumerate(header["member_totals"])
     ]
-    hidden = inputs + raw(header["record"]) + _time_fall_bytes(header) + u64(header["ledger_height"])
+    varying = _time_fall_bytes(header) if header["version"] == 2 else _assets_bytes(header)
+    hidden = inputs + raw(header["record"]) + varying + u64(header["ledger_height"])
     shown = ("head", "number", "previous", "manifest", "time_ms", "transfer_count", "transfers_root")
     layers = {"totals_root": merkle_root(totals), "hidden": digest("hidden", hidden + _sums_bytes(header))}
+    if header["version"] == 3:
+        layers["accounts"] = digest("accounts", raw(digest("accounts salt", inputs) + header["accounts"]))
     return {field: header[field] for field in shown} | layers
 
 
@@ -81,7 +116,7 @@ def header_hash(header: Json) -> str:
         return digest("header", header_bytes(header))
     public = header if "hidden" in header else public_header(header)
     summary = raw(public["manifest"]) + u64(public["time_ms"]) + u32(public["transfer_count"])
-    summary += raw(public["transfers_root"] + public["totals_root"] + public["hidden"])
+    summary += raw(public["transfers_root"] + public["totals_root"] + public["hidden"] + public.get("accounts", ""))
     return outer_hash(public["head"], public["number"], public["previous"], digest("summary", summary))
 
 

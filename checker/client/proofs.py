@@ -51,7 +51,7 @@ def signatures_flaw(manifest: Json, certificate: Json) -> str | None:
 def certificate_flaw(manifest: Json, certificate: Json) -> str | None:
     header, unpaid = certificate["header"], certificate["unpaid"]
     withdrawals = header["withdrawals"]
-    if header["version"] not in (1, 2) or len(header["member_totals"]) != len(manifest["members"]):
+    if header["version"] not in (1, 2, 3) or len(header["member_totals"]) != len(manifest["members"]):
         return "it is of another version, or lacks one total for each member"
     if len(unpaid) > 64 or len(unpaid) != withdrawals["count"] - withdrawals["first_unpaid"]:
         return "its unpaid list has the wrong length"

@@ -1,4 +1,4 @@
-"""Receipts of both versions, by the four rules of docs/format.md."""
+"""Receipts of every version, by the four rules of docs/format.md."""
 
 from .codec import Json, digest, raw, signed_by, u64
 from .headers import header_hash, outer_hash

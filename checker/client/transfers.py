@@ -30,6 +30,11 @@ def _operation_bytes(operation: Json) -> bytes:
         return u8(1) + raw(deposit["head"]) + entries + address_bytes(deposit["refund"]) + u64(deposit["deadline"])
     if recover := operation.get("recover"):
         return u8(3) + raw(recover["deposit"])
+    if rekey := operation.get("rekey"):
+        key, book = rekey["key"] and raw(rekey["key"]), rekey["book"] and address_bytes(rekey["book"])
+        return u8(8) + address_bytes(rekey["account"]) + optional(key) + optional(book)
+    if link := operation.get("link"):
+        return u8(9) + address_bytes(link["book"]) + address_bytes(link["from"]) + sized(raw(link["note"]))
     close = operation["close"]
     return u8(4) + raw(close["head"] + close["by"]) + optional(certificate_bytes(close["certificate"]))
 

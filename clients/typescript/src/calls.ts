@@ -8,7 +8,7 @@ import type { Nodes, Reply, Sending } from "./nodes.js";
 import { Answer, ErrorBody } from "./replies.js";
 
 export interface Call extends Sending {
-  query?: Record<string, string | number | null>;
+  query?: Record<string, string | number | null | undefined>;
 }
 
 export async function call<S extends z.ZodType>(
@@ -21,8 +21,9 @@ export async function call<S extends z.ZodType>(
   const leftMs = Math.max(0, Math.floor((options.deadline ?? Infinity) - performance.now()));
   const waitMs = options.waitMs && Math.min(options.waitMs, leftMs);
   const query = new URLSearchParams();
-  for (const [name, value] of Object.entries({ ...options.query, wait_ms: waitMs ?? null })) {
-    if (value !== null) query.set(name, String(value));
+  const given: Call["query"] = { ...options.query, wait_ms: waitMs };
+  for (const [name, value] of Object.entries(given)) {
+    if (value !== null && value !== undefined) query.set(name, String(value));
   }
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
   try {

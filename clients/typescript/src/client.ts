@@ -2,14 +2,15 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { AccountReceipt } from "./accounts.js";
 import { tidyAddress } from "./address.js";
 import { advisedMs, call, forAllTries, leaveIfStuck, pauseMs } from "./calls.js";
-import { HeadwaterError } from "./errors.js";
+import { HeadwaterError, Unreachable } from "./errors.js";
 import { Nodes, type Sending } from "./nodes.js";
 import { Manifest } from "./proofs.js";
 import { Receipt } from "./receipt.js";
 import * as replies from "./replies.js";
-import type { Transfer } from "./transfer.js";
+import { bodyId, type Transfer } from "./transfer.js";
 
 const PAGE_ITEMS = 1000;
 const LONG_POLL_MS = 10_000;
@@ -51,8 +52,35 @@ export class Client {
     return call(this.#nodes, Manifest, ["manifest"]);
   }
 
-  async balance(address: string): Promise<replies.Balance> {
-    return call(this.#nodes, replies.Balance, ["addresses", tidyAddress(address), "balance"]);
+  /** With `subAccounts`, theirs counts too. */
+  async balance(address: string, { subAccounts = false } = {}): Promise<replies.Balance> {
+    const path = ["addresses", tidyAddress(address), "balance"];
+    return call(this.#nodes, replies.Balance, path, { query: asking(subAccounts) });
+  }
+
+  /** The account's record, with its proof. `verifyAccount` gives the record. */
+  async account(address: string): Promise<AccountReceipt> {
+    return call(this.#nodes, AccountReceipt, ["addresses", tidyAddress(address), "account"]);
+  }
+
+  /** The book's links after the one with that id, oldest first. See `checkLinks`. */
+  async *links(
+    book: string,
+    { after, fromSnapshot }: { after?: string; fromSnapshot?: number } = {},
+  ): AsyncGenerator<replies.SavedLink, void> {
+    const path = ["addresses", tidyAddress(book), "links"];
+    let query = { after: after ?? null, from: fromSnapshot ?? null, limit: PAGE_ITEMS };
+    for (;;) {
+      const page = await call(this.#nodes, replies.Links, path, { query });
+      yield* page.links;
+      if (page.caught_up) return;
+      const last = page.links.at(-1);
+      if (last === undefined) {
+        this.#nodes.moveOn();
+        throw new Unreachable("the member cannot tell whether the book goes on: ask again");
+      }
+      query = { ...query, after: bodyId(last.body), from: null };
+    }
   }
 
   /** All that this public key would be paid if the head ended. */
@@ -132,15 +160,18 @@ export class Client {
     }
   }
 
-  /** One page of the feed. `cursor` may also be "now", or null for the head's start. */
+  /**
+   * One page of the feed. `cursor` may also be "now", or null for the head's start.
+   * With `subAccounts`, the feed covers the account's sub-accounts too.
+   */
   async payments(
     address: string,
     cursor: string | null,
-    options: { limit?: number; waitMs?: number; signal?: AbortSignal } = {},
+    options: { limit?: number; waitMs?: number; signal?: AbortSignal; subAccounts?: boolean } = {},
   ): Promise<replies.Payments> {
-    const { limit = PAGE_ITEMS, ...sending } = options;
+    const { limit = PAGE_ITEMS, subAccounts = false, ...sending } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
-    const query = { from: cursor, limit };
+    const query = { from: cursor, limit, ...asking(subAccounts) };
     const page = await call(this.#nodes, replies.Payments, path, { ...sending, query });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
@@ -153,13 +184,14 @@ export class Client {
   async *follow(
     address: string,
     cursor: string | null,
-    { signal }: { signal?: AbortSignal } = {},
+    { signal, subAccounts }: { signal?: AbortSignal; subAccounts?: boolean } = {},
   ): AsyncGenerator<replies.Payments, void> {
     // The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
     let [failures, waitMs] = [0, 0];
     const pollMs = this.#nodes.areSeveral ? SHORT_POLL_MS : LONG_POLL_MS;
     for (;;) {
-      const page = await this.payments(address, cursor, { waitMs, signal }).catch(ownError);
+      const options = { waitMs, signal, subAccounts };
+      const page = await this.payments(address, cursor, options).catch(ownError);
       if (signal?.aborted) return;
       if (page instanceof HeadwaterError) {
         if (!page.isTransient) throw page;
@@ -171,6 +203,8 @@ export class Client {
     }
   }
 }
+
+const asking = (subAccounts: boolean) => ({ sub_accounts: subAccounts ? "true" : null });
 
 function ownError(error: unknown): HeadwaterError {
   if (error instanceof HeadwaterError) return error;

@@ -40,6 +40,8 @@ export class ApiError extends HeadwaterError {
   readonly historyFrom: number | undefined;
   /** The server's own, if the request named another. */
   readonly head: string | undefined;
+  /** For a feed that cannot go on from the cursor given: one that it can go on from. */
+  readonly resumeFrom: string | undefined;
 
   constructor(
     readonly status: number,
@@ -49,6 +51,7 @@ export class ApiError extends HeadwaterError {
       waiting_for?: number[];
       history_from?: number;
       head?: string;
+      resume_from?: string;
     },
   ) {
     super(`${problem.code}: ${problem.message}`);
@@ -57,6 +60,7 @@ export class ApiError extends HeadwaterError {
     this.waitingFor = problem.waiting_for ?? [];
     this.historyFrom = problem.history_from;
     this.head = problem.head;
+    this.resumeFrom = problem.resume_from;
   }
 }
 

@@ -1,11 +1,11 @@
-/** Snapshot headers of both versions, and their hashes. */
+/** Snapshot headers of every version, and their hashes. */
 
 import * as P from "micro-packed";
 import { z } from "zod";
 
 import { Amount, fromJson, Hex32, Total, U32, U64 } from "./json.js";
 import { rootOfLeaves } from "./merkle.js";
-import { HASH, hashOf, list, option } from "./wire.js";
+import { HASH, hashOf, list, option, PAIR } from "./wire.js";
 
 const WholeHeader = z.object({
   head: Hex32,
@@ -24,6 +24,14 @@ const WholeHeader = z.object({
   last: z.boolean(),
 });
 
+const AssetTotals = z.object({
+  asset: U32,
+  member_totals: z.array(Amount),
+  other_total: Amount,
+  deposited: Total,
+  withdrawn: Total,
+});
+
 export const Header = z.discriminatedUnion("version", [
   WholeHeader.extend({ version: z.literal(1), manifest: z.never().optional() }),
   WholeHeader.extend({
@@ -32,12 +40,19 @@ export const Header = z.discriminatedUnion("version", [
     record: Hex32,
     time_fall: z.object({ number: U64, peak_ms: U64 }).optional(),
   }),
+  WholeHeader.extend({
+    version: z.literal(3),
+    manifest: Hex32,
+    record: Hex32,
+    accounts: Hex32,
+    assets: z.array(AssetTotals).optional(),
+  }),
 ]);
 export type Header = z.output<typeof Header>;
 
 export const parseHeader = (json: string): Header => fromJson(Header, json);
 
-/** A version 2 header with no amounts in it. */
+/** A header of version 2 or 3 with no amounts in it. */
 const PublicHeader = z.object({
   head: Hex32,
   number: U64,
@@ -48,6 +63,8 @@ const PublicHeader = z.object({
   transfers_root: Hex32,
   totals_root: Hex32,
   hidden: Hex32,
+  /** From version 3 on, the salted root of the accounts' records. */
+  accounts: Hex32.optional(),
 });
 
 export const ShownHeader = z.union([Header, PublicHeader]);
@@ -73,10 +90,25 @@ const HEADER_V1 = P.struct({
   member_totals: list(P.U64LE),
   ...LAST_FIELDS,
 });
-const HIDDEN = P.struct({
+const HIDDEN_V2 = P.struct({
   inputs: HASH,
   record: HASH,
   time_fall: option(P.struct({ number: P.U64LE, peak_ms: P.U64LE })),
+  ledger_height: P.U64LE,
+  ...LAST_FIELDS,
+});
+const HIDDEN_V3 = P.struct({
+  inputs: HASH,
+  record: HASH,
+  assets: list(
+    P.struct({
+      asset: P.U32LE,
+      member_totals: list(P.U64LE),
+      other_total: P.U64LE,
+      deposited: P.U128LE,
+      withdrawn: P.U128LE,
+    }),
+  ),
   ledger_height: P.U64LE,
   ...LAST_FIELDS,
 });
@@ -88,21 +120,37 @@ const SUMMARY = P.struct({
   totals_root: HASH,
   hidden: HASH,
 });
+const SUMMARY_V3 = P.tuple([SUMMARY, HASH]);
 const CHAINED = P.tuple([P.U8, HASH, P.U64LE, HASH, HASH]);
 const TOTAL_SALT = P.tuple([HASH, P.U32LE]);
 const TOTAL = P.tuple([HASH, P.U64LE]);
 
 export function headerHash(header: ShownHeader): string {
   if ("version" in header && header.version === 1) return hashOf("header", HEADER_V1, header);
-  const summary = hashOf("summary", SUMMARY, "version" in header ? summarize(header) : header);
+  const shown = "version" in header ? summarize(header) : header;
+  const accounts = accountsDigest(header);
+  const summary =
+    accounts === undefined
+      ? hashOf("summary", SUMMARY, shown)
+      : hashOf("summary", SUMMARY_V3, [shown, accounts]);
   return chainedHash(header.head, header.number, header.previous, summary);
 }
 
-function summarize(header: Extract<Header, { version: 2 }>) {
+/** The salted root of the accounts' records. Undefined before version 3. */
+export function accountsDigest(header: ShownHeader): string | undefined {
+  if (!("version" in header)) return header.accounts;
+  if (header.version !== 3) return undefined;
+  return hashOf("accounts", PAIR, [hashOf("accounts salt", HASH, header.inputs), header.accounts]);
+}
+
+function summarize(header: Extract<Header, { version: 2 | 3 }>) {
   const leaves = header.member_totals.map((total, member) =>
     hashOf("total", TOTAL, [hashOf("total salt", TOTAL_SALT, [header.inputs, member]), total]),
   );
-  const hidden = hashOf("hidden", HIDDEN, { ...header, time_fall: header.time_fall ?? null });
+  const hidden =
+    header.version === 2
+      ? hashOf("hidden", HIDDEN_V2, { ...header, time_fall: header.time_fall ?? null })
+      : hashOf("hidden", HIDDEN_V3, { ...header, assets: header.assets ?? [] });
   return { ...header, totals_root: rootOfLeaves(leaves), hidden };
 }
 

@@ -1,11 +1,20 @@
 /** Pay, follow payments and verify receipts in a Headwater head. Fields are named as in the API. */
 
-export { addressIn, addressOf, parseAddress, type AddressKeys } from "./address.js";
+export {
+  accountReceiptToJson,
+  parseAccountReceipt,
+  verifyAccount,
+  type Account,
+  type AccountReceipt,
+} from "./accounts.js";
+export { addressIn, addressOf, parseAddress, subAccount, type AddressKeys } from "./address.js";
 export { Client, type ClientOptions, type Delivery } from "./client.js";
+export type { StatementPage, SubAccount, SubAccountToken } from "./customers.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
 export { parseHeader, type Header } from "./header.js";
 export { keep } from "./kept.js";
 export { SecretKey } from "./keys.js";
+export { checkLinks, linkBody, NO_LINK, rekeyBody } from "./links.js";
 export {
   checkManifest,
   headId,
@@ -15,7 +24,16 @@ export {
   type Manifest,
 } from "./proofs.js";
 export { parseReceipt, receiptToJson, verifyReceipt, type Receipt } from "./receipt.js";
-export type { Answer, Balance, Payment, Payments, Progress, Status, Unspent } from "./replies.js";
+export type {
+  Answer,
+  Balance,
+  Payment,
+  Payments,
+  Progress,
+  SavedLink,
+  Status,
+  Unspent,
+} from "./replies.js";
 export {
   verifyWebhook,
   WalletService,
@@ -25,5 +43,12 @@ export {
   type Refused,
   type Report,
 } from "./service.js";
-export { Transfer, type Body, type Output, type Witness } from "./transfer.js";
+export {
+  Transfer,
+  type Body,
+  type Link,
+  type Output,
+  type Rekey,
+  type Witness,
+} from "./transfer.js";
 export { Wallet, type Payout } from "./wallet.js";

@@ -1,15 +1,13 @@
 /** Merkle trees. Each level pairs its nodes from the left, and an odd last node moves up. */
 
-import * as P from "micro-packed";
+import { hashOf, PAIR } from "./wire.js";
 
-import { HASH, hashOf } from "./wire.js";
+export const EMPTY = "00".repeat(32);
 
-const NODE = P.array(2, HASH);
-
-export const parent = (left: string, right: string): string => hashOf("node", NODE, [left, right]);
+export const parent = (left: string, right: string): string => hashOf("node", PAIR, [left, right]);
 
 export function rootOfLeaves(leaves: readonly string[]): string {
-  if (leaves.length <= 1) return leaves[0] ?? "00".repeat(32);
+  if (leaves.length <= 1) return leaves[0] ?? EMPTY;
   const above = leaves.flatMap((left, i) => {
     const right = leaves[i + 1];
     return i % 2 === 1 ? [] : [right === undefined ? left : parent(left, right)];

@@ -18,6 +18,7 @@ const Rank = { elsewhere: -1, connection: 0, server: 1, gone: 2, coming: 3, requ
 
 export interface Sending {
   waitMs?: number;
+  method?: "DELETE";
   body?: Uint8Array<ArrayBuffer>;
   signal?: AbortSignal;
   /** The only head that may answer. */
@@ -108,7 +109,7 @@ export class Nodes {
   async #send(
     url: string,
     target: string,
-    { body, head, signal }: Sending,
+    { body, head, signal, method }: Sending,
     timeoutMs: number,
   ): Promise<Reply> {
     // Node 20 may collect an AbortSignal.timeout inside AbortSignal.any before it fires.
@@ -127,7 +128,11 @@ export class Nodes {
       // fetch takes several times as long for each request.
       const { request: open } = url.startsWith("https:") ? https : http;
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
-        const options = { method: body ? "POST" : "GET", headers, signal: request.signal };
+        const options = {
+          method: method ?? (body ? "POST" : "GET"),
+          headers,
+          signal: request.signal,
+        };
         // After a 101 the connection is closed with neither a response nor an error.
         const closed = () => {
           reject(new Error("the connection was closed"));

@@ -6,10 +6,10 @@ import { z } from "zod";
 import { ADDRESS } from "./address.js";
 import { ensure } from "./errors.js";
 import { Header, headerHash, type ShownHeader } from "./header.js";
-import { Amount, fromJson, Hex32, Signature, U8, U64 } from "./json.js";
+import { Amount, fromJson, Hex32, Signature, U32, U8, U64 } from "./json.js";
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
-import { HASH, hashOf, KEY, list, MAX_AMOUNT, SIGNATURE, sum, VERSION } from "./wire.js";
+import { ASSET, HASH, hashOf, KEY, list, MAX_AMOUNT, SIGNATURE, sum, VERSION } from "./wire.js";
 
 export const Manifest = z.object({
   version: U8,
@@ -35,7 +35,7 @@ export type Manifest = z.output<typeof Manifest>;
 export const Certificate = z.object({
   header: Header,
   signatures: z.array(Signature),
-  unpaid: z.array(z.object({ amount: Amount, address: z.string() })),
+  unpaid: z.array(z.object({ amount: Amount, asset: U32.optional(), address: z.string() })),
 });
 export type Certificate = z.output<typeof Certificate>;
 
@@ -54,7 +54,7 @@ const MANIFEST = P.struct({
   }),
   members: list(P.struct({ keys: MEMBER_KEYS, proofs: P.array(3, SIGNATURE) })),
 });
-const ENTRIES = list(P.struct({ amount: P.U64LE, address: ADDRESS }));
+const ENTRIES = list(P.struct({ amount: P.U64LE, asset: ASSET, address: ADDRESS }));
 
 const TERM_RANGES = [
   ["window_blocks", 44n, 1_000_000n],

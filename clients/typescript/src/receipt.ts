@@ -19,19 +19,24 @@ const HOLD_V1 = P.tuple([HASH, P.U64LE]);
 const HOLD = P.tuple([HASH, P.U64LE, HASH]);
 
 /** A bare hash is the digest of a header's summary. The link before gives the rest. */
-const Link = z.union([ShownHeader, Hex32]);
-type Link = z.output<typeof Link>;
+const HeaderLink = z.union([ShownHeader, Hex32]);
+type HeaderLink = z.output<typeof HeaderLink>;
 
-export const Receipt = z.object({
+/** The part of a receipt which shows that a snapshot is saved. */
+export const SavedHeader = z.object({
+  links: z.array(HeaderLink),
+  certificate: z.object({ header: ShownHeader, signatures: z.array(Signature) }),
+  later: z.array(HeaderLink).optional(),
+  holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: Signature })),
+});
+type SavedHeader = z.output<typeof SavedHeader>;
+
+export const Receipt = SavedHeader.extend({
   id: Hex32,
   transfer: Body.optional(),
   index: U32,
   salt: Hex32.optional(),
   proof: z.array(Hex32),
-  links: z.array(Link),
-  certificate: z.object({ header: ShownHeader, signatures: z.array(Signature) }),
-  later: z.array(Link).optional(),
-  holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: Signature })),
 });
 /** Once it is verified, `transfer` shows what was paid, and to whom. */
 export type Receipt = z.output<typeof Receipt>;
@@ -53,26 +58,38 @@ export function verifyReceipt(
 ): number {
   const { id, transfer, salt } = receipt;
   ensure(id === transferId.toLowerCase(), "OtherTransfer", "it is for another transfer");
-  checkManifest(manifest);
-  const certified = receipt.certificate.header;
-  verifySigned(certified, receipt.certificate.signatures, manifest);
-  const [own, ...rest] = [...receipt.links, certified];
-  ensure(typeof own === "object", "Links", NO_CHAIN);
-  follow(own, rest);
+  const own = verifyChain(receipt, manifest);
   const isIts = transfer === undefined || bodyId(transfer) === id;
   ensure(isIts, "Transfer", "the transfer that it shows does not have its id");
   const leaf = salt === undefined ? id : parent(salt, id);
   const root = merkleRoot(leaf, receipt.index, own.transfer_count, receipt.proof);
   const isIn = root === own.transfers_root && isV1(own) === (salt === undefined);
   ensure(isIn, "Proof", "the transfer is not in that snapshot");
-  // A certificate alone may be one that a liar hid from the other members.
-  if (certified.number - own.number < MAX_OPEN_ROUNDS) verifySaved(receipt, manifest, settled);
+  verifySaved(receipt, own, manifest, settled);
   return Number(own.number);
 }
 
-function verifySaved(receipt: Receipt, manifest: Manifest, settled?: Header | number): void {
-  const { certificate, later = [], holds } = receipt;
+/** Returns the snapshot's header, which a certificate vouches for. */
+export function verifyChain(receipt: SavedHeader, manifest: Manifest): ShownHeader {
+  checkManifest(manifest);
+  const certified = receipt.certificate.header;
+  verifySigned(certified, receipt.certificate.signatures, manifest);
+  const [own, ...rest] = [...receipt.links, certified];
+  ensure(typeof own === "object", "Links", NO_CHAIN);
+  follow(own, rest);
+  return own;
+}
+
+export function verifySaved(
+  { certificate, later = [], holds }: SavedHeader,
+  own: ShownHeader,
+  manifest: Manifest,
+  settled?: Header | number,
+): void {
   const certified = certificate.header;
+  // A certificate alone may be one that a liar hid from the other members. And every head starts
+  // with snapshot 0.
+  if (certified.number - own.number >= MAX_OPEN_ROUNDS || own.number === 0n) return;
   const chain = follow(certified, later);
   const isCovered = (number: bigint, hash?: string) =>
     isV1(certified)
@@ -98,7 +115,7 @@ function placeOf(header: ShownHeader) {
   return { head: header.head, number: header.number, hash: headerHash(header) };
 }
 
-function follow(first: ShownHeader, links: Link[]) {
+function follow(first: ShownHeader, links: HeaderLink[]) {
   let last = placeOf(first);
   const chain = [last];
   for (const link of links) {

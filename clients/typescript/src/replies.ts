@@ -3,7 +3,7 @@
 import { z } from "zod";
 
 import { Amount, Count, Hex32, Reference, Total } from "./json.js";
-import { Output } from "./transfer.js";
+import { Body, Output } from "./transfer.js";
 
 const answer = { id: Hex32.optional(), message: z.string() };
 const final = { ...answer, final: z.literal(true) };
@@ -36,6 +36,7 @@ export const ErrorBody = z.object({
     message: z.string(),
     waiting_for: z.array(Count).optional(),
     history_from: Count.optional(),
+    resume_from: z.string().optional(),
   }),
 });
 
@@ -77,6 +78,17 @@ export const Payments = z.object({
   caught_up: z.boolean(),
 });
 export type Payments = z.output<typeof Payments>;
+
+const SavedLink = z.object({
+  snapshot: Count,
+  time_ms: z.coerce.number(),
+  first_withdrawal: Count.nullable(),
+  body: Body,
+});
+/** `checkLinks` ties `body` to its book. The rest is the member's word. */
+export type SavedLink = z.output<typeof SavedLink>;
+
+export const Links = z.object({ links: z.array(SavedLink), caught_up: z.boolean() });
 
 export const Progress = z.object({
   final: z.boolean(),

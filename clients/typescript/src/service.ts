@@ -8,6 +8,13 @@ import { z } from "zod";
 
 import { type Call, call, leaveIfStuck, pauseMs } from "./calls.js";
 import type { ClientOptions } from "./client.js";
+import {
+  type Scope,
+  StatementPage,
+  SubAccount,
+  SubAccounts,
+  SubAccountToken,
+} from "./customers.js";
 import { ensure, HeadwaterError } from "./errors.js";
 import { Amount, Count, fromJson, Hex32 } from "./json.js";
 import { Nodes } from "./nodes.js";
@@ -16,6 +23,7 @@ import { ErrorBody } from "./replies.js";
 
 const PAGE_ITEMS = 1000;
 const BATCH_ORDERS = 1000;
+const BATCH_SUB_ACCOUNTS = 10_000;
 const WAIT_MS = 2000;
 const WEBHOOK_TOLERANCE_S = 300;
 const PASSING_CODES = ["busy", "not_ready", "rate_limited"];
@@ -27,7 +35,16 @@ export interface Order {
   to?: string;
   reference?: string;
   account?: string;
+  /** Pays from that sub-account. */
+  sub?: number;
   created_at?: Date;
+  /** A height of the main ledger. If it passes first, the order fails with `expired`. */
+  valid_until?: number;
+}
+
+/** It may be left out if the token can use only one. */
+interface InAccount {
+  account?: string;
 }
 
 const Report = z.object({
@@ -37,6 +54,7 @@ const Report = z.object({
   final: z.boolean(),
   message: z.string(),
   from: z.string().optional(),
+  sub: Count.optional(),
   to: z.string().optional(),
   amount: Amount.optional(),
   reference: z.string().optional(),
@@ -57,6 +75,7 @@ export type Refused = z.output<typeof Refused>;
 const Incoming = z.object({
   entry: Hex32,
   account: z.string(),
+  sub: Count.optional(),
   kind: z.enum(["received", "deposit", "sweep", "gap"]),
   amount: Amount,
   from: z.array(z.string()),
@@ -76,6 +95,7 @@ const IncomingPage = Page.extend({
   left_out: z.array(z.string()).default([]),
 });
 export type IncomingPage = z.output<typeof IncomingPage>;
+const Status = z.object({ ledger_height: Count.nullable() });
 const BatchReport = z.object({ payments: z.array(z.union([Report, Refused])) });
 
 /** No error means that a payment failed, and every call is safe to repeat. */
@@ -111,12 +131,20 @@ export class WalletService {
 
   async report(order: Order | string): Promise<Report> {
     const { id, query } = locate(order);
-    const report = await call(this.#nodes, Report, ["payments", id], { query, head: this.#head });
+    const report = await this.#call(Report, ["payments", id], { query });
     return noted(new OneHead(this.#nodes, this.#head), report);
   }
 
-  /** As `pay`, in batches. The results are in the same order. */
-  payAll(orders: readonly Order[], timeoutMs = 600_000): Promise<(Report | Refused)[]> {
+  /**
+   * As `pay`, in batches. The results are in the same order.
+   * With `whole` they go as one batch, of which the wallet takes all or none. It throws
+   * `insufficient_funds` if the account cannot cover them.
+   */
+  payAll(
+    orders: readonly Order[],
+    timeoutMs = 600_000,
+    { whole = false } = {},
+  ): Promise<(Report | Refused)[]> {
     const results = new Map<string | undefined, Report | Refused>();
     const within = new OneHead(this.#nodes, this.#head);
     const sendOpen = async (deadline: number) => {
@@ -125,9 +153,10 @@ export class WalletService {
         "RepeatedId",
         "two have the same id",
       );
-      const left = orders.filter(({ id }) => !isOver(results.get(id)));
-      for (let at = 0; at < left.length; at += BATCH_ORDERS) {
-        const body = encoded({ payments: left.slice(at, at + BATCH_ORDERS) });
+      const left = orders.filter(({ id }) => whole || !isOver(results.get(id)));
+      const size = whole ? left.length : BATCH_ORDERS;
+      for (let at = 0; at < left.length; at += size) {
+        const body = encoded({ payments: left.slice(at, at + size), ...(whole && { whole }) });
         const reply = await call(this.#nodes, BatchReport, ["batches"], {
           head: within.head,
           body,
@@ -149,10 +178,7 @@ export class WalletService {
   /** The ids that have ended, oldest first. */
   async *payments(fromSnapshot = 0): AsyncGenerator<Report, void> {
     for (let from = String(fromSnapshot); ;) {
-      const page = await call(this.#nodes, Reports, ["payments"], {
-        query: { from, limit: PAGE_ITEMS },
-        head: this.#head,
-      });
+      const page = await this.#call(Reports, ["payments"], { query: { from, limit: PAGE_ITEMS } });
       yield* page.payments;
       if (page.caught_up) return;
       leaveIfStuck(this.#nodes, from, page);
@@ -160,16 +186,76 @@ export class WalletService {
     }
   }
 
-  /** One page of new money. Store its `next` with what you did about it, also if it is empty. */
+  /**
+   * One page of new money. Store its `next` with what you did about it, also if it is empty.
+   * `sub` names one sub-account, or is "all" for the account together with all of them.
+   */
   async incoming(
     cursor: string | null,
-    { account, waitMs }: { account?: string; waitMs?: number } = {},
+    { account, sub, waitMs }: InAccount & { sub?: number | "all"; waitMs?: number } = {},
   ): Promise<IncomingPage> {
-    const query = { account: account ?? null, from: cursor, limit: PAGE_ITEMS };
-    const options = { query, waitMs, head: this.#head };
-    const page = await call(this.#nodes, IncomingPage, ["incoming"], options);
+    const query = { account, sub, from: cursor, limit: PAGE_ITEMS };
+    const page = await this.#call(IncomingPage, ["incoming"], { query, waitMs });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
+  }
+
+  /** One page of all that came in and went out. Go on from `next` until it is caught up. */
+  async statement(
+    cursor: string | null = null,
+    { account, sub }: InAccount & { sub?: number } = {},
+  ): Promise<StatementPage> {
+    const query = { account, sub, from: cursor, limit: PAGE_ITEMS };
+    const page = await this.#call(StatementPage, ["statement"], { query });
+    leaveIfStuck(this.#nodes, cursor, page);
+    return page;
+  }
+
+  /** From which to work out an order's `valid_until`. Null until the wallet knows it. */
+  async ledgerHeight(): Promise<number | null> {
+    return (await this.#call(Status, ["status"])).ledger_height;
+  }
+
+  /** You choose the numbers, from 1. Those that are open already stay as they are. */
+  async openSubAccounts(
+    subs: readonly number[],
+    { account }: InAccount = {},
+  ): Promise<SubAccount[]> {
+    const opened = [];
+    for (let at = 0; at < subs.length; at += BATCH_SUB_ACCOUNTS) {
+      const body = encoded({ account, subs: subs.slice(at, at + BATCH_SUB_ACCOUNTS) });
+      opened.push(...(await this.#call(SubAccounts, ["sub-accounts"], { body })).sub_accounts);
+    }
+    return opened;
+  }
+
+  subAccount(sub: number, { account }: InAccount = {}): Promise<SubAccount> {
+    return this.#call(SubAccount, ["sub-accounts", sub], { query: { account } });
+  }
+
+  /** The open ones, by number. */
+  async *subAccounts({ account }: InAccount = {}): AsyncGenerator<SubAccount, void> {
+    const query = { account, from: null as number | null, limit: PAGE_ITEMS };
+    do {
+      const page = await this.#call(SubAccounts, ["sub-accounts"], { query });
+      yield* page.sub_accounts;
+      query.from = page.next ?? null;
+    } while (query.from !== null);
+  }
+
+  /** A token for just that sub-account. It replaces the one before. */
+  issueToken(sub: number, scope: Scope, { account }: InAccount = {}): Promise<SubAccountToken> {
+    const body = encoded({ account, scope });
+    return this.#call(SubAccountToken, ["sub-accounts", sub, "token"], { body });
+  }
+
+  revokeToken(sub: number, { account }: InAccount = {}): Promise<SubAccount> {
+    const path = ["sub-accounts", sub, "token"];
+    return this.#call(SubAccount, path, { method: "DELETE", query: { account } });
+  }
+
+  #call<S extends z.ZodType>(reply: S, path: (string | number)[], options: Call = {}) {
+    return call(this.#nodes, reply, path, { ...options, head: this.#head });
   }
 
   #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {

@@ -3,10 +3,10 @@
 import * as P from "micro-packed";
 import { z } from "zod";
 
-import { ADDRESS, parseAddress } from "./address.js";
+import { ADDRESS, type AddressKeys, parseAddress } from "./address.js";
 import { ensure, Invalid } from "./errors.js";
-import { Amount, Hex32, Reference, U8, U64 } from "./json.js";
-import { isSigned, type SecretKey } from "./keys.js";
+import { Amount, Hex32, Reference, U32, U8, U64 } from "./json.js";
+import { hasSmallOrder, isSigned, type SecretKey } from "./keys.js";
 import * as wire from "./wire.js";
 
 export const MAX_INPUTS = 128;
@@ -14,15 +14,32 @@ export const MAX_WITHDRAWALS = 64;
 const MAX_OUTPUTS = 300;
 const MAX_REFERENCE_BYTES = 36;
 const MAX_TRANSFER_BYTES = 16_384;
+const MAX_NOTE_BYTES = 1024;
 const DOMAIN = "headwater/transfer";
 
 export const Output = z.object({
   amount: Amount,
+  /** Left out for the coin. */
+  asset: U32.optional(),
   address: z.string(),
   reference: Reference,
   to_main_ledger: z.boolean(),
 });
 export type Output = z.output<typeof Output>;
+
+const Rekey = z.object({ account: z.string(), key: Hex32.nullable(), book: z.string().nullable() });
+/** Gives an account another key in one head, or none. Only the owner can sign it. */
+export type Rekey = z.output<typeof Rekey>;
+
+const Link = z.object({ book: z.string(), from: z.string(), note: Reference });
+/** Makes a transfer the next in a book. It needs the keys of `book` and of `from`. */
+export type Link = z.output<typeof Link>;
+
+const Operation = z.union([
+  z.object({ rekey: Rekey, link: z.never().optional() }),
+  z.object({ link: Link, rekey: z.never().optional() }),
+]);
+type Operation = z.output<typeof Operation>;
 
 export const Body = z.object({
   version: U8,
@@ -31,6 +48,7 @@ export const Body = z.object({
   fee: Amount,
   valid_from: U64.nullable(),
   valid_until: U64.nullable(),
+  operation: Operation.optional(),
 });
 /** All that a transfer's id covers. Heights are the main ledger's, and both ends count. */
 export type Body = z.output<typeof Body>;
@@ -40,12 +58,37 @@ export interface Witness {
   signature: string;
 }
 
+const [REKEY_TAG, LINK_TAG] = [8, 9];
+const REKEY = P.struct({
+  account: ADDRESS,
+  key: wire.option(wire.KEY),
+  book: wire.option(ADDRESS),
+});
+const LINK = P.struct({ book: ADDRESS, from: ADDRESS, note: P.bytes(P.U32LE) });
+const OPERATION = P.wrap<Operation | undefined>({
+  encodeStream(writer, operation) {
+    P.bool.encodeStream(writer, operation !== undefined);
+    if (operation === undefined) return;
+    writer.byte(operation.rekey ? REKEY_TAG : LINK_TAG);
+    if (operation.rekey) REKEY.encodeStream(writer, operation.rekey);
+    else LINK.encodeStream(writer, operation.link);
+  },
+  decodeStream(reader) {
+    if (!P.bool.decodeStream(reader)) return undefined;
+    const tag = reader.byte();
+    if (tag === LINK_TAG) return { link: LINK.decodeStream(reader) };
+    if (tag !== REKEY_TAG) throw reader.err("only the main ledger takes that operation");
+    const { account, key = null, book = null } = REKEY.decodeStream(reader);
+    return { rekey: { account, key, book } };
+  },
+});
 const BODY = P.struct({
   version: P.U8,
   inputs: wire.list(wire.HASH),
   outputs: wire.list(
     P.struct({
       amount: P.U64LE,
+      asset: wire.ASSET,
       address: ADDRESS,
       reference: P.bytes(P.U32LE),
       to_main_ledger: P.bool,
@@ -54,8 +97,7 @@ const BODY = P.struct({
   fee: P.U64LE,
   valid_from: wire.option(P.U64LE),
   valid_until: wire.option(P.U64LE),
-  // Only the main ledger takes operations.
-  operation: P.magic(P.U8, 0),
+  operation: OPERATION,
 });
 const TRANSFER = P.struct({
   body: BODY,
@@ -78,8 +120,13 @@ export class Transfer {
     this.#bytes = Uint8Array.from(bytes);
     const { body, witnesses } = TRANSFER.decode(this.toBytes());
     this.id = bodyId(body);
-    const { version, inputs, outputs, fee, valid_from = null, valid_until = null } = body;
-    this.body = { version, inputs, outputs, fee, valid_from, valid_until };
+    const { version, inputs, fee, valid_from = null, valid_until = null, operation } = body;
+    const outputs = body.outputs.map(({ asset, ...rest }) => ({
+      ...rest,
+      ...(asset && { asset }),
+    }));
+    const plain = { version, inputs, outputs, fee, valid_from, valid_until };
+    this.body = { ...plain, ...(operation && { operation }) };
     this.witnesses = witnesses;
   }
 
@@ -144,24 +191,50 @@ export class Transfer {
   }
 }
 
-function checkBody({ version, inputs, outputs, fee, valid_from, valid_until }: Body): void {
+function checkBody(body: Body): void {
+  const { version, inputs, outputs, fee, valid_from, valid_until, operation } = body;
   ensure(version === wire.VERSION, "Version", "the version must be 1");
   ensure(isCount(inputs, MAX_INPUTS), "InputCount", `give 1 to ${MAX_INPUTS} inputs`);
   ensure(new Set(inputs).size === inputs.length, "RepeatedInput", "an input is listed twice");
-  checkOutputs(outputs);
+  if (operation === undefined || outputs.length > 0) checkOutputs(outputs);
   const isEmpty = valid_until !== null && (valid_from ?? 0n) > valid_until;
   ensure(!isEmpty, "EmptyInterval", "valid_from is above valid_until");
   ensure(fee === 0n, "NotForHead", "a transfer in a head has no fee");
+  if (operation?.link) checkLink(operation.link);
+  if (operation?.rekey) {
+    checkRekey(operation.rekey);
+    ensure(inputs.length === 1 && outputs.length === 0, "Rekey", "a Rekey moves no money");
+  }
+}
+
+function checkRekey({ account, key, book }: Rekey): void {
+  const areAccounts = [account, book ?? account].every((it) => !plainAddress(it).number);
+  ensure(key === null || !hasSmallOrder(key), "SmallOrderKey", "anyone could sign for that key");
+  ensure(areAccounts, "Rekey", "a Rekey names accounts, not sub-accounts");
+}
+
+function checkLink({ book, from, note }: Link): void {
+  plainAddress(from);
+  ensure(!plainAddress(book).number, "Link", "a book is an account, not a sub-account");
+  const fits = note instanceof Uint8Array && note.length <= MAX_NOTE_BYTES;
+  ensure(fits, "Link", `a note is a Uint8Array of at most ${MAX_NOTE_BYTES}`);
+}
+
+function plainAddress(text: string): AddressKeys {
+  const keys = parseAddress(text);
+  const complaint = "the address names a head: check it with `addressIn`";
+  ensure(keys.head === undefined, "NamesHead", complaint);
+  return keys;
 }
 
 export function checkOutputs(outputs: readonly Output[]): void {
   ensure(isCount(outputs, MAX_OUTPUTS), "OutputCount", `give 1 to ${MAX_OUTPUTS} outputs`);
-  for (const { amount, address, reference } of outputs) {
+  for (const { amount, address, reference, to_main_ledger } of outputs) {
     // Callers in plain JavaScript get no help from the types.
     ensure(typeof amount === "bigint", "Amount", "an amount is a bigint, such as 250n");
     ensure(amount > 0n, "ZeroAmount", "each amount must be above 0");
-    const isPlain = parseAddress(address).head === undefined;
-    ensure(isPlain, "NamesHead", "the address names a head: check it with `addressIn`");
+    const isPayable = !(plainAddress(address).number && to_main_ledger);
+    ensure(isPayable, "WithdrawalToSubAccount", "the main ledger has no sub-accounts");
     const fits = reference instanceof Uint8Array && reference.length <= MAX_REFERENCE_BYTES;
     ensure(fits, "LongReference", `a reference is a Uint8Array of at most ${MAX_REFERENCE_BYTES}`);
   }

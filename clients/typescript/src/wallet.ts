@@ -17,7 +17,7 @@ const NONCE_BYTES = 16;
 const HEIGHTS_LAST_MS = 1000;
 
 /** An output, where only the amount and the address must be given. */
-export type Payout = Pick<Output, "amount" | "address"> & Partial<Output>;
+export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "asset">>;
 
 /**
  * Spends from `address`, by default the key's owner-only one.
@@ -28,6 +28,7 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
+  #isKeyChecked: boolean;
   #heights = { staleAt: -Infinity, head: "", valid_from: 0n, valid_until: 0n };
 
   constructor(
@@ -35,8 +36,7 @@ export class Wallet {
     key: SecretKey,
     { address = addressOf(key.public), validBlocks = VALID_BLOCKS } = {},
   ) {
-    const canSpend = Object.values(parseAddress(address)).includes(key.public);
-    ensure(canSpend, "Key", `the key is not the owner or account key of ${address}`);
+    this.#isKeyChecked = Object.values(parseAddress(address)).includes(key.public);
     this.address = tidyAddress(address);
     this.#client = client;
     this.#key = key;
@@ -51,6 +51,7 @@ export class Wallet {
   async prepare(...payouts: Payout[]): Promise<Transfer> {
     const outputs = await this.#inThisHead(payouts.map(outputOf));
     checkOutputs(outputs);
+    await this.#checkKey();
     for (;;) {
       const coins = await this.#gather(totalOf(outputs));
       const rest = totalOf(coins) - totalOf(outputs);
@@ -69,6 +70,13 @@ export class Wallet {
   /** Returns a prepared payment's inputs to this address. At most one of the two is saved. */
   async cancellation({ body, head }: Transfer): Promise<Transfer> {
     return (await this.#sign(body.inputs, [this.#back(totalOf(body.outputs))])).forHead(head);
+  }
+
+  /** Only the head knows a key that a Rekey has set. */
+  async #checkKey(): Promise<void> {
+    this.#isKeyChecked ||=
+      (await this.#client.account(this.address)).account.record?.key === this.#key.public;
+    ensure(this.#isKeyChecked, "Key", `the key cannot spend from ${this.address}`);
   }
 
   /** Saves all but `change` as one entry. Undefined if another payment took one of the coins. */

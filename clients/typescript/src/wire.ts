@@ -22,6 +22,25 @@ export const option = <T>(item: P.CoderType<T>) =>
 export const HASH = P.hex(32);
 export const KEY = P.hex(32);
 export const SIGNATURE = P.hex(64);
+export const PAIR = P.tuple([HASH, HASH]);
+
+const ASSET_TAG = 4;
+
+/** The coin, which is 0, takes no bytes. */
+export const ASSET = P.wrap<number | undefined>({
+  encodeStream(writer, asset) {
+    if (!asset) return;
+    P.U8.encodeStream(writer, ASSET_TAG);
+    P.U32LE.encodeStream(writer, asset);
+  },
+  decodeStream(reader) {
+    if (reader.byte(true) !== ASSET_TAG) return undefined;
+    reader.byte();
+    const asset = P.U32LE.decodeStream(reader);
+    if (asset === 0) throw reader.err("the coin is written with no number");
+    return asset;
+  },
+});
 
 export function inDomain(domain: string, data: Uint8Array): Uint8Array {
   return concatBytes(Uint8Array.of(domain.length), utf8ToBytes(domain), data);

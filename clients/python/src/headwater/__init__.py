@@ -1,19 +1,23 @@
 """Pay, follow payments and verify receipts in a Headwater head."""
 
+from .accounts import Account, AccountReceipt
 from .address import Address
 from .client import Client, Rejected, Saved, Undecided
+from .customers import StatementLine, StatementPage, SubAccount, SubAccountToken
 from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
 from .header import Header
 from .kept import keep
 from .keys import SecretKey
 from .proofs import Certificate, Manifest
 from .receipt import Receipt
-from .replies import Answer, Balance, Payment, Payments, Status, Unspent
+from .replies import Answer, Balance, Payment, Payments, SavedLink, Status, Unspent
 from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
-from .transfer import Body, Output, Transfer
+from .transfer import Body, Link, Output, Rekey, Transfer, check_links
 from .wallet import Wallet
 
 __all__ = [
+    "Account",
+    "AccountReceipt",
     "Address",
     "Answer",
     "ApiError",
@@ -25,6 +29,7 @@ __all__ = [
     "HeadwaterError",
     "Incoming",
     "Invalid",
+    "Link",
     "Manifest",
     "Order",
     "Output",
@@ -33,10 +38,16 @@ __all__ = [
     "Receipt",
     "Refused",
     "Rejected",
+    "Rekey",
     "Report",
     "Saved",
+    "SavedLink",
     "SecretKey",
+    "StatementLine",
+    "StatementPage",
     "Status",
+    "SubAccount",
+    "SubAccountToken",
     "TooLittle",
     "Transfer",
     "Undecided",
@@ -44,6 +55,7 @@ __all__ = [
     "Unspent",
     "Wallet",
     "WalletService",
+    "check_links",
     "keep",
     "verify_webhook",
 ]

@@ -1,7 +1,7 @@
 """Who may spend an entry, and who is paid for it when a head ends."""
 
 from functools import lru_cache
-from typing import Self
+from typing import Any, Self
 
 from bech32m import codecs
 
@@ -10,33 +10,45 @@ from .errors import Invalid, require
 from .keys import has_small_order
 
 _PREFIX = "hw"
-_NAMED_KIND = b"\x01"
+# Added to the kind of an address that names its head.
+_NAMED = 1
 _TAG_BYTES = 8
 _FOREIGN = "not a Headwater address: those start with hw1"
 
 
 class Address(str):
-    """A checked address, which is also its own text. Either key can spend; the owner is paid."""
+    """A checked address, which is also its own text. The owner can spend, and is paid."""
 
     owner: str
     account: str | None
+    """The account's first key, which can spend until a `Rekey` replaces it."""
+    number: int
+    """Of a sub-account, or else 0."""
     head: str | None
     """If it names a head, the start of that head's id. It can then be paid in no other."""
 
     def __new__(cls, text: str) -> Self:
         address = super().__new__(cls, text.strip().lower())
-        address.owner, address.account, address.head = _parse(text.strip())
+        address.owner, address.account, address.number, address.head = _parse(text.strip())
         return address
 
     @classmethod
-    def of(cls, owner: str, account: str | None = None, head: str | None = None) -> Self:
+    def of(
+        cls, owner: str, account: str | None = None, head: str | None = None, number: int = 0
+    ) -> Self:
         """From public keys in hex. With a head's id, it can be paid only in that head."""
         keys = [key for key in (owner, account) if key is not None]
         require(all(len(key) == 64 for key in keys), "Key", "a public key is 64 hex digits")
-        data = wire.ADDRESS.build({"owner": owner, "account": account})
+        require(head is None or len(head) == 64, "Key", "a head's id is 64 hex digits")
+        return cls._write(owner, account, number, head)
+
+    @classmethod
+    def _write(cls, owner: str, account: str | None, number: int, head: str | None) -> Self:
+        fits = type(number) is int and 0 <= number < 2**32
+        require(fits, "Number", "a sub-account's number is a whole number below 2^32")
+        data = wire.ADDRESS.build({"owner": owner, "account": account, "number": number})
         if head is not None:
-            require(len(head) == 64, "Key", "a head's id is 64 hex digits")
-            data = _NAMED_KIND + data[1:] + bytes.fromhex(head)[:_TAG_BYTES]
+            data = bytes([data[0] + _NAMED]) + data[1:] + bytes.fromhex(head)[:_TAG_BYTES]
         words = codecs.convertbits(data, 8, 5)
         return cls(codecs.bech32_encode(_PREFIX, bytes(words), codecs.Encoding.BECH32M))
 
@@ -44,19 +56,28 @@ class Address(str):
         """The plain address to pay in the head with that id. Raises `Invalid` for another's."""
         is_here = self.head is None or head.lower().startswith(self.head)
         require(is_here, "OtherHead", f"the address is for head {self.head}..., not for {head}")
-        return self.of(self.owner, self.account)
+        return self.of(self.owner, self.account, number=self.number)
+
+    def sub_account(self, number: int) -> Self:
+        """The same keys and head with another number. 0 gives the account itself."""
+        return self._write(self.owner, self.account, number, self.head)
+
+    @property
+    def fields(self) -> dict[str, Any]:
+        """As the Borsh layouts take it."""
+        return {"owner": self.owner, "account": self.account, "number": self.number}
 
 
 # Parsing costs far more than all else in a reply, and replies repeat the same few addresses.
 @lru_cache(maxsize=4096)
-def _parse(text: str) -> tuple[str, str | None, str | None]:
-    """The owner, the account key and the head."""
+def _parse(text: str) -> tuple[str, str | None, int, str | None]:
+    """The owner, the account key, the number and the head."""
     require(text.lower().startswith(f"{_PREFIX}1"), "Foreign", _FOREIGN)
     prefix, data = _from_bech32m(text)
     require(prefix == _PREFIX, "Foreign", _FOREIGN)
     head = None
-    if data.startswith(_NAMED_KIND):
-        data, head = b"\0" + data[1:-_TAG_BYTES], data[-_TAG_BYTES:].hex()
+    if data and data[0] & _NAMED:
+        data, head = bytes([data[0] - _NAMED]) + data[1:-_TAG_BYTES], data[-_TAG_BYTES:].hex()
     try:
         fields = wire.decode(wire.ADDRESS, data, "address")
     except Invalid:
@@ -64,7 +85,7 @@ def _parse(text: str) -> tuple[str, str | None, str | None]:
     keys = [key for key in (fields.owner, fields.account) if key is not None]
     is_weak = any(map(has_small_order, keys))
     require(not is_weak, "SmallOrder", "the address has a key that anyone could sign for")
-    return fields.owner, fields.account, head
+    return fields.owner, fields.account, fields.number, head
 
 
 def _from_bech32m(text: str) -> tuple[str, bytes]:

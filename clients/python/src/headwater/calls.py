@@ -48,6 +48,7 @@ def call(
     path: str,
     query: Mapping[str, str | int | None] | None = None,
     *,
+    method: str | None = None,
     wait_ms: int | None = None,
     body: bytes | None = None,
     head: str | None = None,
@@ -61,7 +62,8 @@ def call(
     headers = {} if body is None else {"Content-Type": "application/octet-stream"}
     headers |= {"Headwater-Head": head} if head else {}
     target = path + (f"?{urlencode(given)}" if given else "")
-    request = Request(target, headers, body, (wait_ms or 0) / 1000, deadline)
+    method = method or ("GET" if body is None else "POST")
+    request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline)
     try:
         return nodes.request(request, partial(_read, reply), [] if misses is None else misses)
     except _LacksHistory as lack:

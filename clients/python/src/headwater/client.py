@@ -5,18 +5,21 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from .accounts import AccountReceipt
 from .address import Address
 from .calls import Connected, advised_s, call, for_all_tries, leave_if_stuck, pauses_s, segment
-from .errors import HeadwaterError
+from .errors import HeadwaterError, Unreachable
 from .proofs import Manifest
 from .receipt import Receipt
 from .replies import (
     Answer,
     Balance,
     Entries,
+    Links,
     OwnerBalance,
     Payments,
     Progress,
+    SavedLink,
     Status,
     Unspent,
 )
@@ -73,8 +76,30 @@ class Client(Connected):
         """As the member tells it. Compare its `head_id` with one that you trust."""
         return call(self._nodes, Manifest, "/v1/manifest")
 
-    def balance(self, address: str) -> Balance:
-        return call(self._nodes, Balance, f"/v1/addresses/{Address(address)}/balance")
+    def balance(self, address: str, *, sub_accounts: bool = False) -> Balance:
+        """With `sub_accounts`, theirs counts too."""
+        path = f"/v1/addresses/{Address(address)}/balance"
+        return call(self._nodes, Balance, path, _asking(sub_accounts))
+
+    def account(self, address: str) -> AccountReceipt:
+        """The account's record, with its proof. `verify` gives the record."""
+        return call(self._nodes, AccountReceipt, f"/v1/addresses/{Address(address)}/account")
+
+    def links(
+        self, book: str, after: str | None = None, *, from_snapshot: int | None = None
+    ) -> Iterator[SavedLink]:
+        """The book's links after the one with that id, oldest first. See `check_links`."""
+        path = f"/v1/addresses/{Address(book)}/links"
+        while True:
+            query = {"after": after, "from": from_snapshot, "limit": _PAGE_ITEMS}
+            page = call(self._nodes, Links, path, query)
+            yield from page.links
+            if page.caught_up:
+                return
+            if not page.links:
+                self._nodes.move_on()
+                raise Unreachable("the member cannot tell whether the book goes on: ask again")
+            after, from_snapshot = page.links[-1].body.id, None
 
     def owner_balance(self, owner: str) -> OwnerBalance:
         """All that this public key would be paid if the head ended."""
@@ -155,15 +180,27 @@ class Client(Connected):
                 wait_ms = first_wait_ms
 
     def payments(
-        self, address: str, cursor: str | None, *, limit: int = _PAGE_ITEMS, wait_ms: int = 0
+        self,
+        address: str,
+        cursor: str | None,
+        *,
+        limit: int = _PAGE_ITEMS,
+        wait_ms: int = 0,
+        sub_accounts: bool = False,
     ) -> Payments:
-        """One page of the feed. `cursor` may also be "now", or None for the head's start."""
+        """One page of the feed. `cursor` may also be "now", or None for the head's start.
+
+        With `sub_accounts`, the feed covers the account's sub-accounts too.
+        """
         path = f"/v1/addresses/{Address(address)}/payments"
-        page = call(self._nodes, Payments, path, {"from": cursor, "limit": limit}, wait_ms=wait_ms)
+        query = {"from": cursor, "limit": limit, **_asking(sub_accounts)}
+        page = call(self._nodes, Payments, path, query, wait_ms=wait_ms)
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
         return page
 
-    def follow(self, address: str, cursor: str | None) -> Iterator[Payments]:
+    def follow(
+        self, address: str, cursor: str | None, *, sub_accounts: bool = False
+    ) -> Iterator[Payments]:
         """Pages of the feed, without end and across outages. It raises if history was pruned.
 
         Store each page's `next` with what you did about the page, also if the page is empty.
@@ -173,7 +210,7 @@ class Client(Connected):
         poll_ms = _SHORT_POLL_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             try:
-                page = self.payments(address, cursor, wait_ms=wait_ms)
+                page = self.payments(address, cursor, wait_ms=wait_ms, sub_accounts=sub_accounts)
             except HeadwaterError as error:
                 if not error.is_transient:
                     raise
@@ -181,3 +218,7 @@ class Client(Connected):
             else:
                 cursor, pauses, wait_ms = page.next, pauses_s(), poll_ms
                 yield page
+
+
+def _asking(sub_accounts: bool) -> dict[str, str | int | None]:
+    return {"sub_accounts": "true" if sub_accounts else None}

@@ -44,6 +44,7 @@ class ApiError(HeadwaterError):
         waiting_for: Sequence[int] = (),
         history_from: int | None = None,
         head: str | None = None,
+        resume_from: str | None = None,
     ) -> None:
         super().__init__(f"{code}: {message}")
         self.status = status
@@ -51,6 +52,8 @@ class ApiError(HeadwaterError):
         self.waiting_for = list(waiting_for)
         self.history_from = history_from
         self.head = head
+        self.resume_from = resume_from
+        """For a feed that cannot go on from the cursor given: one that it can go on from."""
         self.is_transient = status in (408, 429, 502, 503)
 
 

@@ -1,4 +1,4 @@
-"""Snapshot headers of both versions, and their hashes."""
+"""Snapshot headers of every version, and their hashes."""
 
 from typing import Literal, Self
 
@@ -6,6 +6,14 @@ from pydantic import model_validator
 
 from . import merkle, wire
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, Total
+
+_VARYING_FIELDS = ("manifest", "record", "time_fall", "accounts", "assets")
+# Which of those each version needs, and which it may have.
+_VERSION_FIELDS: dict[int, tuple[set[str], set[str]]] = {
+    1: (set(), set()),
+    2: ({"manifest", "record"}, {"time_fall"}),
+    3: ({"manifest", "record", "accounts"}, {"assets"}),
+}
 
 
 class OtherOwners(Model):
@@ -37,8 +45,16 @@ class TimeFall(Model):
     peak_ms: U64
 
 
-class PublicHeader(Model):
-    """A version 2 header with no amounts in it."""
+class AssetTotals(Model):
+    asset: U32
+    member_totals: tuple[Amount, ...]
+    other_total: Amount
+    deposited: Total
+    withdrawn: Total
+
+
+class PublicHeader(SparseModel):
+    """A header of version 2 or 3 with no amounts in it."""
 
     head: Hex32
     number: U64
@@ -49,18 +65,22 @@ class PublicHeader(Model):
     transfers_root: Hex32
     totals_root: Hex32
     hidden: Hex32
+    accounts: Hex32 | None = None
+    """From version 3 on, the salted root of the accounts' records."""
 
     @property
     def hash(self) -> str:
-        summary = wire.hash_of("summary", wire.SUMMARY, self.model_dump())
+        summary = wire.hash_of("summary", wire.SUMMARY, dict(self))
         return chained_hash(self.head, self.number, self.previous, summary)
 
 
 class Header(SparseModel):
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3]
     manifest: Hex32 | None = None
     record: Hex32 | None = None
     time_fall: TimeFall | None = None
+    accounts: Hex32 | None = None
+    assets: tuple[AssetTotals, ...] | None = None
     head: Hex32
     number: U64
     previous: Hex32
@@ -78,10 +98,19 @@ class Header(SparseModel):
 
     @model_validator(mode="after")
     def _has_its_versions_fields(self) -> Self:
-        is_v1 = not (self.manifest or self.record or self.time_fall)
-        if not (is_v1 if self.version == 1 else self.manifest and self.record):
-            raise ValueError("only a version 2 header has, and needs, `manifest` and `record`")
+        needed, optional = _VERSION_FIELDS[self.version]
+        given = {name for name in _VARYING_FIELDS if getattr(self, name) is not None}
+        if given - optional != needed:
+            raise ValueError(f"those are not the fields of a version {self.version} header")
         return self
+
+    @property
+    def accounts_digest(self) -> str | None:
+        """What a public header has in place of `accounts`."""
+        if self.accounts is None:
+            return None
+        salt = wire.hash_of("accounts salt", wire.HASH, self.inputs)
+        return wire.hash_of("accounts", wire.NODE, [salt, self.accounts])
 
     @property
     def hash(self) -> str:
@@ -89,7 +118,9 @@ class Header(SparseModel):
         if self.version == 1:
             return wire.hash_of("header", wire.HEADER_V1, fields)
         leaves = [self._total_leaf(member) for member in range(len(self.member_totals))]
-        hidden = wire.hash_of("hidden", wire.HIDDEN, {"time_fall": None, **fields})
+        layout = wire.HIDDEN_V2 if self.version == 2 else wire.HIDDEN_V3
+        hidden = wire.hash_of("hidden", layout, {"time_fall": None, "assets": (), **fields})
+        fields["accounts"] = self.accounts_digest
         return PublicHeader(**fields, totals_root=merkle.root(leaves), hidden=hidden).hash
 
     def _total_leaf(self, member: int) -> str:

@@ -4,13 +4,15 @@ from collections.abc import Sequence
 
 from . import wire
 
+EMPTY = "00" * 32
+
 
 def parent(left: str, right: str) -> str:
     return wire.hash_of("node", wire.NODE, [left, right])
 
 
 def root(leaves: Sequence[str]) -> str:
-    level = list(leaves) or ["00" * 32]
+    level = list(leaves) or [EMPTY]
     while len(level) > 1:
         odd = level[-1:] if len(level) % 2 else []
         level = [*map(parent, level[::2], level[1::2]), *odd]

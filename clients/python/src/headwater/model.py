@@ -55,13 +55,12 @@ def _address(value: object) -> Address:
     if isinstance(value, str):
         return Address(value)
     if isinstance(value, dict) and isinstance(value.get("owner"), str):
-        return Address.of(value["owner"], value.get("account"))
+        return Address.of(value["owner"], value.get("account"), number=value.get("number", 0))
     raise ValueError("an address is text that starts with hw1")
 
 
 def _dump_address(address: Address, info: SerializationInfo) -> Any:
-    keys = {"owner": address.owner, "account": address.account}
-    return str(address) if info.mode_is_json() else keys
+    return str(address) if info.mode_is_json() else address.fields
 
 
 _FROM_DIGITS = BeforeValidator(_whole_number)
@@ -77,4 +76,6 @@ Signature = Annotated[str, StringConstraints(pattern="^[0-9a-fA-F]{128}$", to_lo
 Reference = Annotated[
     bytes, PlainValidator(_reference), PlainSerializer(lambda raw: raw.hex(), when_used="json")
 ]
+Asset = Annotated[U32, Field(exclude_if=lambda asset: asset == 0)]
+"""0 is the coin, which JSON leaves out."""
 AddressField = Annotated[Address, PlainValidator(_address), PlainSerializer(_dump_address)]

@@ -32,6 +32,7 @@ _Reply = TypeVar("_Reply")
 
 @dataclass(frozen=True)
 class Request:
+    method: str
     target: str
     headers: Mapping[str, str]
     body: bytes | None
@@ -132,7 +133,7 @@ class Nodes:
         url, data = self._urls[index], bytearray()
         try:
             with self._http.urlopen(
-                "GET" if request.body is None else "POST",
+                request.method,
                 url + request.target,
                 redirect=False,
                 body=request.body,

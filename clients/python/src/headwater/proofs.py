@@ -12,6 +12,7 @@ from .model import (
     U64,
     AddressField,
     Amount,
+    Asset,
     Hex32,
     Model,
     Signature,
@@ -80,6 +81,7 @@ class Manifest(Model):
 
 class Entry(Model):
     amount: Amount
+    asset: Asset = 0
     address: AddressField
 
 

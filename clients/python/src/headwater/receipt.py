@@ -16,7 +16,7 @@ _MAX_OPEN_ROUNDS = 64
 _NO_CHAIN = "its headers do not form a chain"
 
 # A bare hash is the digest of a header's summary. The link before gives the rest.
-Link = Header | PublicHeader | Hex32
+HeaderLink = Header | PublicHeader | Hex32
 
 
 class _Place(NamedTuple):
@@ -41,28 +41,16 @@ class SignedHeader(Model):
     signatures: tuple[Signature, ...]
 
 
-class Receipt(SparseModel):
-    """Once it is verified, `transfer` shows what was paid, and to whom."""
+class SavedHeader(SparseModel):
+    """The part of a receipt which shows that a snapshot is saved."""
 
-    id: Hex32
-    transfer: Body | None = None
-    index: U32
-    salt: Hex32 | None = None
-    proof: tuple[Hex32, ...]
-    links: tuple[Link, ...]
+    links: tuple[HeaderLink, ...]
     certificate: SignedHeader
-    later: tuple[Link, ...] | None = None
+    later: tuple[HeaderLink, ...] | None = None
     holds: tuple[Hold, ...]
 
-    def verify(
-        self, manifest: Manifest, transfer_id: str, settled: Header | int | None = None
-    ) -> int:
-        """Returns the snapshot that saved that transfer, or raises `Invalid`. It needs no network.
-
-        `manifest` must be one that you trust. `settled` is the header that the head finally
-        settled on, if you have seen that on the main ledger. For version 1, its number will do.
-        """
-        require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
+    def _verify_chain(self, manifest: Manifest) -> Header | PublicHeader:
+        """Returns the snapshot's header, which a certificate vouches for."""
         manifest.check()
         certified = self.certificate.header
         verify_signed(certified, self.certificate.signatures, manifest)
@@ -70,19 +58,16 @@ class Receipt(SparseModel):
         if isinstance(own, str):
             raise Invalid("Links", _NO_CHAIN)
         _follow(own, rest)
-        is_its = self.transfer is None or self.transfer.id == self.id
-        require(is_its, "Transfer", "the transfer that it shows does not have its id")
-        leaf = self.id if self.salt is None else merkle.parent(self.salt, self.id)
-        root = merkle.root_from_proof(leaf, self.index, own.transfer_count, self.proof)
-        is_in = root == own.transfers_root and _is_v1(own) == (self.salt is None)
-        require(is_in, "Proof", "the transfer is not in that snapshot")
-        # A certificate alone may be one that a liar hid from the other members.
-        if certified.number - own.number < _MAX_OPEN_ROUNDS:
-            self._verify_saved(manifest, settled)
-        return own.number
+        return own
 
-    def _verify_saved(self, manifest: Manifest, settled: Header | int | None) -> None:
+    def _verify_saved(
+        self, own: Header | PublicHeader, manifest: Manifest, settled: Header | int | None
+    ) -> None:
         certified = self.certificate.header
+        # A certificate alone may be one that a liar hid from the other members. And every head
+        # starts with snapshot 0.
+        if certified.number - own.number >= _MAX_OPEN_ROUNDS or own.number == 0:
+            return
         chain = {(place.number, place.hash) for place in _follow(certified, self.later or ())}
 
         def is_covered(number: int, header: str | None) -> bool:
@@ -100,11 +85,40 @@ class Receipt(SparseModel):
         require(are_held, "Holds", "not every member has a valid hold for that snapshot")
 
 
+class Receipt(SavedHeader):
+    """Once it is verified, `transfer` shows what was paid, and to whom."""
+
+    id: Hex32
+    transfer: Body | None = None
+    index: U32
+    salt: Hex32 | None = None
+    proof: tuple[Hex32, ...]
+
+    def verify(
+        self, manifest: Manifest, transfer_id: str, settled: Header | int | None = None
+    ) -> int:
+        """Returns the snapshot that saved that transfer, or raises `Invalid`. It needs no network.
+
+        `manifest` must be one that you trust. `settled` is the header that the head finally
+        settled on, if you have seen that on the main ledger. For version 1, its number will do.
+        """
+        require(self.id == transfer_id.lower(), "OtherTransfer", "it is for another transfer")
+        own = self._verify_chain(manifest)
+        is_its = self.transfer is None or self.transfer.id == self.id
+        require(is_its, "Transfer", "the transfer that it shows does not have its id")
+        leaf = self.id if self.salt is None else merkle.parent(self.salt, self.id)
+        root = merkle.root_from_proof(leaf, self.index, own.transfer_count, self.proof)
+        is_in = root == own.transfers_root and _is_v1(own) == (self.salt is None)
+        require(is_in, "Proof", "the transfer is not in that snapshot")
+        self._verify_saved(own, manifest, settled)
+        return own.number
+
+
 def _is_v1(header: Header | PublicHeader) -> bool:
     return header.manifest is None
 
 
-def _follow(first: Header | PublicHeader, links: Sequence[Link]) -> list[_Place]:
+def _follow(first: Header | PublicHeader, links: Sequence[HeaderLink]) -> list[_Place]:
     chain = [_Place(first.head, first.number, first.hash)]
     for link in links:
         head, number, previous = chain[-1]

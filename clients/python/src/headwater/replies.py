@@ -5,7 +5,7 @@ from typing import Literal
 from pydantic import Field
 
 from .model import U32, AddressField, Amount, Hex32, Model, Reference, Total
-from .transfer import Output
+from .transfer import Body, Output
 
 
 class Answer(Model):
@@ -28,6 +28,7 @@ class Problem(Model):
     waiting_for: tuple[int, ...] = ()
     history_from: int | None = None
     head: Hex32 | None = None
+    resume_from: str | None = None
 
 
 class ErrorBody(Model):
@@ -77,6 +78,20 @@ class Payment(Model):
 class Payments(Model):
     payments: tuple[Payment, ...]
     next: str
+    caught_up: bool
+
+
+class SavedLink(Model):
+    """`check_links` ties `body` to its book. The rest is the member's word."""
+
+    snapshot: int
+    time_ms: int
+    first_withdrawal: int | None
+    body: Body
+
+
+class Links(Model):
+    links: tuple[SavedLink, ...]
     caught_up: bool
 
 

@@ -2,6 +2,7 @@
 
 import base64
 import hmac
+import json
 import math
 import os
 import time
@@ -11,13 +12,15 @@ from typing import Literal
 from pydantic import AwareDatetime, ConfigDict, Field
 
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
+from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
 from .errors import HeadwaterError, require
-from .model import AddressField, Amount, Hex32, Model, SparseModel
+from .model import U32, U64, AddressField, Amount, Hex32, Model, SparseModel
 from .one_head import OneHead
 from .replies import Problem
 
 _PAGE_ITEMS = 1000
 _BATCH_ORDERS = 1000
+_BATCH_SUB_ACCOUNTS = 10_000
 _WAIT_MS = 2000
 _WEBHOOK_TOLERANCE_S = 300
 _PASSING_CODES = ("busy", "not_ready", "rate_limited")
@@ -33,7 +36,11 @@ class Order(SparseModel):
     to: str | None = None
     reference: str | None = None
     account: str | None = None
+    sub: U32 | None = None
+    """Pays from that sub-account."""
     created_at: AwareDatetime | None = None
+    valid_until: U64 | None = None
+    """A height of the main ledger. If it passes first, the order fails with `expired`."""
 
 
 class Payout(Model):
@@ -53,6 +60,7 @@ class Report(Model):
     final: bool
     message: str
     payer: AddressField | None = Field(default=None, alias="from")
+    sub: int | None = None
     to: AddressField | None = None
     amount: Amount | None = None
     reference: str | None = None
@@ -74,6 +82,7 @@ class Incoming(Model):
 
     entry: Hex32
     account: str
+    sub: int | None = None
     kind: Literal["received", "deposit", "sweep", "gap"]
     amount: Amount
     payers: tuple[AddressField, ...] = Field(alias="from")
@@ -97,8 +106,13 @@ class _Reports(Model):
     caught_up: bool
 
 
-class _Batch(Model):
+class _Batch(SparseModel):
     payments: tuple[Order, ...]
+    whole: Literal[True] | None
+
+
+class _Status(Model):
+    ledger_height: int | None
 
 
 class _BatchReport(Model):
@@ -146,24 +160,29 @@ class WalletService(Connected):
         _note(OneHead(self._nodes, self._head), report, math.inf)
         return report
 
-    def pay_all(self, orders: Sequence[Order], timeout_s: float = 600) -> list[Report | Refused]:
-        """As `pay`, in batches. The results are in the same order."""
+    def pay_all(
+        self, orders: Sequence[Order], timeout_s: float = 600, *, whole: bool = False
+    ) -> list[Report | Refused]:
+        """As `pay`, in batches. The results are in the same order.
+
+        With `whole` they go as one batch, of which the wallet takes all or none. It raises
+        `insufficient_funds` if the account cannot cover them.
+        """
         require(len({it.id for it in orders}) == len(orders), "RepeatedId", "two have the same id")
         results: dict[str | None, Report | Refused] = {}
         within = OneHead(self._nodes, self._head)
 
         def send_open(deadline: float) -> bool:
-            left = [order for order in orders if not _is_over(results.get(order.id))]
-            for at in range(0, len(left), _BATCH_ORDERS):
-                body = (
-                    _Batch(payments=tuple(left[at : at + _BATCH_ORDERS])).model_dump_json().encode()
-                )
+            left = [order for order in orders if whole or not _is_over(results.get(order.id))]
+            size = max(len(left), 1) if whole else _BATCH_ORDERS
+            for at in range(0, len(left), size):
+                batch = _Batch(payments=tuple(left[at : at + size]), whole=whole or None)
                 reply = call(
                     self._nodes,
                     _BatchReport,
                     "/v1/batches",
                     wait_ms=_WAIT_MS,
-                    body=body,
+                    body=batch.model_dump_json().encode(),
                     head=within.head,
                     deadline=deadline,
                 )
@@ -189,11 +208,20 @@ class WalletService(Connected):
             cursor = page.next
 
     def incoming(
-        self, cursor: str | None, *, account: str | None = None, wait_ms: int = 0
+        self,
+        cursor: str | None,
+        *,
+        account: str | None = None,
+        sub: int | Literal["all"] | None = None,
+        wait_ms: int = 0,
     ) -> IncomingPage:
-        """One page of new money. Store its `next` with the credits, also if it is empty."""
+        """One page of new money. Store its `next` with the credits, also if it is empty.
+
+        `sub` names one sub-account, or is "all" for the account together with all of them.
+        """
         query: dict[str, str | int | None] = {
             "account": account,
+            "sub": sub,
             "from": cursor,
             "limit": _PAGE_ITEMS,
         }
@@ -202,6 +230,58 @@ class WalletService(Connected):
         )
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
         return page
+
+    def statement(
+        self, cursor: str | None = None, *, account: str | None = None, sub: int | None = None
+    ) -> StatementPage:
+        """One page of all that came in and went out. Go on from `next` until it is caught up."""
+        query: dict[str, str | int | None] = {
+            "account": account,
+            "sub": sub,
+            "from": cursor,
+            "limit": _PAGE_ITEMS,
+        }
+        page = call(self._nodes, StatementPage, "/v1/statement", query, head=self._head)
+        leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
+        return page
+
+    def ledger_height(self) -> int | None:
+        """From which to work out an order's `valid_until`. None until the wallet knows it."""
+        return call(self._nodes, _Status, "/v1/status", head=self._head).ledger_height
+
+    def open_sub_accounts(
+        self, subs: Sequence[int], *, account: str | None = None
+    ) -> list[SubAccount]:
+        """You choose the numbers, from 1. Those that are open already stay as they are."""
+        opened: list[SubAccount] = []
+        for at in range(0, len(subs), _BATCH_SUB_ACCOUNTS):
+            body = _encoded(account=account, subs=list(subs[at : at + _BATCH_SUB_ACCOUNTS]))
+            reply = call(self._nodes, SubAccounts, "/v1/sub-accounts", body=body, head=self._head)
+            opened += reply.sub_accounts
+        return opened
+
+    def sub_account(self, sub: int, *, account: str | None = None) -> SubAccount:
+        path = f"/v1/sub-accounts/{sub:d}"
+        return call(self._nodes, SubAccount, path, {"account": account}, head=self._head)
+
+    def sub_accounts(self, *, account: str | None = None) -> Iterator[SubAccount]:
+        """The open ones, by number."""
+        query: dict[str, str | int | None] = {"account": account, "limit": _PAGE_ITEMS}
+        while True:
+            page = call(self._nodes, SubAccounts, "/v1/sub-accounts", query, head=self._head)
+            yield from page.sub_accounts
+            if page.next is None:
+                return
+            query["from"] = page.next
+
+    def issue_token(self, sub: int, scope: Scope, *, account: str | None = None) -> SubAccountToken:
+        """A token for just that sub-account. It replaces the one before."""
+        path, body = f"/v1/sub-accounts/{sub:d}/token", _encoded(account=account, scope=scope)
+        return call(self._nodes, SubAccountToken, path, body=body, head=self._head)
+
+    def revoke_token(self, sub: int, *, account: str | None = None) -> SubAccount:
+        path, query = f"/v1/sub-accounts/{sub:d}/token", {"account": account}
+        return call(self._nodes, SubAccount, path, query, method="DELETE", head=self._head)
 
     def _settle(
         self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
@@ -257,6 +337,10 @@ def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Inco
     require(is_signed, "BadSignature", "the wallet did not sign this request")
     require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
     return _WebhookBody.model_validate_json(body).data
+
+
+def _encoded(**fields: object) -> bytes:
+    return json.dumps({name: it for name, it in fields.items() if it is not None}).encode()
 
 
 def _locate(order: Order | str) -> tuple[str, dict[str, str]]:

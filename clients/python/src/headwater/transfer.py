@@ -1,21 +1,39 @@
 """Transfers inside a head: building, signing, encoding and the checks that need no state."""
 
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Self
 
-from pydantic import ConfigDict, Field
+from pydantic import ConfigDict, Field, model_validator
 
 from . import wire
+from .address import Address
 from .errors import require
-from .keys import SecretKey, is_signed
-from .model import MAX_AMOUNT, U8, U64, AddressField, Amount, Hex32, Model, Reference, Signature
+from .keys import SecretKey, has_small_order, is_signed
+from .model import (
+    MAX_AMOUNT,
+    U8,
+    U64,
+    AddressField,
+    Amount,
+    Asset,
+    Hex32,
+    Model,
+    Reference,
+    Signature,
+    SparseModel,
+)
 
 MAX_INPUTS = 128
 MAX_OUTPUTS = 300
 MAX_WITHDRAWALS = 64
 MAX_REFERENCE_BYTES = 36
 MAX_TRANSFER_BYTES = 16_384
+MAX_NOTE_BYTES = 1024
+NO_LINK = "00" * 32
+"""The `last` of a book that has no link yet."""
 _DOMAIN = "headwater/transfer"
+_KEY_ENTRY_TAG, _TIP_TAG = 7, 8
 
 
 class Output(Model):
@@ -23,9 +41,83 @@ class Output(Model):
     model_config = ConfigDict(extra="forbid")
 
     amount: Amount
+    asset: Asset = 0
     address: AddressField
     reference: Reference = b""
     to_main_ledger: bool = False
+
+
+class Rekey(Model):
+    """Gives an account another key in one head, or none. Only the owner can sign it."""
+
+    model_config = ConfigDict(extra="forbid")
+
+    account: AddressField
+    key: Hex32 | None
+    book: AddressField | None = None
+    """If given, the account is bound to that book from now on."""
+
+    def body(self, head: str, rekeys: int) -> "Body":
+        """`rekeys` is the count in the account's record, so that it can be used only once."""
+        account, book = self.account.in_head(head), self.book and self.book.in_head(head)
+        operation = Operation(rekey=Rekey(account=account, key=self.key, book=book))
+        inputs = (key_entry_id(head, account, rekeys),)
+        return Body(
+            inputs=inputs, outputs=(), valid_from=None, valid_until=None, operation=operation
+        )
+
+    def check(self) -> None:
+        accounts = _plain_addresses(self.account, self.book)
+        is_sound = self.key is None or not has_small_order(self.key)
+        require(is_sound, "SmallOrderKey", "anyone could sign for that key")
+        are_accounts = not any(it.number for it in accounts)
+        require(are_accounts, "Rekey", "a Rekey names accounts, not sub-accounts")
+
+
+class Link(Model):
+    """Makes a transfer the next in a book. It needs the keys of `book` and of `payer`."""
+
+    model_config = ConfigDict(extra="forbid", serialize_by_alias=True)
+
+    book: AddressField
+    payer: AddressField = Field(alias="from")
+    note: Reference = b""
+
+    def body(
+        self,
+        head: str,
+        last: str,
+        inputs: Sequence[str] = (),
+        outputs: Sequence[Output] = (),
+        *,
+        valid_until: int | None = None,
+    ) -> "Body":
+        """`last` is the book's newest link. All `inputs` must be at `payer`."""
+        book, payer = self.book.in_head(head), self.payer.in_head(head)
+        return Body(
+            inputs=(tip_id(head, book, last), *inputs),
+            outputs=tuple(outputs),
+            valid_from=None,
+            valid_until=valid_until,
+            operation=Operation(link=self.model_copy(update={"book": book, "payer": payer})),
+        )
+
+    def check(self) -> None:
+        _plain_addresses(self.book, self.payer)
+        require(not self.book.number, "Link", "a book is an account, not a sub-account")
+        fits = len(self.note) <= MAX_NOTE_BYTES
+        require(fits, "Link", f"a note has at most {MAX_NOTE_BYTES} bytes")
+
+
+class Operation(SparseModel):
+    rekey: Rekey | None = None
+    link: Link | None = None
+
+    @model_validator(mode="after")
+    def _is_one(self) -> Self:
+        if (self.rekey is None) == (self.link is None):
+            raise ValueError("in a head, an operation is either a `rekey` or a `link`")
+        return self
 
 
 class Body(Model):
@@ -37,6 +129,15 @@ class Body(Model):
     fee: Amount = 0
     valid_from: U64 | None
     valid_until: U64 | None
+    operation: Operation | None = Field(default=None, exclude_if=lambda it: it is None)
+
+    @property
+    def rekey(self) -> Rekey | None:
+        return self.operation.rekey if self.operation else None
+
+    @property
+    def link(self) -> Link | None:
+        return self.operation.link if self.operation else None
 
     @property
     def id(self) -> str:
@@ -55,10 +156,12 @@ class Body(Model):
         require(self.version == wire.VERSION, "Version", "the version must be 1")
         require(1 <= len(inputs) <= MAX_INPUTS, "InputCount", f"give 1 to {MAX_INPUTS} inputs")
         require(len(set(inputs)) == len(inputs), "RepeatedInput", "an input is listed twice")
-        require(1 <= len(outputs) <= MAX_OUTPUTS, "OutputCount", f"give 1 to {MAX_OUTPUTS} outputs")
+        fits = (0 if self.operation else 1) <= len(outputs) <= MAX_OUTPUTS
+        require(fits, "OutputCount", f"give 1 to {MAX_OUTPUTS} outputs")
         for output in outputs:
-            is_plain = output.address.head is None
-            require(is_plain, "NamesHead", "the address names a head: check it with `in_head`")
+            _plain_addresses(output.address)
+            is_payable = not (output.to_main_ledger and output.address.number)
+            require(is_payable, "WithdrawalToSubAccount", "the main ledger has no sub-accounts")
             require(output.amount > 0, "ZeroAmount", "each amount must be above 0")
             fits = len(output.reference) <= MAX_REFERENCE_BYTES
             require(fits, "LongReference", f"a reference has at most {MAX_REFERENCE_BYTES} bytes")
@@ -69,6 +172,11 @@ class Body(Model):
         require(self.fee == 0, "NotForHead", "a transfer in a head has no fee")
         fits = sum(output.to_main_ledger for output in outputs) <= MAX_WITHDRAWALS
         require(fits, "TooManyWithdrawals", f"give at most {MAX_WITHDRAWALS} withdrawals")
+        if rekey := self.rekey:
+            rekey.check()
+            require(len(inputs) == 1 and not outputs, "Rekey", "a Rekey moves no money")
+        if link := self.link:
+            link.check()
 
 
 class Witness(Model):
@@ -124,6 +232,39 @@ class Transfer(Model):
         require(fits, "BadWitness", "sign with at least one key, and at most one for each input")
         fits = len(self.to_bytes()) <= MAX_TRANSFER_BYTES
         require(fits, "TooLarge", f"it is over {MAX_TRANSFER_BYTES} bytes: use fewer outputs")
+
+
+def key_entry_id(head: str, account: str, rekeys: int) -> str:
+    """The input of the account's next `Rekey`."""
+    fields = Address(account).sub_account(0).fields
+    return wire.hash_of("entry", wire.KEY_ENTRY, [_KEY_ENTRY_TAG, head, fields, rekeys])
+
+
+def tip_id(head: str, book: str, last: str) -> str:
+    """The first input of the link that follows `last`."""
+    fields = Address(book).sub_account(0).fields
+    return wire.hash_of("entry", wire.TIP, [_TIP_TAG, head, fields, last])
+
+
+def check_links(head: str, book: str, bodies: Iterable[Body], after: str = NO_LINK) -> str:
+    """Raises `Invalid` unless these links follow `after` with no gap. Returns the last one's id.
+
+    If that is the `last` of a verified record, they are all saved, and the book has no more.
+    """
+    book = Address(book).in_head(head)
+    for body in bodies:
+        follows = body.inputs[:1] == (tip_id(head, book, after),)
+        is_next = follows and body.link is not None and body.link.book == book
+        require(is_next, "Book", f"transfer {body.id} is not the link after {after}")
+        after = body.id
+    return after
+
+
+def _plain_addresses(*addresses: Address | None) -> list[Address]:
+    given = [address for address in addresses if address is not None]
+    are_plain = all(address.head is None for address in given)
+    require(are_plain, "NamesHead", "the address names a head: check it with `in_head`")
+    return given
 
 
 # Encoding is slow, and a payment needs its id and bytes several times. A cache on the model itself

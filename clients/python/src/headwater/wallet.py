@@ -33,8 +33,7 @@ class Wallet:
         valid_blocks: int = VALID_BLOCKS,
     ) -> None:
         self.address = Address.of(key.public) if address is None else Address(address)
-        can_spend = key.public in (self.address.owner, self.address.account)
-        require(can_spend, "Key", f"the key is not the owner or account key of {self.address}")
+        self._is_key_checked = key.public in (self.address.owner, self.address.account)
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
         self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
 
@@ -48,6 +47,7 @@ class Wallet:
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
         outputs = self._in_this_head(outputs)
+        self._check_key()
         while True:
             coins = self._gather(needs)
             rest = sum(coin.amount for coin in coins) - needs
@@ -64,6 +64,13 @@ class Wallet:
         amount = sum(output.amount for output in transfer.body.outputs)
         back = self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
         return back.for_head(transfer.head)
+
+    def _check_key(self) -> None:
+        """Only the head knows a key that a `Rekey` has set."""
+        if not self._is_key_checked:
+            record = self._client.account(self.address).account.record
+            self._is_key_checked = record is not None and record.key == self._key.public
+        require(self._is_key_checked, "Key", f"the key cannot spend from {self.address}")
 
     def _in_this_head(self, outputs: Sequence[Output]) -> tuple[Output, ...]:
         if all(output.address.head is None for output in outputs):

@@ -32,11 +32,30 @@ def _option(item: Layout) -> Layout:
 U32, U64, U128 = c.Int32ul, c.Int64ul, c.BytesInteger(16, swapped=True)
 HASH, KEY, SIGNATURE = _hex(32), _hex(32), _hex(64)
 
-ADDRESS = c.Struct(c.Const(0, c.Byte), owner=KEY, account=_option(KEY))
-ENTRIES = _list(c.Struct(amount=U64, address=ADDRESS))
+SUB_ACCOUNT_KIND = 2
+_ADDRESS_FIELDS = c.Struct(
+    _kind=c.Rebuild(c.Byte, lambda context: SUB_ACCOUNT_KIND if context.get("number") else 0),
+    owner=KEY,
+    account=_option(KEY),
+    number=c.IfThenElse(c.this._kind, U32, c.Computed(0)),
+)
+ADDRESS: Layout = c.ExprAdapter(_ADDRESS_FIELDS, c.obj_, lambda fields, _: {"number": 0, **fields})
+# The coin, which is 0, takes no bytes.
+_ASSET = c.ExprAdapter(
+    c.Optional(c.FocusedSeq("asset", c.Const(4, c.Byte), "asset" / U32)),
+    lambda asset, _: asset or 0,
+    lambda asset, _: asset or None,
+)
+_ENTRY: dict[str, Layout] = {"amount": U64, "asset": c.Default(_ASSET, 0), "address": ADDRESS}
+ENTRIES = _list(c.Struct(**_ENTRY))
 ENTRY_SOURCE = c.Struct(tag=c.Byte, source=HASH, index=U64)
-OUTPUT = c.Struct(
-    amount=U64, address=ADDRESS, reference=c.Prefixed(U32, c.GreedyBytes), to_main_ledger=c.Flag
+_BYTES = c.Prefixed(U32, c.GreedyBytes)
+OUTPUT = c.Struct(**_ENTRY, reference=_BYTES, to_main_ledger=c.Flag)
+_REKEY = c.Struct(account=ADDRESS, key=_option(KEY), book=_option(ADDRESS))
+_LINK = c.Struct("book" / ADDRESS, "from" / ADDRESS, "note" / _BYTES)
+# The other operations are the main ledger's.
+_OPERATION = c.Select(
+    c.Struct(c.Const(8, c.Byte), rekey=_REKEY), c.Struct(c.Const(9, c.Byte), link=_LINK)
 )
 BODY = c.Struct(
     version=c.Byte,
@@ -45,8 +64,7 @@ BODY = c.Struct(
     fee=U64,
     valid_from=_option(U64),
     valid_until=_option(U64),
-    # Only the main ledger takes operations.
-    _operation=c.Const(0, c.Byte),
+    operation=c.Default(_option(_OPERATION), None),
 )
 TRANSFER = c.Struct(body=BODY, witnesses=_list(c.Struct(key=KEY, signature=SIGNATURE)))
 
@@ -85,12 +103,18 @@ HEADER_V1 = c.Struct(
     member_totals=_list(U64),
     **_LAST_FIELDS,
 )
-HIDDEN = c.Struct(
+HIDDEN_V2 = c.Struct(
     inputs=HASH,
     record=HASH,
     time_fall=_option(c.Struct(number=U64, peak_ms=U64)),
     ledger_height=U64,
     **_LAST_FIELDS,
+)
+_ASSET_TOTALS = c.Struct(
+    asset=U32, member_totals=_list(U64), other_total=U64, deposited=U128, withdrawn=U128
+)
+HIDDEN_V3 = c.Struct(
+    inputs=HASH, record=HASH, assets=_list(_ASSET_TOTALS), ledger_height=U64, **_LAST_FIELDS
 )
 SUMMARY = c.Struct(
     manifest=HASH,
@@ -99,6 +123,7 @@ SUMMARY = c.Struct(
     transfers_root=HASH,
     totals_root=HASH,
     hidden=HASH,
+    accounts=c.If(lambda context: context.accounts is not None, HASH),
 )
 CHAINED = c.Sequence(c.Byte, HASH, U64, HASH, HASH)
 TOTAL_SALT = c.Sequence(HASH, U32)
@@ -106,6 +131,10 @@ TOTAL = c.Sequence(HASH, U64)
 HOLD_V1 = c.Struct(head=HASH, number=U64)
 HOLD = c.Struct(head=HASH, number=U64, header=HASH)
 NODE = c.Array(2, HASH)
+ACCOUNT = c.Struct(key=_option(KEY), rekeys=U32, book=_option(ADDRESS), last=HASH)
+ACCOUNT_PATH = c.Sequence(HASH, ADDRESS)
+KEY_ENTRY = c.Sequence(c.Byte, HASH, ADDRESS, U32)
+TIP = c.Sequence(c.Byte, HASH, ADDRESS, HASH)
 
 
 def decode(layout: Layout, data: bytes, name: str) -> Any:

@@ -1,0 +1,54 @@
+"""What a wallet service says of sub-accounts. docs/wallet-openapi.yaml describes each field."""
+
+from typing import Literal
+
+from pydantic import AwareDatetime
+
+from .model import AddressField, Amount, Hex32, Model
+
+Scope = Literal["read", "pay"]
+
+
+class SubAccount(Model):
+    """Hand `address` to those who are to pay this customer."""
+
+    account: str
+    sub: int
+    address: AddressField
+    available: Amount
+    token_scope: Scope | None
+    id_prefix: str
+
+
+class SubAccounts(Model):
+    sub_accounts: tuple[SubAccount, ...]
+    next: int | None = None
+
+
+class SubAccountToken(Model):
+    """The wallet shows `token` only once. Its holder's ids must start with `id_prefix`."""
+
+    token: str
+    scope: Scope
+    id_prefix: str
+
+
+class StatementLine(Model):
+    kind: Literal["deposit", "received", "paid", "withdrawn"]
+    amount: Amount
+    balance: Amount | None
+    id: str | None
+    parties: tuple[AddressField, ...]
+    reference: str | None
+    transfer: Hex32
+    snapshot: int
+    time: AwareDatetime
+
+
+class StatementPage(Model):
+    """Balances are None in a statement that does not begin at the head's start."""
+
+    lines: tuple[StatementLine, ...]
+    balance: Amount | None
+    next: str
+    caught_up: bool

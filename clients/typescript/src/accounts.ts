@@ -1,0 +1,92 @@
+/** An account's record in a head, and the proof of it, which verifies offline. */
+
+import * as P from "micro-packed";
+import { z } from "zod";
+
+import { ADDRESS, addressIn, parseAddress, subAccount } from "./address.js";
+import { ensure } from "./errors.js";
+import { accountsDigest, type Header, type ShownHeader } from "./header.js";
+import { fromJson, Hex32, toJson, U32 } from "./json.js";
+import { NO_LINK } from "./links.js";
+import { EMPTY, parent } from "./merkle.js";
+import type { Manifest } from "./proofs.js";
+import { SavedHeader, verifyChain, verifySaved } from "./receipt.js";
+import { HASH, hashOf, KEY, option, PAIR } from "./wire.js";
+
+const PATH_BITS = 256;
+const NOT_PROVEN = "that snapshot does not have that record for the account";
+const PATH = P.tuple([HASH, ADDRESS]);
+const ACCOUNT = P.struct({ key: option(KEY), rekeys: P.U32LE, book: option(ADDRESS), last: HASH });
+
+const Account = z.object({
+  key: Hex32.nullable(),
+  rekeys: U32,
+  book: z.string().nullable(),
+  last: Hex32,
+});
+/** `key` spends besides the owner. `last` is the newest link, if this account is a book. */
+export type Account = z.output<typeof Account>;
+
+export const AccountProof = z.object({
+  record: Account.nullable(),
+  neighbour: z.object({ path: Hex32, record: Hex32 }).optional(),
+  siblings: z.array(Hex32),
+  salt: Hex32,
+});
+export type AccountProof = z.output<typeof AccountProof>;
+
+export const AccountReceipt = SavedHeader.extend({ account: AccountProof });
+/** An account's record in a saved snapshot, or that it has none. */
+export type AccountReceipt = z.output<typeof AccountReceipt>;
+
+export const parseAccountReceipt = (json: string): AccountReceipt => fromJson(AccountReceipt, json);
+export const accountReceiptToJson = (it: AccountReceipt): string => toJson(AccountReceipt, it);
+
+/** Returns the snapshot and the record, or throws `Invalid`. See `verifyReceipt`. */
+export function verifyAccount(
+  receipt: AccountReceipt,
+  manifest: Manifest,
+  address: string,
+  settled?: Header,
+): { snapshot: number; record: Account } {
+  const own = verifyChain(receipt, manifest);
+  const record = verifyAccountProof(receipt.account, own, address);
+  verifySaved(receipt, own, manifest, settled);
+  return { snapshot: Number(own.number), record };
+}
+
+/** The record under a header that you trust. Throws `Invalid` unless it is proven. */
+export function verifyAccountProof(
+  proof: AccountProof,
+  header: ShownHeader,
+  address: string,
+): Account {
+  const account = subAccount(addressIn(address, header.head), 0);
+  const proven = accountsDigest(header);
+  if (proven === undefined) {
+    ensure(proof.record === null, "Record", NOT_PROVEN);
+  } else {
+    const root = rootOf(proof, hashOf("account", PATH, [header.head, account]));
+    ensure(hashOf("accounts", PAIR, [proof.salt, root]) === proven, "Record", NOT_PROVEN);
+  }
+  // This holds for as long as the head has no record.
+  const initial = { key: parseAddress(account).account, rekeys: 0, book: null, last: NO_LINK };
+  return proof.record ?? initial;
+}
+
+function rootOf({ record, neighbour, siblings }: AccountProof, path: string): string {
+  ensure(siblings.length <= PATH_BITS, "Record", NOT_PROVEN);
+  const turnsOf = (hash: string) => BigInt(`0x${hash}`) >> BigInt(PATH_BITS - siblings.length);
+  const turns = turnsOf(path);
+  let node = EMPTY;
+  if (record !== null) {
+    node = hashOf("account leaf", PAIR, [path, hashOf("account record", ACCOUNT, record)]);
+  } else if (neighbour !== undefined) {
+    ensure(neighbour.path !== path && turnsOf(neighbour.path) === turns, "Record", NOT_PROVEN);
+    node = hashOf("account leaf", PAIR, [neighbour.path, neighbour.record]);
+  }
+  for (const [height, sibling] of siblings.entries()) {
+    node = (turns >> BigInt(height)) & 1n ? parent(sibling, node) : parent(node, sibling);
+  }
+  return node;
+}
