@@ -14,6 +14,7 @@ need() {
 need_rust() {
   need "Rust: see https://rustup.rs" cargo --version
   need "a C compiler (Debian: apt install build-essential)" cc --version
+  need "nextest: cargo install --locked cargo-nextest" cargo nextest --version
 }
 
 need_python() {
@@ -35,38 +36,55 @@ stop_if_missing() {
   exit 1
 }
 
-install_python_packages() {
+# Parts that run side by side share the packages, so they install them in turn.
+install_python_packages() (
+  flock 9
   [[ -x .venv/bin/pip ]] || python3 -m venv .venv
+  local lists=(checker/requirements.txt scripts/requirements.txt)
+  local wanted
+  wanted=$(cat "$PYTHON_PINS" clients/python/pyproject.toml "${lists[@]}" | sha256sum)
+  [[ $wanted != "$(cat .venv/installed 2>/dev/null)" ]] || exit 0
   .venv/bin/pip install --quiet --constraint "$PYTHON_PINS" \
     build construct-typing mypy pytest ruff --editable clients/python
-  for file in checker/requirements.txt scripts/requirements.txt; do
-    [[ ! -f $file ]] || .venv/bin/pip install --quiet --requirement "$file"
-  done
-}
+  for file in "${lists[@]}"; do .venv/bin/pip install --quiet --requirement "$file"; done
+  echo "$wanted" >.venv/installed
+) 9<"$PYTHON_PINS"
 
-install_node_packages() {
+install_node_packages() (
+  flock 9
   [[ node_modules/.package-lock.json -nt package-lock.json ]] ||
     npm ci --no-audit --no-fund --loglevel error
-}
+) 9<package-lock.json
 
-# run_parts PREFIX PART...: runs each function PREFIX_PART, also after one fails.
+# run_parts PREFIX PART...: runs each function PREFIX_PART, also after one fails. Most tests only
+# wait, so parts run side by side, one for every four cores. The first part's output shows as it
+# comes, and each other's in one piece afterwards.
 run_parts() {
-  local part status failed=()
-  for part in "${@:2}"; do
-    printf '\n=== %s: %s ===\n' "$1" "$part"
-    # Bash ignores -e in anything that is the condition of an `if` or `||`.
-    set +e
-    (
-      set -e
-      "$1_$part"
-    )
-    status=$?
-    set -e
-    ((status == 0)) || failed+=("$part")
+  local logs part failed=() most=$((($(nproc) + 3) / 4))
+  logs=$(mktemp -d)
+  printf '\n=== %s: %s ===\n' "$1" "$2"
+  run_part "$1_$2" "$logs/$2.passed" &
+  for part in "${@:3}"; do
+    while (($(jobs -pr | wc -l) >= most)); do wait -n || true; done
+    run_part "$1_$part" "$logs/$part.passed" >"$logs/$part" 2>&1 &
   done
+  wait
+  for part in "${@:2}"; do
+    [[ $part == "$2" ]] || { printf '\n=== %s: %s ===\n' "$1" "$part" && cat "$logs/$part"; }
+    [[ -e $logs/$part.passed ]] || failed+=("$part")
+  done
+  rm -r "$logs"
   if ((${#failed[@]})); then
     printf '\n%s FAILED: %s\n' "$1" "${failed[*]}" >&2
     exit 1
   fi
   printf '\n%s passed: %s\n' "$1" "${*:2}"
+}
+
+# run_part FUNCTION MARKER: makes the marker unless a command of the function fails.
+run_part() {
+  # Bash makes what runs in the background deaf to Ctrl-C.
+  trap - INT QUIT
+  "$1"
+  touch "$2"
 }
