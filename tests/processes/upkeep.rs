@@ -1,5 +1,7 @@
 //! Tokens and certificates on a running node, and its word to systemd.
 
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net as unix;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -149,9 +151,23 @@ async fn a_node_tells_systemd_that_it_has_started_and_feeds_the_watchdog() {
     let net = Net::funded(spec(2)).await;
     let path = net.root().join("notify");
     let systemd = UnixDatagram::bind(&path).unwrap();
-    let variables =
-        format!("export NOTIFY_SOCKET={} WATCHDOG_USEC=40000 WATCHDOG_PID=$$", path.display());
-    let _member = crate::hosting::rerun_member(&net, &variables, std::process::Stdio::null);
+    hears_signs_of_life(&net, &systemd, &path.display().to_string()).await;
+}
+
+#[tokio::test]
+async fn a_node_reaches_systemd_at_an_abstract_socket() {
+    let net = Net::funded(spec(2)).await;
+    let name = net.root().display().to_string();
+    let address = unix::SocketAddr::from_abstract_name(&name).unwrap();
+    let socket = unix::UnixDatagram::bind_addr(&address).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let systemd = UnixDatagram::from_std(socket).unwrap();
+    hears_signs_of_life(&net, &systemd, &format!("@{name}")).await;
+}
+
+async fn hears_signs_of_life(net: &Net, systemd: &UnixDatagram, socket: &str) {
+    let variables = format!("export NOTIFY_SOCKET={socket} WATCHDOG_USEC=40000 WATCHDOG_PID=$$");
+    let _member = crate::hosting::rerun_member(net, &variables, std::process::Stdio::null);
     for expected in ["READY=1\n", "WATCHDOG=1\n", "WATCHDOG=1\n"] {
         let mut message = [0; 64];
         let heard = tokio::time::timeout(Duration::from_secs(300), systemd.recv(&mut message));

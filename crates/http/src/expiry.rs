@@ -29,20 +29,52 @@ pub struct Dependency {
     pub ca_file: Option<PathBuf>,
 }
 
+/// What a certificate says of its place in a chain.
+struct Link {
+    subject: Vec<u8>,
+    issuer: Vec<u8>,
+    end: Expiry,
+}
+
 impl Expiry {
-    /// Of the first link to end. A client needs each subject, and takes any issue of it that is valid.
-    fn of_chain(chain: &[CertificateDer]) -> Result<Self> {
-        by_subject(chain)?.into_values().min().context("it has no certificate")
+    /// Of the first link to end on a client's path, which leads from the server's own certificate to
+    /// an authority in `trusted`. None stands for clients whose authorities are not known here.
+    fn of_chain(mut chain: Vec<Link>, trusted: Option<&[Link]>) -> Result<Self> {
+        ensure!(!chain.is_empty(), "it has no certificate");
+        let Link { mut issuer, mut end, .. } = chain.remove(0);
+        // A client takes a root from its own store, and any issue of the rest that is valid.
+        chain.retain(|link| link.subject != link.issuer);
+        chain.sort_by_key(|link| link.end);
+        let mut issues: BTreeMap<_, _> =
+            chain.into_iter().map(|link| (link.subject.clone(), link)).collect();
+        for step in 0.. {
+            let is_trusted = trusted.is_some_and(|all| all.iter().any(|it| it.subject == issuer));
+            let Some(link) = issues.remove(&issuer).filter(|_| !is_trusted) else { break };
+            // Up here a root's old cross-certificate looks just like an intermediate.
+            if step > 0 && trusted.is_none() && link.end.has_passed() {
+                tracing::warn!(
+                    "a certificate high in a chain has expired: only clients that trust its \
+                     subject directly can connect"
+                );
+                break;
+            }
+            (issuer, end) = (link.issuer, end.min(link.end));
+        }
+        Ok(end)
     }
 
     /// Of a server's own certificate and its intermediates.
     pub fn of_certificate_file(path: &Path) -> Result<Self> {
-        in_file(path, Self::of_chain)
+        Self::of_chain(links_in(path)?, None)
     }
 
-    /// Of the one that lasts longest: the file may hold an old certificate beside its successor.
     pub fn of_ca_file(path: &Path) -> Result<Self> {
-        in_file(path, |all| by_subject(all)?.into_values().max().context("it has no certificate"))
+        Self::of_authorities(&links_in(path)?)
+    }
+
+    /// Of the one that lasts longest: a file may hold an old certificate beside its successor.
+    fn of_authorities(all: &[Link]) -> Result<Self> {
+        all.iter().map(|link| link.end).max().context("it has no certificate")
     }
 
     /// None while it has long to go.
@@ -64,23 +96,23 @@ impl Expiry {
     }
 }
 
-/// The latest end for each subject. The first certificate counts apart, as it alone has the key.
-fn by_subject(all: &[CertificateDer]) -> Result<BTreeMap<(bool, Vec<u8>), Expiry>> {
-    let mut ends = BTreeMap::new();
-    for (place, one) in all.iter().enumerate() {
+fn links(all: &[CertificateDer]) -> Result<Vec<Link>> {
+    let link = |one: &CertificateDer| {
         let (_, parsed) = x509_parser::parse_x509_certificate(one)?;
-        let end = Expiry(parsed.validity().not_after.timestamp());
-        let latest = ends.entry((place == 0, parsed.subject().as_raw().to_vec())).or_insert(end);
-        *latest = end.max(*latest);
-    }
-    Ok(ends)
+        Ok(Link {
+            subject: parsed.subject().as_raw().to_vec(),
+            issuer: parsed.issuer().as_raw().to_vec(),
+            end: Expiry(parsed.validity().not_after.timestamp()),
+        })
+    };
+    all.iter().map(link).collect()
 }
 
-fn in_file(path: &Path, end_of: fn(&[CertificateDer]) -> Result<Expiry>) -> Result<Expiry> {
+fn links_in(path: &Path) -> Result<Vec<Link>> {
     let read = || {
         let all: Vec<_> = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
         ensure!(!all.is_empty(), "it holds no PEM certificate");
-        end_of(&all)
+        links(&all)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -90,9 +122,10 @@ impl Dependency {
     async fn expiry(&self) -> Result<Expiry> {
         let (shown, ca_file) = (shown_chain(&self.url).await?, self.ca_file.clone());
         // The file's disk may hang, and this thread has other work.
-        let trusted = spawn_blocking(move || ca_file.as_deref().map(Expiry::of_ca_file)).await?;
-        let shown = Expiry::of_chain(&shown)?;
-        Ok(trusted.transpose()?.map_or(shown, |trusted| trusted.min(shown)))
+        let trusted =
+            spawn_blocking(move || ca_file.as_deref().map(links_in)).await?.transpose()?;
+        let shown = Expiry::of_chain(links(&shown)?, trusted.as_deref())?;
+        Ok(shown.min(trusted.map_or(Ok(shown), |all| Expiry::of_authorities(&all))?))
     }
 
     /// Keeps its entry in `expiries` current. One that cannot be reached keeps its last.

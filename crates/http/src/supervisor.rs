@@ -9,7 +9,7 @@ use axum::body::Body;
 use headwater_files::{Readers, replace};
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use sd_notify::NotifyState;
+use libsystemd::daemon::{NotifyState, notify, watchdog_enabled};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
@@ -89,9 +89,9 @@ fn reload_all() {
 /// Says that the service has started, and then feeds the watchdog for as long as `/healthz` does
 /// not fail. Without systemd it does nothing. It never returns.
 pub(crate) async fn report_health(router: Router) {
-    let tell = |state| _ = sd_notify::notify(&[state]);
+    let tell = |state| _ = notify(false, &[state]);
     tell(NotifyState::Ready);
-    let Some(patience) = sd_notify::watchdog_enabled() else { return std::future::pending().await };
+    let Some(patience) = watchdog_enabled(false) else { return std::future::pending().await };
     let service = TowerToHyperService::new(router);
     loop {
         let probe = hyper::Request::get("/healthz").body(Body::empty()).expect("the path is valid");
