@@ -4,20 +4,23 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::{Condvar, Mutex, MutexGuard, Once, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 const MAX_QUEUED_BYTES: usize = 1 << 20;
+/// Thousands of idle nodes on one machine would otherwise run out of process ids.
+const IDLE_WRITER_LIFE: Duration = Duration::from_secs(1);
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { lines: VecDeque::new(), bytes: 0, dropped: 0 });
+static QUEUE: Mutex<Queue> =
+    Mutex::new(Queue { lines: VecDeque::new(), bytes: 0, dropped: 0, has_writer: false });
 static CHANGED: Condvar = Condvar::new();
-static WRITER: Once = Once::new();
 
 struct Queue {
     lines: VecDeque<Vec<u8>>,
     /// Also counts the line that is being written.
     bytes: usize,
     dropped: u64,
+    has_writer: bool,
 }
 
 /// Takes each write as one line.
@@ -35,8 +38,11 @@ impl Write for QueuedStderr {
 }
 
 pub fn push(line: Vec<u8>) {
-    WRITER.call_once(|| drop(std::thread::Builder::new().name("stderr".into()).spawn(write_all)));
     let mut queue = lock();
+    if !queue.has_writer {
+        let writer = std::thread::Builder::new().name("stderr".into());
+        queue.has_writer = writer.spawn(write_all).is_ok();
+    }
     if queue.bytes >= MAX_QUEUED_BYTES {
         queue.dropped += 1;
         return;
@@ -53,9 +59,13 @@ pub fn flush(patience: Duration) {
 
 fn write_all() {
     loop {
-        let waiting = CHANGED.wait_while(lock(), |queue| queue.lines.is_empty());
-        let line = waiting.unwrap_or_else(PoisonError::into_inner).lines.pop_front();
-        let line = line.unwrap_or_default();
+        let waited = CHANGED.wait_timeout_while(lock(), IDLE_WRITER_LIFE, |it| it.lines.is_empty());
+        let (mut queue, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        let Some(line) = queue.lines.pop_front() else {
+            queue.has_writer = false;
+            return;
+        };
+        drop(queue);
         let _ = io::stderr().write_all(&line);
         let mut queue = lock();
         queue.bytes -= line.len();
