@@ -904,7 +904,7 @@ components:
               can_add_entry: { type: boolean }
               can_withdraw: { type: boolean }
         open_transfers: { $ref: "#/components/schemas/Count" }
-        exit_amount: { $ref: "#/components/schemas/Amount" }
+        exit_amount: { $ref: "#/components/schemas/Amount", description: "Not known, and 0, while `certified` is null and the head has not paid." }
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }

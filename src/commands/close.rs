@@ -74,7 +74,7 @@ fn confirm(status: &Status, out: Output) -> Result<()> {
         "this ends head {} for all {} members, and cannot be undone; this member would get {}",
         fingerprint(status.head),
         status.members,
-        status.exit_amount
+        status.known_exit_amount().map_or("an amount not yet known".into(), |it| it.to_string())
     );
     ensure!(out.is_confirmed(&stakes, "close")?, "not confirmed: the head is left as it is");
     Ok(())

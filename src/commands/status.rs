@@ -72,8 +72,12 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         let full = history.days_until_full.map(|days| format!(", full in {days:.1} days"));
         ("disk", format!("{free:.1} GiB free of {size:.1}{}", full.unwrap_or_default()))
     }));
-    let (amount, pages) = (status.exit_amount, status.fanout_pages);
-    let payout = format!("{amount} to this member's funds key; pages for other owners: {pages}");
+    let pages = status.fanout_pages;
+    let payout = status
+        .known_exit_amount()
+        .map_or("not known: it has no certificate yet".into(), |amount| {
+            format!("{amount} to this member's funds key; pages for other owners: {pages}")
+        });
     rows.push((if node.has_paid() { "paid out" } else { "on exit" }, payout));
     rows
 }

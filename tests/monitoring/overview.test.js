@@ -1,6 +1,8 @@
 // The overview of many heads, as a command and in Chromium.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
 import { after, test } from "node:test";
 
 import { startDevnet } from "../../clients/typescript/test/devnet.js";
@@ -25,9 +27,11 @@ test("the page lists 400 heads, and moves the troubled ones to the top", async (
   const page = await open(context, link);
   await sees(page, "#headline", "400 of 400 heads are saving");
   assert.equal(await page.locator("tbody tr").count(), HEADS);
+  await page.getByRole("link", { name: "Pool 0", exact: true }).focus();
 
   process.kill(dead.pid, "SIGKILL");
   await sees(page, "#headline", "398 of 400 heads are saving");
+  assert.equal(await page.locator(":focus").innerText(), "Pool 0");
   const cells = (row) => page.locator(`tbody tr:nth-child(${row}) td`).allTextContents();
   assert.deepEqual((await cells(1)).slice(0, 3), [MARKUP, "stalled", "member 1"]);
   assert.deepEqual((await cells(2)).slice(0, 2), ["Gone", "no status"]);
@@ -47,6 +51,27 @@ test("each row opens its details, also on a phone", async (context) => {
   await page.getByRole("link", { name: "Gone" }).click();
   await sees(page, "#headline", "No status");
   await sees(page, "#explanation", "Gone: no answer from");
+});
+
+test("long names leave the notes in view, and a silent node's URL is named", async (context) => {
+  const silent = http.createServer(() => {});
+  await once(silent.listen(0, "127.0.0.1"), "listening");
+  context.after(() => silent.close().closeAllConnections());
+  const url = `http://127.0.0.1:${silent.address().port}`;
+  const status = JSON.parse(await operator(stalled, ledger_url)("status", "--json"));
+  status.names = ["W".repeat(64), "M".repeat(64)];
+  const named = http.createServer((_, response) => response.end(JSON.stringify(status)));
+  await once(named.listen(0, "127.0.0.1"), "listening");
+  context.after(() => named.close().closeAllConnections());
+  const listed = [
+    ["W".repeat(64), { ...sound, url: `http://127.0.0.1:${named.address().port}` }],
+    ["Silent", { ...sound, url }],
+  ];
+  const page = await open(context, await serveOverview(context, listed));
+  await sees(page, "tbody", "MMM");
+  await looksWhole(page, "long-names");
+  assert.ok((await page.locator("th").last().boundingBox()).width > 150);
+  await sees(page, "tbody", `no answer in time from ${url}`);
 });
 
 test("the command prints the same, and names a mistake in the list", async (context) => {

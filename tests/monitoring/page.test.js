@@ -158,12 +158,39 @@ test("the worst status fits a phone, with text as text and amounts exact", async
   await sees(page, "#ledger", "Too old");
   await sees(page, "#disk", "Low");
   await looksWhole(page, "halted");
+  await page.setViewportSize({ width: 320, height: 640 });
+  assert.deepEqual(await splitAmounts(page), []);
+  await looksWhole(page, "halted-narrow");
   status.names[3] = markup;
   await sees(page, "#headline", `waiting for ${markup} and member 7`);
   status.ledger.needs_fuel = false;
   await sees(page, "#fuel", "once it is final");
   Object.assign(status, { condition: "opening", ledger: null, disk: null, certified: null });
   await sees(page, "#ledger", "No answer");
+  await sees(page, "#exit", "Not known");
+  assert.doesNotMatch(await page.locator("#exit").innerText(), /\d/);
+  assert.match(await headwater("status", "--url", url), /on exit +not known/);
+});
+
+/** The numbers in the cards that run over more than one line, or out of their card. */
+const splitAmounts = (page) =>
+  page.locator("#cards :is(p, small)").evaluateAll((all) =>
+    all.flatMap((element) =>
+      [...element.textContent.matchAll(/\d[\d,]+/g)].flatMap(({ 0: amount, index }) => {
+        const range = element.ownerDocument.createRange();
+        range.setStart(element.firstChild, index);
+        range.setEnd(element.firstChild, index + amount.length);
+        const [first, second] = range.getClientRects();
+        const edge = element.closest("section").getBoundingClientRect().right;
+        return second || first?.right > edge ? [amount] : [];
+      }),
+    ),
+  );
+
+test("a link's token may be percent-encoded", async (context) => {
+  const encoded = [...me.token].map((one) => `%${one.charCodeAt(0).toString(16)}`).join("");
+  const page = await open(context, `${me.url}/#token=${encoded}`);
+  await sees(page, "#identity", "head");
 });
 
 test("a close shows the contest window", async (context) => {

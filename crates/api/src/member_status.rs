@@ -66,6 +66,7 @@ pub struct Status {
     /// This member's clients' transfers that have no outcome yet.
     pub open_transfers: usize,
     /// What this member's funds key would be paid by the best certificate, or what it was paid.
+    /// It says nothing while `certified` is None and the head has not paid.
     #[serde_as(as = "DisplayFromStr")]
     pub exit_amount: u64,
     /// `Fanout` transactions needed to pay all other owners.
@@ -86,6 +87,16 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn has_paid(&self) -> bool {
+        self.condition == Condition::Settled
+            || self.ledger.as_ref().is_some_and(|ledger| ledger.paid_height.is_some())
+    }
+
+    /// None while the node has no certificate to go by, as on an empty disk.
+    pub fn known_exit_amount(&self) -> Option<u64> {
+        (self.certified.is_some() || self.has_paid()).then_some(self.exit_amount)
+    }
+
     /// The member that a stall will make close first, and in how many blocks. On a tie, this one.
     pub fn soonest_close(&self) -> Option<(usize, u64)> {
         let own = (self.member, self.ledger.as_ref().and_then(|it| it.closes_in_blocks));

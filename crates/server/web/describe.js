@@ -75,7 +75,6 @@ function node(group, { name, role, lag_rounds, trouble }) {
 function cards(status) {
   const { recent, ledger, disk } = status;
   const isEnding = status.condition === "closing" || hasPaid(status);
-  const otherOwners = `Other owners take ${counted(status.fanout_pages, "more transaction")} to pay.`;
   const unanswered = { value: "No answer", note: "Check the node's ledger setting", tone: "bad" };
   const unknown = { value: "–", note: "Not known" };
   const view = { ledger: ledger ? lag(ledger) : unanswered };
@@ -84,10 +83,7 @@ function cards(status) {
     ...view,
     exit: {
       title: hasPaid(status) ? "Paid out" : isEnding ? "To be paid" : "If I left now",
-      value: whole(status.exit_amount),
-      note:
-        `To this member's funds key, by snapshot ${whole(status.certified ?? 0)}.` +
-        (status.fanout_pages > 0 ? `\n${otherOwners}` : ""),
+      ...(status.certified === null && !hasPaid(status) ? unknown : payout(status)),
     },
     rate: {
       value: `${rough(recent.saved_per_s)}/s`,
@@ -100,6 +96,15 @@ function cards(status) {
     transit: ledger ? transit(status, ledger) : unknown,
     fuel: ledger ? fuel(ledger, isEnding) : unknown,
     disk: disk ? space(disk, status.history) : unknown,
+  };
+}
+
+function payout({ exit_amount, certified, fanout_pages }) {
+  const basis = certified === null ? "" : `, by snapshot ${whole(certified)}`;
+  const otherOwners = `\nOther owners take ${counted(fanout_pages, "more transaction")} to pay.`;
+  return {
+    value: whole(exit_amount),
+    note: `To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`,
   };
 }
 

@@ -26,6 +26,7 @@ function show(heads) {
   });
   // Rows are kept and changed in place, so that a selection and the scroll position stay.
   const body = find("tbody");
+  const focused = body.querySelector("a:focus")?.href;
   while (body.rows.length > heads.length) body.deleteRow(-1);
   heads.forEach((head, at) => {
     const row = body.rows[at] ?? addRow(body);
@@ -37,6 +38,9 @@ function show(heads) {
       if (cell.textContent !== text) cell.textContent = text;
     });
   });
+  // The keyboard stays with its head, which may now be in another row.
+  const links = [...body.querySelectorAll("a")];
+  links.find(({ href }) => href === focused)?.focus({ preventScroll: true });
   write("#details", `As of ${new Date().toLocaleTimeString()}`);
 }
 

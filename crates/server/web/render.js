@@ -22,6 +22,8 @@ export function showStatus(status) {
     find(`#${id}`).dataset.tone = tone;
     if (title) write(`#${id} h2`, title);
     write(`#${id} p`, value);
+    const longestWord = Math.max(...value.split(" ").map((word) => word.length));
+    find(`#${id} p`).style.setProperty("--longest-word", longestWord);
     write(`#${id} small`, note);
   }
   plotRate(status.recent.saved_per_s);

@@ -94,8 +94,13 @@ async function ask(token) {
   }
 }
 
+/** In a link a plus sign stands for itself, as tokens may hold one. */
+function linkedToken() {
+  return new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")).get("token") || null;
+}
+
 function start() {
-  const linked = /^#token=(.+)$/.exec(location.hash)?.[1];
+  const linked = linkedToken();
   // Keeps the token out of the address bar, and so out of screenshots and copied links.
   if (linked) history.replaceState(null, "", location.pathname + location.search);
   const token = linked ?? withStorage((storage) => storage.getItem(TOKEN_KEY));

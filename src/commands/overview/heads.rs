@@ -75,7 +75,7 @@ impl Head {
             Ok(Err(Error::Api(error))) if error.code == ErrorCode::RateLimited => Err(error),
             // The node's refusal of the listed token must not sign the page's reader out.
             Ok(Err(error)) => Err(silence(error.to_string())),
-            Err(_) => Err(silence("no answer in time".into())),
+            Err(_) => Err(silence(format!("no answer in time from {}", self.client.url()))),
         };
         News { name: self.name.clone(), status }
     }

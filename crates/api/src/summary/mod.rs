@@ -81,8 +81,7 @@ impl NodeStatus {
 
     /// The ledger has paid the members, though a rollback may still repeat that.
     pub fn has_paid(&self) -> bool {
-        self.member.condition == Condition::Settled
-            || self.member.ledger.as_ref().is_some_and(|ledger| ledger.paid_height.is_some())
+        self.member.has_paid()
     }
 
     /// Its group has no leader, and nothing graver is to be said of it.

@@ -92,7 +92,9 @@ impl Gauges {
         self.labelled("lane_withdrawals", "Its withdrawals that are not final", "member", unpaid);
         self.labelled("lane_out_of_entries", "1 if it can add no entry", "member", full);
         self.add("open_transfers", "Transfers with no outcome", status.open_transfers as u64);
-        self.add("exit_amount", "What its funds key would be paid now", status.exit_amount);
+        if let Some(amount) = status.known_exit_amount() {
+            self.add("exit_amount", "What its funds key would be paid now", amount);
+        }
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
         let in_transit = status.withdrawals_in_transit;
         self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
