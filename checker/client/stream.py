@@ -6,10 +6,11 @@ from .proofs import skim_certificate
 FLAWS = (
     *("undecodable", "wrong_version", "input_count", "repeated_input", "output_count", "zero_amount"),
     *("amount_overflow", "small_order_key", "long_reference", "empty_interval", "not_for_head"),
-    *("not_for_main_ledger", "too_many_withdrawals"),
+    *("not_for_main_ledger", "too_many_withdrawals", "malformed_rekey", "malformed_link"),
+    "withdrawal_to_sub_account",
 )
 REJECTIONS = {1: "unbalanced", 2: "input_spent", 3: "expired", 4: "head_settled"}
-REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet"}
+REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet", 6: "upgrading"}
 REASONS = {
     1: "bad_witness",
     2: "too_large",
@@ -17,6 +18,9 @@ REASONS = {
     5: "not_yet_valid",
     7: "unpaid_list_full",
     8: "too_many_entries",
+    9: "other_book",
+    10: "not_at_from",
+    11: "too_many_records",
 }
 
 

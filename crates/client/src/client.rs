@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest, PublicKey, Receipt,
-    Refusal, TransferId, decode,
+    AccountReceipt, Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest,
+    PublicKey, Receipt, Refusal, TransferId, decode,
 };
 use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
@@ -130,6 +130,11 @@ impl Client {
 
     pub async fn balance(&self, address: &Address) -> Result<Balance, Error> {
         self.json(self.get(&format!("/v1/addresses/{address}/balance"))).await
+    }
+
+    /// The record of this address's account. Not yet verified: see [`AccountReceipt::verify`].
+    pub async fn account(&self, address: &Address) -> Result<AccountReceipt, Error> {
+        self.json(self.get(&format!("/v1/addresses/{address}/account"))).await
     }
 
     pub async fn entries(&self, address: &Address, page: PageQuery) -> Result<Entries, Error> {

@@ -4,6 +4,7 @@
 
 mod account;
 mod account_proof;
+mod account_receipt;
 mod address;
 mod answer;
 mod applied;
@@ -33,6 +34,7 @@ mod view;
 
 pub use account::*;
 pub use account_proof::*;
+pub use account_receipt::*;
 pub use address::*;
 pub use answer::*;
 pub use applied::*;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::header_proof::Place;
 use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
-    BadCertificate, Body, Certificate, Hash, Header, HeaderLink, HeaderProof, Hold, Manifest,
-    TransferId, all_valid, merkle,
+    BadAccountProof, BadCertificate, Body, Certificate, Hash, Header, HeaderLink, HeaderProof,
+    Hold, Manifest, TransferId, all_valid, merkle,
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -48,6 +48,8 @@ pub enum BadReceipt {
     Holds,
     #[error("the receipt has no holds, so it needs the head's final settlement on the main ledger")]
     NeedsSettlement,
+    #[error(transparent)]
+    Record(#[from] BadAccountProof),
 }
 
 /// A member's headers and certificates, from which a receipt is made.
@@ -72,36 +74,15 @@ impl Receipt {
     ) -> io::Result<Option<Self>> {
         let id = transfer.id();
         let Some(index) = applied.iter().position(|it| it.0 == id.0) else { return Ok(None) };
-        let Some(nearest) = first_certificate(snapshots, header.number)? else { return Ok(None) };
-        // Links to a far certificate would show many version 1 headers whole.
-        let far = match nearest.header.is_v1() {
-            true => None,
-            false => first_certificate(snapshots, header.number + MAX_OPEN_ROUNDS)?,
-        };
-        let (certificate, (later, holds)) = match far {
-            Some(far) => (far, Default::default()),
-            None => {
-                let held = link_holds(&nearest.header, holds, snapshots)?;
-                let ending = match held {
-                    Some(held) => held,
-                    // Only a settlement saves a snapshot that the holds do not cover.
-                    None => {
-                        (links_after(&nearest.header, snapshots.saved(), snapshots)?, Vec::new())
-                    }
-                };
-                (nearest, ending)
-            }
-        };
-        let Some(headers) = headers(snapshots, header.number..certificate.number())? else {
-            return Err(io::Error::other("a header left the history during a read"));
-        };
+        let saved = prove_saved(header.number, holds, snapshots)?;
+        let Some((snapshot, later, holds)) = saved else { return Ok(None) };
         Ok(Some(Self {
             id,
             transfer: Some(transfer),
             index: index as u32,
             salt: header.transfer_salt(index),
             proof: merkle::proof(header.transfer_leaves(applied), index),
-            snapshot: HeaderProof::new(&headers, &certificate),
+            snapshot,
             later,
             holds,
         }))
@@ -110,35 +91,14 @@ impl Receipt {
     /// Returns the number of the snapshot that saved the transfer. `settled` is the header that the
     /// head finally settled on, if the caller has seen that on the main ledger.
     pub fn verify(&self, manifest: &Manifest, settled: Option<&Header>) -> Result<u64, BadReceipt> {
-        let (own, certified) = self.snapshot.ends(manifest)?;
+        let ends = self.snapshot.ends(manifest)?;
         if self.transfer.as_ref().is_some_and(|body| body.id() != self.id) {
             return Err(BadReceipt::Transfer);
         }
         if !self.is_in_its_snapshot() {
             return Err(BadReceipt::Proof);
         }
-        // A certificate alone may be one that a liar hid from the other members. But no member
-        // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
-        if certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS {
-            return Ok(own.number);
-        }
-        let chain = follow(certified, &self.later).ok_or(BadReceipt::Links)?;
-        let is_covered = |number, hash| match self.snapshot.certificate.header.is_v1() {
-            true => number >= certified.number,
-            false => is_on(&chain, number, hash),
-        };
-        if settled.is_some_and(|last| is_covered(last.number, Some(last.hash()))) {
-            return Ok(own.number);
-        }
-        if self.holds.is_empty() {
-            return Err(BadReceipt::NeedsSettlement);
-        }
-        let holders = self.holds.iter().zip(&manifest.members);
-        let claims: Vec<_> =
-            holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
-        let all_cover = self.holds.len() == manifest.members.len()
-            && self.holds.iter().all(|hold| is_covered(hold.number, hold.header));
-        if all_cover && all_valid(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
+        require_saved(manifest, &self.snapshot, ends, &self.later, &self.holds, settled)
     }
 
     fn is_in_its_snapshot(&self) -> bool {
@@ -153,6 +113,72 @@ impl Receipt {
             && merkle::root_from_proof(leaf, self.index.into(), count.into(), &self.proof)
                 == Some(root)
     }
+}
+
+/// The parts of a receipt which show that its snapshot is saved.
+type SavedProof = (HeaderProof, Vec<HeaderLink>, Vec<Hold>);
+
+pub(crate) fn prove_saved(
+    number: u64,
+    holds: Vec<Hold>,
+    snapshots: &impl Snapshots,
+) -> io::Result<Option<SavedProof>> {
+    let Some(nearest) = first_certificate(snapshots, number)? else { return Ok(None) };
+    // Links to a far certificate would show many version 1 headers whole.
+    let far = match nearest.header.is_v1() {
+        true => None,
+        false => first_certificate(snapshots, number + MAX_OPEN_ROUNDS)?,
+    };
+    let (certificate, (later, holds)) = match far {
+        Some(far) => (far, Default::default()),
+        None => {
+            let held = link_holds(&nearest.header, holds, snapshots)?;
+            let ending = match held {
+                Some(held) => held,
+                // Only a settlement saves a snapshot that the holds do not cover.
+                None => (links_after(&nearest.header, snapshots.saved(), snapshots)?, Vec::new()),
+            };
+            (nearest, ending)
+        }
+    };
+    let Some(headers) = headers(snapshots, number..certificate.number())? else {
+        return Err(io::Error::other("a header left the history during a read"));
+    };
+    Ok(Some((HeaderProof::new(&headers, &certificate), later, holds)))
+}
+
+/// Takes what [`HeaderProof::ends`] gave for `snapshot`, and returns the proven header's number.
+pub(crate) fn require_saved(
+    manifest: &Manifest,
+    snapshot: &HeaderProof,
+    (own, certified): (Place, Place),
+    later: &[HeaderLink],
+    holds: &[Hold],
+    settled: Option<&Header>,
+) -> Result<u64, BadReceipt> {
+    // A certificate alone may be one that a liar hid from the other members. But no member
+    // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved. And every head starts
+    // with snapshot 0.
+    if certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS || own.number == 0 {
+        return Ok(own.number);
+    }
+    let chain = follow(certified, later).ok_or(BadReceipt::Links)?;
+    let is_covered = |number, hash| match snapshot.certificate.header.is_v1() {
+        true => number >= certified.number,
+        false => is_on(&chain, number, hash),
+    };
+    if settled.is_some_and(|last| is_covered(last.number, Some(last.hash()))) {
+        return Ok(own.number);
+    }
+    if holds.is_empty() {
+        return Err(BadReceipt::NeedsSettlement);
+    }
+    let holders = holds.iter().zip(&manifest.members);
+    let claims: Vec<_> =
+        holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
+    let all_cover = holds.len() == manifest.members.len()
+        && holds.iter().all(|hold| is_covered(hold.number, hold.header));
+    if all_cover && all_valid(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
 }
 
 fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {

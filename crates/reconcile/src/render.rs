@@ -188,6 +188,7 @@ impl<W: Write + Send> Sheet<W> {
 fn name_of(party: Party) -> (&'static str, String) {
     match party {
         Party::Address(address) => ("address", address.to_string()),
+        Party::Account(account) => ("account", account.to_string()),
         Party::Owner(owner) => ("owner", owner.to_string()),
         Party::Everyone => ("owner", "everyone".into()),
     }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::{
-    AppliedRound, AppliedTransfer, Entry, EntryId, HeadId, Manifest, Venue, all_valid, check_shape,
-    check_spend,
+    Account, Address, AppliedRound, AppliedTransfer, Entry, EntryId, HeadId, Header, Manifest,
+    Venue, all_valid, check_shape, check_spend_in_head,
 };
 use headwater_store::{MovementKind, Party, movements};
 use serde::Serialize;
@@ -26,7 +26,7 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
     ensure!(archive.manifest() == manifest, "the archive is of another head than that manifest");
     let (first, last) = archive.snapshots().context("the archive has no snapshots")?.into_inner();
     let (mut chain, mut transfers) = (Chain::new(manifest, first - 1), 0);
-    let mut unspent = (first == 1).then(Unspent::default);
+    let mut replay = (first == 1).then(Replay::default);
     while chain.after() < last {
         let rounds = archive.rounds_after(chain.after())?;
         ensure!(!rounds.is_empty(), "the archive changed while it was read");
@@ -35,44 +35,51 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
             let (number, all) = (round.header.number, round.transfers.iter());
             let claims: Vec<_> = all.flat_map(|it| it.transfer.claims(it.transfer.id())).collect();
             ensure!(all_valid(&claims), "a payer's signature is wrong in snapshot {number}");
-            let ran = unspent.as_mut().map_or(Ok(()), |unspent| unspent.run(round));
+            let ran = replay.as_mut().map_or(Ok(()), |replay| replay.run(round));
             ran.with_context(|| format!("snapshot {number} gives other results when run again"))?;
             transfers += u64::from(round.header.transfer_count);
         }
     }
-    Ok(Verified { head: manifest.head_id(), first, last, transfers, replayed: unspent.is_some() })
+    Ok(Verified { head: manifest.head_id(), first, last, transfers, replayed: replay.is_some() })
 }
 
 #[derive(Default)]
-struct Unspent(HashMap<EntryId, Entry>);
+struct Replay {
+    unspent: HashMap<EntryId, Entry>,
+    records: HashMap<Address, Account>,
+}
 
-impl Unspent {
+impl Replay {
     fn run(&mut self, round: &AppliedRound) -> Result<()> {
         for movement in movements(round, Party::Everyone) {
             let MovementKind::Deposit { entry, .. } = movement.kind else { break };
-            self.0.insert(entry, Entry::new(movement.amount, movement.address));
+            self.unspent.insert(entry, Entry::new(movement.amount, movement.address));
         }
-        round
-            .transfers
-            .iter()
-            .try_for_each(|applied| self.apply(applied, round.header.ledger_height))
+        round.transfers.iter().try_for_each(|applied| self.apply(applied, &round.header))
     }
 
-    fn apply(&mut self, applied: &AppliedTransfer, height: u64) -> Result<()> {
+    fn apply(&mut self, applied: &AppliedTransfer, header: &Header) -> Result<()> {
         let (transfer, mut debits) = (&applied.transfer, Vec::<Entry>::new());
         check_shape(transfer, Venue::Head)?;
-        check_spend(transfer, height, |input| {
-            let entry = self.0.remove(input)?;
+        let record = |it: &Address| self.records.get(it).copied().unwrap_or(Account::initial(it));
+        let spend = |input: &EntryId| {
+            let entry = self.unspent.remove(input)?;
             match debits.iter_mut().find(|debit| debit.address == entry.address) {
                 Some(debit) => debit.amount = debit.amount.saturating_add(entry.amount),
                 None => debits.push(entry),
             }
             Some(entry)
-        })?;
-        let id = transfer.id();
+        };
+        check_spend_in_head(transfer, header.head, header.ledger_height, spend, record)?;
+        let (id, body) = (transfer.id(), &transfer.body);
+        for account in body.accounts() {
+            let record = self.records.entry(account).or_insert(Account::initial(&account));
+            *record = body.record_after(id, &account, *record);
+        }
         ensure!(debits == applied.debits, "others paid for transfer {id}");
-        let kept = transfer.body.outputs.iter().enumerate().filter(|(_, it)| !it.to_main_ledger);
-        self.0.extend(kept.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
+        let kept = body.outputs.iter().enumerate().filter(|(_, it)| !it.to_main_ledger);
+        self.unspent
+            .extend(kept.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
         Ok(())
     }
 }

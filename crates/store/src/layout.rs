@@ -3,6 +3,8 @@
 use headwater_format::{Address, Entry, EntryId, PublicKey};
 
 const KEY_BYTES: usize = 32;
+/// The operation's flag, its tag, and the kind of the book's address.
+const LINK_START: [u8; 3] = [1, 9, 0];
 const WITNESS_BYTES: usize = KEY_BYTES + 64;
 
 /// Of a transfer that decodes. From other bytes it gives what it can.
@@ -22,6 +24,16 @@ fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     Some(*first)
 }
 
+#[inline]
+fn take_option<const N: usize>(bytes: &mut &[u8]) -> Option<Option<[u8; N]>> {
+    if take(bytes)? == [0] { Some(None) } else { take(bytes).map(Some) }
+}
+
+#[inline]
+fn take_account(bytes: &mut &[u8]) -> Option<Address> {
+    Some(Address::new(PublicKey(take(bytes)?), take_option(bytes)?.map(PublicKey)))
+}
+
 impl<'a> Layout<'a> {
     pub fn of(mut rest: &'a [u8]) -> Self {
         let mut read = || {
@@ -39,7 +51,7 @@ impl<'a> Layout<'a> {
     }
 
     /// The address of each output.
-    pub fn payees(mut self) -> impl Iterator<Item = Address> + use<'a> {
+    pub fn payees(&mut self) -> impl Iterator<Item = Address> {
         std::iter::from_fn(move || self.next_payee().map(|(_, address)| address))
     }
 
@@ -52,12 +64,21 @@ impl<'a> Layout<'a> {
         if kind == Entry::ASSET_TAG {
             [.., kind] = take::<5>(rest)?;
         }
-        let (left, owner, [has_account]) = (rest.len(), PublicKey(take(rest)?), take(rest)?);
-        let account = if has_account == 0 { None } else { Some(PublicKey(take(rest)?)) };
+        let (left, account) = (rest.len(), take_account(rest)?);
         let number = if kind == 0 { 0 } else { u32::from_le_bytes(take(rest)?) };
         let reference_bytes = take_length(rest)?;
         let (_reference, [_to_main_ledger]) = (rest.split_off(..reference_bytes)?, take(rest)?);
-        Some((left, Address { owner, account, number }))
+        Some((left, account.sub_account(number)))
+    }
+
+    /// If it is a link.
+    #[inline]
+    pub fn book(mut self) -> Option<Address> {
+        self.payees().for_each(drop);
+        let rest = &mut self.rest;
+        let _fee_and_interval =
+            (take::<8>(rest)?, take_option::<8>(rest)?, take_option::<8>(rest)?);
+        take_account(&mut rest.strip_prefix(&LINK_START)?)
     }
 
     /// Notes where each key starts, and the fee and validity, given the offset of the transfer's `end`.
@@ -81,7 +102,7 @@ pub fn note_keys(start: usize, address: &Address, starts: &mut Vec<u32>) {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Asset, Body, Output, Transfer, encode};
+    use headwater_format::{Asset, Body, Link, Operation, Output, Rekey, Transfer, encode};
     use proptest::prelude::*;
 
     use super::*;
@@ -91,6 +112,9 @@ mod tests {
         fn it_finds_what_decoding_does(
             inputs: Vec<[u8; 32]>,
             outputs: Vec<(u64, [u8; 32], Option<[u8; 32]>, Vec<u8>, bool, Option<u32>, Option<u32>)>,
+            valid_from: Option<u64>,
+            valid_until: Option<u64>,
+            operation: Option<(bool, [u8; 32], Option<[u8; 32]>)>,
             cut: usize,
         ) {
             let output = |(amount, owner, account, reference, to_main_ledger, number, asset)| {
@@ -100,7 +124,16 @@ mod tests {
             };
             let inputs = inputs.into_iter().map(EntryId).collect();
             let body = Body::new(inputs, outputs.into_iter().map(output).collect());
+            let operation = operation.map(|(is_link, owner, key)| {
+                let account = Address::new(PublicKey(owner), key.map(PublicKey));
+                Box::new(match is_link {
+                    true => Operation::Link(Link { book: account, from: account.sub_account(1), note: vec![7] }),
+                    false => Operation::Rekey(Rekey { account, key: None, book: Some(account) }),
+                })
+            });
+            let body = Body { valid_from, valid_until, operation, ..body };
             let bytes = encode(&Transfer { body: body.clone(), witnesses: Vec::new() });
+            prop_assert_eq!(Layout::of(&bytes).book(), body.link().map(|link| link.book));
             prop_assert!(Layout::of(&bytes).inputs().eq(body.inputs));
             prop_assert!(Layout::of(&bytes).payees().eq(body.outputs.iter().map(|it| it.address)));
             prop_assert!(Layout::of(&bytes[..cut % bytes.len()]).payees().count() <= body.outputs.len());

@@ -13,12 +13,14 @@ mod frame;
 mod history;
 mod index;
 mod layout;
+mod links;
 mod log;
 mod movement;
 mod payments;
 mod record;
 mod recover;
 mod rest;
+mod scan;
 mod search;
 mod segment;
 mod skipped;
@@ -36,6 +38,7 @@ pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
     Thinning, check_rounds, decode_part, encode_part,
 };
+pub use links::{Bookmark, LinkPage};
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;

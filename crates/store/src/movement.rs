@@ -1,6 +1,6 @@
 //! What a round did to each address. Pure, so that an archive can be checked offline.
 
-use std::{cell::LazyCell, fmt, str::FromStr};
+use std::{cell::LazyCell, fmt, slice, str::FromStr};
 
 use headwater_format::{
     Address, AppliedRound, AppliedTransfer, Entry, EntryId, EventKind, HeadEvent, Header, Output,
@@ -52,8 +52,10 @@ impl FromStr for Cursor {
 /// Whose movements are wanted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Party {
-    /// Exactly this owner and account.
+    /// Exactly this address: an account without its sub-accounts, or one sub-account.
     Address(Address),
+    /// This account with all its sub-accounts.
+    Account(Address),
     /// With any account, or none.
     Owner(PublicKey),
     Everyone,
@@ -63,6 +65,7 @@ impl Party {
     pub fn includes(&self, address: &Address) -> bool {
         match self {
             Self::Address(own) => own == address,
+            Self::Account(own) => own.covers(address),
             Self::Owner(owner) => *owner == address.owner,
             Self::Everyone => true,
         }
@@ -87,7 +90,8 @@ pub enum MovementKind {
     /// In: an output. It is change as far as the address itself paid into the transfer, and new
     /// money beyond that. An output that is some of each is two movements.
     Received { entry: EntryId, reference: Vec<u8>, from: Vec<Address>, is_change: bool },
-    /// Out: all that the transfer took from the address. The lists are the whole transfer's.
+    /// Out: all that the transfer took from the address. The lists are the whole transfer's, less
+    /// a link's tip, which is no money.
     Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
     /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
     /// the head: the payers' `Spent` covers it.
@@ -107,9 +111,10 @@ impl Movement {
 
 /// The party's movements in `round`: deposits, and then each transfer's debits and outputs.
 pub fn movements(round: &AppliedRound, party: Party) -> impl Iterator<Item = Movement> + '_ {
-    let mut walk = Walk::new(&round.header, &round.events, party);
+    let mut walk = Walk::new(&round.header, &round.events);
     walk.count_back(count_withdrawals(&round.transfers));
-    walk.deposits().into_iter().chain(round.transfers.iter().flat_map(move |it| walk.transfer(it)))
+    let deposits = walk.deposits(party).into_iter();
+    deposits.chain(round.transfers.iter().flat_map(move |it| walk.transfer(party, it)))
 }
 
 pub(crate) fn count_withdrawals(transfers: &[AppliedTransfer]) -> u64 {
@@ -134,13 +139,12 @@ fn movement(
 pub(crate) struct Walk<'a> {
     header: &'a Header,
     events: &'a [HeadEvent],
-    party: Party,
     next_withdrawal: u64,
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(header: &'a Header, events: &'a [HeadEvent], party: Party) -> Self {
-        Self { header, events, party, next_withdrawal: header.withdrawals.count }
+    pub fn new(header: &'a Header, events: &'a [HeadEvent]) -> Self {
+        Self { header, events, next_withdrawal: header.withdrawals.count }
     }
 
     /// The header counts withdrawals up to the round's end, so those still to come are taken off.
@@ -153,14 +157,14 @@ impl<'a> Walk<'a> {
         (position / STEP_POSITIONS).saturating_sub(self.events.len() as u64)
     }
 
-    pub fn deposits(&self) -> Vec<Movement> {
+    pub fn deposits(&self, party: Party) -> Vec<Movement> {
         let mut found = Vec::new();
         for (event, step) in self.events.iter().zip(0..) {
             if let EventKind::Absorbed { number, id, entries } = &event.kind
                 && *number < self.header.deposits.count
             {
                 let own = entries.iter().enumerate();
-                for (index, entry) in own.filter(|(_, it)| self.party.includes(&it.address)) {
+                for (index, entry) in own.filter(|(_, it)| party.includes(&it.address)) {
                     let made = EntryId::of_deposit(*id, index);
                     let kind = MovementKind::Deposit { number: *number, entry: made };
                     found.push(movement(self.header, step, index, *id, *entry, kind));
@@ -175,10 +179,25 @@ impl<'a> Walk<'a> {
         std::mem::replace(&mut self.next_withdrawal, next)
     }
 
-    pub fn transfer(&mut self, applied: &AppliedTransfer) -> Vec<Movement> {
-        let AppliedTransfer { position, transfer: Transfer { body, .. }, debits } = applied;
-        let (header, party) = (self.header, self.party);
-        let step = self.events.len() as u64 + u64::from(*position);
+    pub fn time_ms(&self) -> u64 {
+        self.header.time_ms
+    }
+
+    /// In place of [`Self::transfer`]. Gives its place, and the number of its first withdrawal.
+    pub fn pass(&mut self, applied: &AppliedTransfer) -> (Cursor, Option<u64>) {
+        let (first, count) = (self.next_withdrawal, count_withdrawals(slice::from_ref(applied)));
+        self.next_withdrawal = first.saturating_add(count);
+        let position = self.step_of(applied) * STEP_POSITIONS;
+        (Cursor { snapshot: self.header.number, position }, (count > 0).then_some(first))
+    }
+
+    fn step_of(&self, applied: &AppliedTransfer) -> u64 {
+        self.events.len() as u64 + u64::from(applied.position)
+    }
+
+    pub fn transfer(&mut self, party: Party, applied: &AppliedTransfer) -> Vec<Movement> {
+        let AppliedTransfer { transfer: Transfer { body, .. }, debits, .. } = applied;
+        let (header, step) = (self.header, self.step_of(applied));
         // Most transfers are none of the party's business, and need not be hashed.
         let id = LazyCell::new(|| body.id());
         let payers = || debits.iter().map(|debit| debit.address).collect();
@@ -186,7 +205,7 @@ impl<'a> Walk<'a> {
         let mut found = Vec::new();
         for (item, debit) in debits.iter().enumerate() {
             if party.includes(&debit.address) {
-                let (inputs, outputs) = (body.inputs.clone(), body.outputs.clone());
+                let (inputs, outputs) = (body.money_inputs().to_vec(), body.outputs.clone());
                 let kind = MovementKind::Spent { inputs, outputs };
                 found.push(movement(header, step, item, *id, *debit, kind));
             }

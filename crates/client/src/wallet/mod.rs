@@ -9,8 +9,8 @@ mod deliver;
 use headwater_api::{MAX_LIMIT, PageQuery, Status, Unspent, explain};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{
-    Address, Answer, Body, EntryId, Invalid, Output, Rejection, SecretKey, Transfer, Venue,
-    check_shape, encode,
+    Account, Address, Answer, Body, EntryId, Invalid, Output, Rejection, SecretKey, Transfer,
+    Venue, check_shape, encode,
 };
 use tokio::time::Instant;
 
@@ -44,10 +44,28 @@ pub struct Wallet {
 }
 
 impl Wallet {
-    /// Spends from `address`, and sends change back to it.
+    /// Spends from `address`, and sends change back to it. The key must be one of those in the
+    /// address: for one that a `Rekey` has set, use [`Self::open`].
     pub fn new(client: Client, key: SecretKey, address: Address) -> Result<Self, WalletError> {
         if !address.is_spendable_by(&key.public()) {
             return Err(WalletError::WrongKey(address.into()));
+        }
+        Ok(Self { client, key, address })
+    }
+
+    /// As [`Self::new`], but asks the member whose key it is. So a key that a `Rekey` has set is
+    /// taken, and one that it has replaced is not.
+    pub async fn open(
+        client: Client,
+        key: SecretKey,
+        address: Address,
+    ) -> Result<Self, WalletError> {
+        // The owner's key is never replaced.
+        if key.public() != address.owner {
+            let record = client.account(&address).await?.account.record;
+            if !record.unwrap_or(Account::initial(&address)).can_spend(&address, &key.public()) {
+                return Err(WalletError::WrongKey(address.into()));
+            }
         }
         Ok(Self { client, key, address })
     }

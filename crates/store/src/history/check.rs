@@ -69,7 +69,7 @@ fn record_of(AppliedRound { events, transfers, .. }: &AppliedRound) -> Option<Ha
 }
 
 /// A version 1 header names neither payers nor deposits. So each payer must have signed, and all
-/// must add up to the header's totals.
+/// must add up to the header's totals. No key had been replaced yet, so the address says whose it is.
 fn is_plausible(
     manifest: &Manifest,
     previous: Option<&Header>,

@@ -15,7 +15,12 @@ pub const HASH_BITS: u32 = 48;
 pub enum Key {
     Transfer(TransferId),
     Spent(EntryId),
+    /// Exactly this account or sub-account.
     Address(Address),
+    /// Any sub-account of this account.
+    SubAccounts(Address),
+    /// A link of this book.
+    Book(Address),
     Owner(PublicKey),
 }
 
@@ -23,13 +28,17 @@ impl Key {
     /// Seeded by a secret, so that nobody can grind keys that collide.
     #[inline(always)]
     pub fn hash(&self, secret: u64) -> u64 {
+        let of_keys = |kind, Address { owner, account, .. }: &Address| {
+            checksum(secret, kind, [owner.0, account.unwrap_or_default().0].as_flattened())
+        };
         let whole = match self {
             Self::Transfer(id) => checksum(secret, 0, &id.0),
             Self::Spent(id) => checksum(secret, 1, &id.0),
             Self::Owner(owner) => checksum(secret, 2, &owner.0),
-            Self::Address(Address { owner, account, .. }) => {
-                checksum(secret, 3, [owner.0, account.unwrap_or_default().0].as_flattened())
-            }
+            // For an account, this must stay the hash that earlier releases' indexes have.
+            Self::Address(address) => of_keys(3 | u64::from(address.number) << u8::BITS, address),
+            Self::SubAccounts(account) => of_keys(4, account),
+            Self::Book(book) => of_keys(5, book),
         };
         whole >> (u64::BITS - HASH_BITS)
     }
@@ -66,6 +75,9 @@ pub fn post(secret: u64, round: &KeptRound, ids: &[TransferId], postings: &mut V
         };
         add(Key::Address(address).hash(secret));
         add(Key::Owner(address.owner).hash(secret));
+        if address.is_sub_account() {
+            add(Key::SubAccounts(address).hash(secret));
+        }
     };
     let place = |index| Place::new(round.header.number, index / SLICE_TRANSFERS);
     for event in round.events {
@@ -73,12 +85,16 @@ pub fn post(secret: u64, round: &KeptRound, ids: &[TransferId], postings: &mut V
             entries.iter().for_each(|entry| add_party(postings, place(0), entry.address));
         }
     }
+    let mut last_book = None;
     for (index, (transfer, id)) in round.transfers.iter().zip(ids).enumerate() {
-        let (place, layout) = (place(index), Layout::of(&transfer.bytes));
+        let (place, mut layout) = (place(index), Layout::of(&transfer.bytes));
         postings.push(Posting { hash: Key::Transfer(*id).hash(secret), place });
         let spent = layout.inputs().map(|input| Key::Spent(input).hash(secret));
         postings.extend(spent.map(|hash| Posting { hash, place }));
         transfer.debits().for_each(|debit| add_party(postings, place, debit.address));
         layout.payees().for_each(|payee| add_party(postings, place, payee));
+        // A book's links come in runs.
+        let book = layout.book().map(|book| Posting { hash: Key::Book(book).hash(secret), place });
+        postings.extend(book.filter(|book| last_book.replace(*book) != Some(*book)));
     }
 }
