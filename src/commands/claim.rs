@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use headwater_claim::{Pages, pay_all, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
 use headwater_format::{Address, Manifest, Page, PublicKey, SecretKey};
-use headwater_ledger_net::{Views, first_answer};
+use headwater_ledger_net::Views;
 use headwater_reconcile::Archive;
 use headwater_tower::describe;
 use serde_json::json;
@@ -63,7 +63,7 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         _ => args.node.client()?.manifest().await?,
     };
     let mut views = Views::new(&ledger, &manifest, payer.public());
-    let view = first_answer(|| views.look()).await?;
+    let view = views.look().await?;
     let last = view.final_certificate().with_context(|| {
         let phase = describe(&view);
         format!("the head is {phase}: a page can be claimed once the head's settlement is final")

@@ -30,9 +30,13 @@ impl Client {
     /// that one of them fails or leaves unanswered goes to the next.
     ///
     /// For an `https` URL, `ca_file` is trusted instead of the system's authorities.
-    pub fn new(urls: &str, token: &str, ca_file: Option<&Path>) -> Result<Self, Error> {
+    pub fn new(
+        urls: impl Into<headwater_http::ServiceUrl>,
+        token: &str,
+        ca_file: Option<&Path>,
+    ) -> Result<Self, Error> {
         let nodes =
-            Nodes::new(urls, ca_file).map_err(|error| Error::Setup(format!("{error:#}")))?;
+            Nodes::new(urls.into(), ca_file).map_err(|error| Error::Setup(format!("{error:#}")))?;
         Ok(Self { nodes: Arc::new(nodes), token: token.trim().into(), head: None })
     }
 
@@ -43,8 +47,8 @@ impl Client {
     }
 
     /// The node that the next call tries first.
-    pub fn url(&self) -> &str {
-        self.nodes.current_url()
+    pub fn url(&self) -> String {
+        self.nodes.current_url().to_string()
     }
 
     pub fn node_count(&self) -> usize {

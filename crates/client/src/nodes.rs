@@ -1,28 +1,30 @@
 //! Carries each request to the first of a member's nodes that answers it.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use headwater_api::{ErrorBody, ErrorCode, HEAD_HEADER, READ_BUFFER_BYTES};
+use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
-use headwater_http::failover::{Cause, Failover};
 use headwater_http::websocket::{self, Socket};
-use headwater_http::{ReadError, read_reply};
-use reqwest::{Method, Request, RequestBuilder, Response, StatusCode, Url};
+use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
+use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 
 use crate::{Error, sizes};
 
+/// Stands for a node's URL until a request is sent.
+const ANY_NODE: &str = "http://127.0.0.1";
+
 pub struct Nodes {
-    all: Vec<Node>,
-    failover: Failover,
+    endpoints: Endpoints,
+    /// Builds requests, and sends none.
+    drafts: reqwest::Client,
 }
 
-struct Node {
-    http: reqwest::Client,
-    /// With no slash at its end.
-    url: String,
-}
+#[derive(Clone)]
+struct Node(Arc<Endpoint>);
 
 pub struct Fetched<T> {
     pub reply: T,
@@ -37,40 +39,31 @@ enum Miss<T> {
 }
 
 impl Nodes {
-    pub fn new(urls: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
-        let node = |url: &str| {
-            let http = headwater_http::client_builder(url, ca_file)?.build()?;
-            Ok(Node { http, url: Url::parse(url)?.as_str().trim_end_matches('/').into() })
-        };
-        let all: Vec<_> =
-            urls.split(',').map(str::trim).map(node).collect::<anyhow::Result<_>>()?;
-        Ok(Self { failover: Failover::new(all.len()), all })
+    pub fn new(urls: ServiceUrl, ca_file: Option<&Path>) -> anyhow::Result<Self> {
+        let drafts = headwater_http::client_builder(ANY_NODE, None)?.build()?;
+        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, drafts })
     }
 
     pub fn count(&self) -> usize {
-        self.all.len()
+        self.endpoints.urls().len()
     }
 
     pub fn are_several(&self) -> bool {
-        self.all.len() > 1
+        self.count() > 1
     }
 
-    pub fn current_url(&self) -> &str {
-        &self.current().url
-    }
-
-    fn current(&self) -> &Node {
-        &self.all[self.failover.current()]
+    pub fn current_url(&self) -> &ServiceUrl {
+        self.endpoints.preferred_url()
     }
 
     /// Starts the next call at another node.
     pub fn move_on(&self) {
-        self.failover.prefer(self.failover.current() + 1);
+        self.endpoints.move_on();
     }
 
-    /// Addressed to the first node. Its time-out, if any, is [`REPLY_TIMEOUT`] and its wait.
+    /// Its time-out, if any, is [`REPLY_TIMEOUT`] and its wait.
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.all[0].http.request(method, format!("{}{path}", self.all[0].url))
+        self.drafts.request(method, format!("{ANY_NODE}{path}"))
     }
 
     /// Reads a reply of at most `most_bytes`. One that `falls_short` is given only if no other
@@ -83,7 +76,7 @@ impl Nodes {
         falls_short: fn(&T) -> Option<Cause>,
     ) -> Result<Fetched<T>, Error> {
         let read = |node, response| async move {
-            let body = Node::read(node, response, most_bytes).await?;
+            let body = Node::read(&node, response, most_bytes).await?;
             let reply = parse(&body).map_err(Error::BadReply)?;
             match falls_short(&reply) {
                 Some(cause) => Err(Miss::Short(reply, cause)),
@@ -96,50 +89,49 @@ impl Nodes {
     pub async fn open_socket(&self, request: RequestBuilder) -> Result<Socket, Error> {
         let accept = |node, response| async move {
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
-            Ok(accepted.map_err(|error| Node::broken(node, error.into()))?)
+            Ok(accepted.map_err(|error| Node::broken(&node, error.into()))?)
         };
         Ok(self.exchange(websocket::request(request), accept).await?.reply)
     }
 
     /// `read` takes a successful response.
-    async fn exchange<'a, T, F: Future<Output = Result<T, Miss<T>>>>(
-        &'a self,
+    async fn exchange<T, F: Future<Output = Result<T, Miss<T>>>>(
+        &self,
         request: RequestBuilder,
-        read: impl Fn(&'a Node, Response) -> F,
+        read: impl Fn(Node, Response) -> F,
     ) -> Result<Fetched<T>, Error> {
         let mut request = request.build().map_err(|error| Error::Setup(error.to_string()))?;
         let wait = request.timeout_mut().take().unwrap_or_default().saturating_sub(REPLY_TIMEOUT);
         let (request, read, open) = (&request, &read, &AtomicUsize::new(0));
-        let attempt = |place: usize| async move {
-            let node = &self.all[place];
+        let attempt = |endpoint| async move {
+            let node = Node(endpoint);
             open.fetch_add(1, Relaxed);
-            let reply = read(node, node.send(self.readdress(request, node)?).await?).await;
+            let reply = read(node.clone(), node.send(request).await?).await;
             if !matches!(reply, Err(Miss::Failed(_))) {
                 open.fetch_sub(1, Relaxed);
             }
             reply
         };
         let names_head = request.headers().contains_key(HEAD_HEADER);
-        match self.failover.ask(wait, attempt, |miss| miss.cause(names_head)).await {
+        match self.endpoints.ask(wait, attempt, |miss| miss.cause(names_head)).await {
             Some(Ok(reply) | Err(Miss::Short(reply, _))) => {
                 Ok(Fetched { reply, has_open_copy: open.load(Relaxed) > 0 })
             }
             Some(Err(Miss::Failed(error))) => Err(error),
-            None => Err(self.current().unreachable("it took too long".into())),
+            None => Err(Node(self.endpoints.first().await).unreachable("it took too long".into())),
         }
-    }
-
-    fn readdress(&self, request: &Request, node: &Node) -> Result<Request, Error> {
-        let mut request = request.try_clone().expect("no body is a stream");
-        let url = request.url().as_str().replacen(&self.all[0].url, &node.url, 1);
-        *request.url_mut() = url.parse().map_err(|_| Error::Setup(format!("{url} is no URL")))?;
-        Ok(request)
     }
 }
 
 impl Node {
-    async fn send(&self, request: Request) -> Result<Response, Error> {
-        let response = self.http.execute(request).await.map_err(|it| self.broken(it.into()))?;
+    async fn send(&self, draft: &Request) -> Result<Response, Error> {
+        let url = self.0.url().join(&draft.url().as_str()[ANY_NODE.len()..]);
+        let mut request = url.request(self.0.http(), draft.method().clone());
+        if let Some(body) = draft.try_clone().and_then(|mut it| it.body_mut().take()) {
+            request = request.body(body);
+        }
+        let response = request.headers(draft.headers().clone()).send().await;
+        let response = response.map_err(|error| self.broken(error.into()))?;
         let status = response.status();
         if status.as_u16() < 300 {
             return Ok(response);
@@ -169,13 +161,13 @@ impl Node {
                 true => "use a host name that it has",
                 false => "give the node's CA file",
             };
-            return Error::Setup(format!("{}: {cause}; {advice}", self.url));
+            return Error::Setup(format!("{}: {cause}; {advice}", self.0));
         }
         if cause.contains("invalid HTTP version") {
             let cause = format!("{cause}, so it may want https");
-            return Error::Unreachable { url: self.url.clone(), cause };
+            return Error::Unreachable { url: self.0.to_string(), cause };
         }
-        Error::Unreachable { url: self.url.clone(), cause }
+        Error::Unreachable { url: self.0.to_string(), cause }
     }
 }
 

@@ -1,19 +1,22 @@
-//! Carries a request to the first of several servers that answers it.
+//! Carries a request to the first of a service's endpoints that answers it.
 //!
-//! The request must be safe to repeat. So a server that is slow to answer is left for the next, and
-//! only if all are slow does the patience grow.
+//! The request must be safe to repeat. An endpoint that is slow keeps its request, and the next is
+//! asked as well. So a slow link never carries a reply twice, and one that hangs hides no other.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{Instant, sleep_until};
 
-use crate::retry::doubling;
+use crate::endpoints::LookUps;
+use crate::{Endpoint, Endpoints, names};
 
 /// On top of any wait that the request asks for.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
-/// What each of several servers gets in its place at first. It doubles with each round.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+/// How long the first endpoint has to itself. That doubles with each further request.
+pub(crate) const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Where the cause of an error lies. Of several errors, the first of the highest is reported.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,93 +48,139 @@ impl Cause {
     }
 }
 
-/// Servers are known by their places. It stays with the one that answered last.
-#[derive(Debug)]
-pub struct Failover {
-    servers: usize,
-    current: AtomicUsize,
-}
-
-impl Failover {
-    pub fn new(servers: usize) -> Self {
-        Self { servers, current: AtomicUsize::new(0) }
-    }
-
-    /// The one that is asked first.
-    pub fn current(&self) -> usize {
-        self.current.load(Relaxed)
-    }
-
-    pub fn prefer(&self, place: usize) {
-        self.current.store(place % self.servers, Relaxed);
-    }
-
-    /// A server may hold the request for `wait` before it counts as slow. None if all were silent.
+impl Endpoints {
+    /// An endpoint may hold the request for `wait` before it counts as slow. None if all were
+    /// silent. The one that answers is asked first from then on.
     pub async fn ask<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         wait: Duration,
-        attempt: impl Fn(usize) -> F,
+        attempt: impl Fn(Arc<Endpoint>) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
-        let (first, began) = (self.current(), Instant::now());
-        let at_first = if self.servers > 1 { FIRST_PATIENCE } else { REPLY_TIMEOUT };
-        let mut order: Vec<_> = (first..first + self.servers).map(|it| it % self.servers).collect();
-        let mut failure = None;
-        for patience in doubling(at_first, Duration::MAX) {
-            let mut slow = Vec::new();
-            for &place in &order {
-                match timeout(wait + patience, attempt(place)).await {
-                    Err(_) => slow.push(place),
-                    Ok(Err(error)) if cause_of(&error) < Cause::Request => {
-                        let earlier = failure.filter(|it| cause_of(it) >= cause_of(&error));
-                        failure = earlier.or(Some(error));
+        let mut changes = self.changes();
+        let (first, mut running) = (self.first().await, FuturesUnordered::new());
+        let began = Instant::now();
+        // Those that have a request now, and those whose last one failed, the earliest first.
+        let (mut busy, mut failed) = (Vec::new(), Vec::<Arc<Endpoint>>::new());
+        let (mut failure, mut patience) = (None, FIRST_PATIENCE);
+        let (mut next_at, mut last_chance) = (began, began);
+        loop {
+            let now = Instant::now();
+            let is_untried = |it: &Arc<Endpoint>| !busy.contains(it) && !failed.contains(it);
+            let untried = self.all().into_iter().find(is_untried);
+            let in_all = failure.as_ref().map_or(REPLY_TIMEOUT, |it| cause_of(it).patience());
+            let deadline = match (busy.is_empty(), self.look_ups()) {
+                (false, _) | (_, LookUps::First) => last_chance.max(began + wait + in_all),
+                (true, LookUps::Again) => began + names::PATIENCE,
+                (true, LookUps::Done) => began,
+            };
+            if untried.is_none() && now >= deadline {
+                return failure.map(Err);
+            }
+            let is_due = now >= next_at;
+            let next = match untried.clone() {
+                Some(untried) if is_due || busy.is_empty() => {
+                    last_chance = now + wait + FIRST_PATIENCE;
+                    Some(untried)
+                }
+                // It may be back before a slow one answers.
+                None if is_due && !failed.is_empty() => Some(failed.remove(0)),
+                _ => None,
+            };
+            if let Some(endpoint) = next {
+                next_at = now + wait + patience;
+                patience = LONGEST_PATIENCE.min(patience * 2);
+                busy.push(endpoint.clone());
+                let answer = attempt(endpoint.clone());
+                running.push(async move { (endpoint, answer.await) });
+                continue;
+            }
+            let wake_at = match untried {
+                Some(_) => next_at,
+                None if failed.is_empty() => deadline,
+                None => deadline.min(next_at),
+            };
+            let (endpoint, result) = tokio::select! {
+                biased;
+                Some(ended) = running.next() => ended,
+                _ = changes.changed() => continue,
+                () = sleep_until(wake_at) => continue,
+            };
+            match result {
+                Err(error) if cause_of(&error) < Cause::Request => {
+                    failure = failure.filter(|it| cause_of(it) >= cause_of(&error)).or(Some(error));
+                    busy.retain(|it| *it != endpoint);
+                    failed.push(endpoint);
+                    let pause = if untried.is_some() { Duration::ZERO } else { patience };
+                    next_at = Instant::now() + pause;
+                }
+                result => {
+                    if endpoint != first {
+                        self.prefer(&endpoint);
                     }
-                    Ok(result) => {
-                        if place != first {
-                            self.prefer(place);
-                        }
-                        return Some(result);
-                    }
+                    return Some(result);
                 }
             }
-            let in_all = failure.as_ref().map_or(REPLY_TIMEOUT, |it| cause_of(it).patience());
-            if slow.is_empty() || began.elapsed() >= wait + in_all {
-                break;
-            }
-            order.sort_by_key(|place| slow.contains(place));
         }
-        failure.map(Err)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
+
     use tokio::time::sleep;
 
     use super::*;
 
+    struct Asked {
+        answer: Option<Result<usize, Cause>>,
+        preferred: usize,
+        order: Vec<usize>,
+    }
+
     /// Each server takes so many seconds, and then fails for that cause or says its place.
-    async fn ask(servers: &[(u64, Option<Cause>)]) -> (Option<Result<usize, Cause>>, usize) {
-        let failover = Failover::new(servers.len());
-        let attempt = async |place: usize| {
+    async fn ask(servers: &[(u64, Option<Cause>)]) -> Asked {
+        let urls: Vec<_> = (0..servers.len()).map(|it| format!("http://127.0.0.1/{it}")).collect();
+        let (endpoints, order) =
+            (Endpoints::new(&urls.join(","), None).unwrap(), RefCell::default());
+        let attempt = async |endpoint: Arc<Endpoint>| {
+            let place = endpoint.place();
+            Vec::push(&mut order.borrow_mut(), place);
             sleep(Duration::from_secs(servers[place].0)).await;
             servers[place].1.map_or(Ok(place), Err)
         };
-        (failover.ask(Duration::ZERO, attempt, |cause| *cause).await, failover.current())
+        let answer = endpoints.ask(Duration::ZERO, attempt, |cause| *cause).await;
+        Asked { answer, preferred: endpoints.first().await.place(), order: order.into_inner() }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_quickest_sound_server_answers_and_is_kept() {
-        assert_eq!(ask(&[(20, None), (0, None)]).await, (Some(Ok(1)), 1));
-        assert_eq!(ask(&[(0, Some(Cause::Server)), (99, None), (3, None)]).await, (Some(Ok(2)), 2));
-        assert_eq!(ask(&[(99, None), (99, None)]).await, (None, 0));
+        let outcome = |asked: Asked| (asked.answer, asked.preferred);
+        assert_eq!(outcome(ask(&[(20, None), (0, None)]).await), (Some(Ok(1)), 1));
+        let servers = [(0, Some(Cause::Server)), (99, None), (3, None)];
+        assert_eq!(outcome(ask(&servers).await), (Some(Ok(2)), 2));
+        assert_eq!(outcome(ask(&[(99, None), (99, None)]).await), (None, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_server_is_asked_once() {
+        let asked = ask(&[(25, None), (26, None), (27, None)]).await;
+        assert_eq!((asked.answer, asked.order), (Some(Ok(0)), vec![0, 1, 2]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_has_failed_is_asked_again_only_while_another_is_slow() {
+        let failing = (0, Some(Cause::Server));
+        assert_eq!(ask(&[failing, failing]).await.order, [0, 1]);
+        assert_eq!(ask(&[failing, (9, None)]).await.order[..4], [0, 1, 0, 0]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_error_that_says_most_is_reported() {
         let [broken, failing, refusing] =
             [Cause::Connection, Cause::Server, Cause::Request].map(|cause| (0, Some(cause)));
-        assert_eq!(ask(&[broken, failing, broken]).await.0, Some(Err(Cause::Server)));
-        assert_eq!(ask(&[refusing, (0, None)]).await.0, Some(Err(Cause::Request)));
+        assert_eq!(ask(&[broken, failing, broken]).await.answer, Some(Err(Cause::Server)));
+        assert_eq!(ask(&[refusing, (0, None)]).await.answer, Some(Err(Cause::Request)));
     }
 }

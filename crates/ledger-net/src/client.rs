@@ -2,19 +2,18 @@
 //! but the admin's are safe to repeat.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
     Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Header, Invalid, PublicKey,
-    Transfer, TransferId, ViewQuery, decode, encode,
+    Transfer, TransferId, ViewQuery, encode,
 };
-use headwater_http::Token;
 use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::retry::jittered;
+use headwater_http::{Endpoints, ServiceUrl, Token};
 use headwater_ledger::{
     Block, DepositStatus, EntryCursor, EntryPage, Flood, HeadStatus, LedgerEntry, OfferError,
     Offered, Rollback, Supply, TransferStatus,
@@ -24,13 +23,15 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::endpoints::{Call, Endpoints, Way};
+use crate::call::Call;
+use crate::gateways::Gateways;
 use crate::wire::{
     BlocksQuery, EntriesQuery, InfoQuery, MAX_BLOCKS_BYTES, MAX_ENTRIES, MAX_FORMER_TAGS,
     MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
+const MAX_URLS: usize = 8;
 /// Longer than a connection may take.
 const SLOW_URL_PATIENCE: Duration = Duration::from_secs(12);
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
@@ -42,15 +43,27 @@ pub enum LedgerError {
     /// The ledger judged an offered transfer, and did not queue it.
     #[error("the main ledger refused the transfer: {0}")]
     Refused(#[from] OfferError),
-    /// The request may or may not have taken effect.
+    /// If the request `was_sent`, it may or may not have taken effect.
     #[error("cannot reach the main ledger at {url} ({cause}); check that it is running")]
-    Unreachable { url: String, cause: String },
-    #[error("the main ledger answered {status}: {message}")]
-    Failed { status: u16, message: String },
+    Unreachable { url: String, cause: String, was_sent: bool },
+    #[error("the main ledger at {url} answered {status}: {message}")]
+    Failed { url: String, status: u16, message: String },
     #[error("{url} does not answer like a main ledger of this version: {cause}")]
     Garbled { url: String, cause: String },
     #[error("cannot use the main ledger at {url}: {why}")]
     Unusable { url: String, why: Unusable },
+}
+
+impl LedgerError {
+    /// Whether the request is known to have had no effect.
+    fn is_void(&self) -> bool {
+        match self {
+            Self::Refused(_) => true,
+            Self::Unreachable { was_sent, .. } => !was_sent,
+            Self::Failed { status, .. } => *status < 500,
+            Self::Garbled { .. } | Self::Unusable { .. } => false,
+        }
+    }
 }
 
 type Answer<T> = Result<T, LedgerError>;
@@ -58,22 +71,25 @@ type Answer<T> = Result<T, LedgerError>;
 /// Clones share their connections.
 #[derive(Debug, Clone)]
 pub struct LedgerClient {
-    endpoints: Endpoints,
-    /// Sets how long to wait, so that a dead connection is noticed within a few blocks. 0 at first.
-    block_ms: Arc<AtomicU64>,
+    pub(crate) gateways: Gateways,
 }
 
 impl LedgerClient {
     /// `urls` is one URL, or several of one ledger with commas between them. Connects only when
     /// first used. An `https` URL may need the `ca_file` that vouches for it.
-    pub fn new(urls: &str, ca_file: Option<&Path>) -> anyhow::Result<Self> {
-        Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, block_ms: Arc::default() })
+    pub fn new(urls: impl Into<ServiceUrl>, ca_file: Option<&Path>) -> anyhow::Result<Self> {
+        Self::at(Endpoints::new(urls, ca_file)?)
+    }
+
+    pub fn at(endpoints: Endpoints) -> anyhow::Result<Self> {
+        anyhow::ensure!(endpoints.urls().len() <= MAX_URLS, "give at most {MAX_URLS} ledger URLs");
+        Ok(Self { gateways: Gateways::new(endpoints) })
     }
 
     /// A client that takes answers only from the ledger of `least`, and never one that is older
     /// than `least` or than an answer before it.
     pub fn expecting(&self, least: Stamp) -> Self {
-        Self { endpoints: self.endpoints.expecting(least), ..self.clone() }
+        Self { gateways: self.gateways.expecting(least) }
     }
 
     /// For a caller with no manifest: expects the ledger that answers first, at its furthest URL.
@@ -85,54 +101,34 @@ impl LedgerClient {
     /// Waits even for slow URLs, so that no later answer is behind any. For a caller that is in no
     /// hurry, and would be misled for good.
     pub async fn hear_every_url(&self) {
-        self.endpoints.ask_each_for_its_tip(SLOW_URL_PATIENCE).await;
+        self.gateways.ask_each_for_its_tip(SLOW_URL_PATIENCE).await;
     }
 
     /// Reads the `ca_file`, or the system's authorities, for all later connections of every clone.
     pub fn read_authorities_again(&self) -> anyhow::Result<()> {
-        self.endpoints.read_authorities_again()
+        self.gateways.endpoints.read_authorities_again()
     }
 
     /// None until a view has come.
     pub(crate) fn block_time(&self) -> Option<Duration> {
-        Some(Duration::from_millis(self.block_ms.load(Relaxed))).filter(|time| !time.is_zero())
-    }
-
-    pub(crate) fn by(&self, way: Way) -> Self {
-        Self { endpoints: self.endpoints.by(way), ..self.clone() }
-    }
-
-    /// Leaves a dispute for [`Self::offer_stranded`], in place of any earlier one.
-    pub(crate) fn strand(&self, dispute: Arc<Transfer>) {
-        *self.endpoints.first().stranded().lock() = Some(dispute);
-    }
-
-    /// For a caller whose connection may be the last that works.
-    pub(crate) async fn offer_stranded(&self) {
-        let Some(dispute) = self.endpoints.first().stranded().lock().take() else { return };
-        let result = self.offer_promptly(&dispute).await;
-        tracing::debug!(id = %dispute.id(), ?result, "offered a dispute between two polls");
+        let block_ms = self.gateways.endpoints.block_ms();
+        (block_ms > 0).then(|| Duration::from_millis(block_ms))
     }
 
     /// Gives up within about a block.
-    pub(crate) async fn offer_promptly(&self, transfer: &Transfer) -> Answer<Offered> {
-        let block = Duration::from_millis(self.block_ms.load(Relaxed).min(MAX_WAIT_MS));
-        offer_once(
-            &self.endpoints.first(),
-            encode(transfer).into(),
-            &OfferQuery::default(),
-            block + POLL_GRACE,
-        )
-        .await
+    pub(crate) async fn offer_promptly(&self, call: &Call, transfer: &Transfer) -> Answer<Offered> {
+        let block = Duration::from_millis(self.gateways.endpoints.block_ms().min(MAX_WAIT_MS));
+        call.offer(encode(transfer).into(), &OfferQuery::default(), block + POLL_GRACE).await
     }
 
-    pub(crate) fn each_endpoint(&self) -> impl Iterator<Item = Self> {
-        self.endpoints.each().map(|endpoints| Self { endpoints, ..self.clone() })
+    /// A dispute may wait for its turn until the next block.
+    pub(crate) fn offer_timeout(&self) -> Duration {
+        REPLY_TIMEOUT.max(self.block_time().unwrap_or_default())
     }
 
     /// The one that is asked first.
-    pub fn url(&self) -> &str {
-        self.endpoints.first().url()
+    pub fn url(&self) -> String {
+        self.gateways.endpoints.preferred_url().to_string()
     }
 
     pub fn admin(&self, token: Token) -> LedgerAdmin {
@@ -150,34 +146,22 @@ impl LedgerClient {
         let fill_in = |request: RequestBuilder| request.query(&query).timeout(timeout);
         let info: Info =
             self.poll(Duration::from_millis(wait_ms), Method::GET, "info", fill_in).await?;
-        self.block_ms.store(info.config.block_ms, Relaxed);
+        self.gateways.endpoints.set_block_ms(info.config.block_ms);
         Ok(info)
     }
 
     /// With `wait_past`, answers once the tip is another or about a block has passed.
     pub async fn view(&self, query: &ViewQuery, wait_past: Option<BlockRef>) -> Answer<HeadView> {
-        Ok(self.view_with_age(query, wait_past).await?.0)
-    }
-
-    /// Also tells the tip's age in ms, if the endpoint has said it in answer to this very call.
-    pub(crate) async fn view_with_age(
-        &self,
-        query: &ViewQuery,
-        wait_past: Option<BlockRef>,
-    ) -> Answer<(HeadView, Option<u64>)> {
         let (wait_ms, timeout) = self.poll_times();
         let (query, wait_past) = (query.clone(), wait_past.map(|tip| tip.hash));
         let request = &ViewRequest { query, wait_past, wait_ms };
         let wait = Duration::from_millis(wait_past.map_or(0, |_| wait_ms));
-        let view =
-            self.endpoints.any(wait, |call| async move { call.view(request, timeout).await });
-        let (view, age_ms) = view.await?;
-        self.block_ms.store(view.block_ms, Relaxed);
-        Ok((view, age_ms))
+        let view = self.gateways.any(wait, |call| async move { call.view(request, timeout).await });
+        Ok(view.await?.0)
     }
 
-    /// Asks one endpoint only, so that a refusal means that no endpoint has it from this call.
-    /// Repeats itself while the ledger has no time for it.
+    /// A refusal means that no endpoint has it from this call. Repeats itself while the ledger has
+    /// no time for it.
     pub async fn offer(&self, transfer: &Transfer) -> Answer<Offered> {
         self.offer_unless_tagged(transfer, &[]).await
     }
@@ -196,15 +180,24 @@ impl LedgerClient {
         if bytes.len() > MAX_TRANSFER_BYTES {
             return Err(OfferError::from(Invalid::TooLarge).into());
         }
-        self.endpoints.survey().await;
-        let (bytes, began, call) = (Bytes::from(bytes), Instant::now(), self.endpoints.first());
-        // A dispute may wait for its turn until the next block.
-        let timeout = REPLY_TIMEOUT.max(Duration::from_millis(self.block_ms.load(Relaxed)));
+        let (bytes, query, began) = (&Bytes::from(bytes), &query, Instant::now());
+        let open_copies = &AtomicUsize::new(0);
+        let offer = |call: Call| async move {
+            open_copies.fetch_add(1, Relaxed);
+            let outcome = call.offer(bytes.clone(), query, self.offer_timeout()).await;
+            open_copies
+                .fetch_sub(outcome.as_ref().is_err_and(LedgerError::is_void).into(), Relaxed);
+            outcome
+        };
         loop {
-            match offer_once(&call, bytes.clone(), &query, timeout).await {
+            match self.gateways.any(Duration::ZERO, offer).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
                         && began.elapsed() < REPLY_TIMEOUT => {}
+                Err(LedgerError::Refused(why)) if open_copies.load(Relaxed) > 0 => {
+                    let cause = format!("one gateway gave no answer, and another says: {why}");
+                    return Err(self.gateways.unanswered(&cause));
+                }
                 outcome => return outcome,
             }
             tokio::time::sleep(jittered(BUSY_PAUSE)).await;
@@ -294,9 +287,9 @@ impl LedgerClient {
         let ask = |call| {
             let call = Call::taking(call, MAX_BLOCKS_BYTES);
             let request = call.request(Method::GET, "blocks").query(&BlocksQuery { from });
-            async move { parse(&call, &call.send(request.timeout(REPLY_TIMEOUT)).await?) }
+            async move { call.parse(&call.send(request.timeout(REPLY_TIMEOUT)).await?) }
         };
-        self.endpoints.any(Duration::ZERO, ask).await
+        self.gateways.any(Duration::ZERO, ask).await
     }
 
     pub async fn supply(&self) -> Answer<Supply> {
@@ -304,8 +297,8 @@ impl LedgerClient {
     }
 
     /// How long the ledger may hold a long poll, and when to give up on it.
-    fn poll_times(&self) -> (u64, Duration) {
-        let wait_ms = match self.block_ms.load(Relaxed) {
+    pub(crate) fn poll_times(&self) -> (u64, Duration) {
+        let wait_ms = match self.gateways.endpoints.block_ms() {
             0 => MAX_WAIT_MS,
             block_ms => block_ms.saturating_mul(2).min(MAX_WAIT_MS),
         };
@@ -335,25 +328,10 @@ impl LedgerClient {
         let ask = |call| {
             let request = Call::request(&call, method.clone(), path).timeout(REPLY_TIMEOUT);
             let request = fill_in(request);
-            async move { parse(&call, &call.send(request).await?) }
+            async move { call.parse(&call.send(request).await?) }
         };
-        self.endpoints.any(wait, ask).await
+        self.gateways.any(wait, ask).await
     }
-}
-
-async fn offer_once(
-    call: &Call<'_>,
-    transfer: Bytes,
-    query: &OfferQuery,
-    timeout: Duration,
-) -> Answer<Offered> {
-    let request = call.request(Method::POST, "offer").query(query).timeout(timeout).body(transfer);
-    let outcome = decode::<Result<Offered, OfferError>>(&call.send(request).await?);
-    Ok(outcome.map_err(|error| call.garbled(error))??)
-}
-
-fn parse<T: DeserializeOwned>(call: &Call, reply: &[u8]) -> Answer<T> {
-    serde_json::from_slice(reply).map_err(|error| call.garbled(error))
 }
 
 /// The operator's controls. Each is durable when it returns.
@@ -397,9 +375,14 @@ impl LedgerAdmin {
     }
 
     async fn post<T: DeserializeOwned>(&self, command: &str, body: &impl Serialize) -> Answer<T> {
-        let call = self.client.endpoints.first();
+        let gateways = &self.client.gateways;
+        // It is not safe to repeat, so a question finds the endpoint to send it to.
+        if gateways.has_choice().await {
+            self.client.info().await?;
+        }
+        let call = Call::new(gateways, gateways.endpoints.first().await);
         let request = call.request(Method::POST, &format!("admin/{command}")).json(body);
         let request = request.bearer_auth(self.token.secret()).timeout(REPLY_TIMEOUT);
-        parse(&call, &call.send_unchecked(request).await?)
+        call.parse(&call.send_unchecked(request).await?)
     }
 }

@@ -1,5 +1,6 @@
 //! Following the ledger at all its endpoints at once. [`Lookout`] judges what they say.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use headwater_format::{BlockRef, HeadId, HeadView, Manifest, PublicKey, ViewQuery};
@@ -10,8 +11,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::endpoints::Way;
+use crate::call::Call;
 use crate::probe::keep_probing;
+use crate::wire::ViewRequest;
 use crate::{LeaseFile, LedgerClient, ledger_thread};
 
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(1);
@@ -46,34 +48,49 @@ impl Polls {
         probes: bool,
     ) -> Self {
         let ((sender, sightings), mut tasks) = (mpsc::channel(1), JoinSet::new());
-        let answered = watch::Sender::new(None);
-        for (endpoint, client) in client.by(Way::Apart).each_endpoint().enumerate() {
-            let (block_ms, offer_answered) = (watch::Sender::new(0), answered.subscribe());
-            if probes {
-                let probing = keep_probing(client.clone(), block_ms.subscribe(), answered.clone());
-                tasks.spawn_on(probing, ledger_thread());
+        let (answered, block_ms) = (watch::Sender::new(None), watch::Sender::new(0));
+        let (gateways, client, queries) = (&client.gateways, client.clone(), queries.clone());
+        let at_each = gateways.follow(move |call| {
+            let (client, block_ms, answered) = (client.clone(), block_ms.clone(), answered.clone());
+            let (queries, sightings) = (queries.clone(), sender.clone());
+            async move {
+                let (client, call, takes_offers) = (&client, &call, &AtomicBool::new(true));
+                let (pace, offer_answered) = (block_ms.subscribe(), answered.subscribe());
+                let poll = Poll { client, call, takes_offers, block_ms, offer_answered };
+                tokio::select! {
+                    () = poll.run(queries, sightings) => {}
+                    () = keep_probing(client, call, takes_offers, pace, answered), if probes => {}
+                }
             }
-            let poll = Poll { endpoint, client, block_ms, offer_answered };
-            tasks.spawn_on(poll.run(queries.clone(), sender.clone()), ledger_thread());
-        }
+        });
+        tasks.spawn_on(at_each, ledger_thread());
         Self { sightings, _tasks: tasks }
     }
 
-    /// Cancel-safe. None once no more queries can come.
-    pub async fn next(&mut self) -> Option<Sighting> {
-        self.sightings.recv().await
+    /// Cancel-safe.
+    pub async fn next(&mut self) -> Sighting {
+        self.sightings.recv().await.expect("the task that has the sender never ends")
     }
 }
 
-struct Poll {
-    endpoint: usize,
-    client: LedgerClient,
+struct Poll<'a> {
+    client: &'a LedgerClient,
+    call: &'a Call,
+    /// As far as this endpoint's last probe shows.
+    takes_offers: &'a AtomicBool,
     /// Paces the probes.
     block_ms: watch::Sender<u64>,
     offer_answered: watch::Receiver<Option<Now>>,
 }
 
-impl Poll {
+impl Poll<'_> {
+    async fn offer_stranded(&self) {
+        let stranded = self.client.gateways.stranded.lock().remove(&self.call.endpoint.id());
+        let Some(dispute) = stranded else { return };
+        let result = self.client.offer_promptly(self.call, &dispute).await;
+        tracing::debug!(id = %dispute.id(), ?result, "offered a dispute between two polls");
+    }
+
     async fn run(
         mut self,
         mut queries: watch::Receiver<Option<ViewQuery>>,
@@ -83,13 +100,16 @@ impl Poll {
         let mut seen: Option<Seen> = None;
         let (mut last_tip, mut undated_tips) = (None, 0u64);
         while queries.changed().await.is_ok() {
-            self.client.offer_stranded().await;
+            self.offer_stranded().await;
             let sighting = loop {
                 let Some(query) = queries.borrow_and_update().clone() else { return };
+                let (wait_ms, timeout) = self.client.poll_times();
                 let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
                 let (sent, began) = (now(), Instant::now());
+                let wait_past_hash = wait_past.map(|tip| tip.hash);
+                let request = ViewRequest { query, wait_past: wait_past_hash, wait_ms };
                 let view = tokio::select! {
-                    view = self.client.view_with_age(&query, wait_past) => view,
+                    view = self.call.view(&request, timeout) => view,
                     // The lease must not wait for a block to hear of it.
                     Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
                 };
@@ -100,22 +120,25 @@ impl Poll {
                     sleep_until(began + LONGEST_RETRY.min(block)).await;
                 }
                 break Sighting {
-                    endpoint: self.endpoint,
+                    endpoint: self.call.endpoint.id(),
                     sent,
                     tip_age_ms,
-                    known_final: query.known_final,
+                    known_final: request.query.known_final,
                     view,
                     inherited: None,
                     offer_answered: *self.offer_answered.borrow_and_update(),
                 };
             };
             let Sighting { view, tip_age_ms, .. } = &sighting;
+            if sighting.has_young_tip() && self.takes_offers.load(Relaxed) {
+                self.client.gateways.endpoints.note_working(&self.call.endpoint);
+            }
             // A ledger that has restarted cannot date one tip.
             if last_tip.replace(view.tip) != Some(view.tip) {
                 undated_tips = if tip_age_ms.is_some() { 0 } else { undated_tips + 1 };
                 if undated_tips == 2 {
                     tracing::warn!(
-                        url = self.client.url(),
+                        url = %self.call.endpoint,
                         "the main ledger's blocks come with no age, and give no lease: upgrade it, \
                          or have its gateway pass the whole query and cache nothing"
                     );
@@ -217,7 +240,7 @@ impl Views {
             polls
         });
         loop {
-            let mut sighting = polls.next().await.expect("the queries' sender is alive");
+            let mut sighting = polls.next().await;
             if let Some(file) = &mut self.lease_file {
                 file.note(&mut sighting);
                 file.keep();

@@ -3,9 +3,10 @@
 
 mod admission;
 mod apart;
+mod call;
 mod client;
-mod endpoints;
 mod follow;
+mod gateways;
 mod journal;
 mod lease_file;
 mod leases;
@@ -22,7 +23,6 @@ mod wire;
 
 pub use apart::ledger_thread;
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
-pub use endpoints::first_answer;
 pub use follow::{Polls, Views, mono_us, now};
 pub use headwater_ledger::{
     BY_HAND_BLOCK_MS, Block, Config, DepositState, DepositStatus, Diversion, EntryCursor,

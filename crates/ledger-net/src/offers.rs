@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Operation, Transfer};
+use futures_util::future::{FutureExt, join};
+use headwater_format::{Operation, Transfer, encode};
 use headwater_http::retry::Backoff;
 use headwater_ledger::OfferError;
 use parking_lot::Mutex;
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 use tracing::{debug, warn};
 
-use crate::endpoints::Way;
+use crate::call::Call;
 use crate::follow::LONGEST_RETRY;
+use crate::wire::OfferQuery;
 use crate::{LedgerClient, LedgerError, ledger_thread};
 
 /// Beyond this the oldest are dropped. A guard offers again whatever the next tip still lacks.
@@ -30,17 +33,26 @@ pub struct Offers {
     routine: broadcast::Sender<Arc<Transfer>>,
     /// A guard has one at a time, which waits behind nothing.
     dispute: watch::Sender<NewestDispute>,
+    _outlets: JoinSet<()>,
 }
 
 impl Offers {
     pub fn start(client: &LedgerClient) -> Self {
         let (routine, dispute) = (broadcast::Sender::new(QUEUED_OFFERS), watch::Sender::new(None));
-        for endpoint in client.each_endpoint() {
-            let by = |way| Arc::new(Outlet { client: endpoint.by(way), logged: Mutex::default() });
-            ledger_thread().spawn(by(Way::Apart).offer_routine(routine.subscribe()));
-            ledger_thread().spawn(by(Way::Fresh).offer_disputes(dispute.subscribe()));
-        }
-        Self { routine, dispute }
+        let (gateways, client) = (&client.gateways, client.clone());
+        let (queue, disputes) = (routine.clone(), dispute.subscribe());
+        let mut outlets = Box::pin(gateways.follow(move |call| {
+            let outlet =
+                Arc::new(Outlet { client: client.clone(), call, logged: Mutex::default() });
+            // An endpoint that is found later starts with the newest dispute.
+            let routine = outlet.clone().offer_routine(queue.subscribe());
+            join(routine, outlet.offer_disputes(disputes.clone())).map(drop)
+        }));
+        // The endpoints that are known must not miss the first offer.
+        let (_entered, mut tasks) = (ledger_thread().enter(), JoinSet::new());
+        outlets.as_mut().now_or_never();
+        tasks.spawn(outlets);
+        Self { routine, dispute, _outlets: tasks }
     }
 
     pub fn send(&self, transfer: Transfer) {
@@ -56,9 +68,10 @@ fn is_dispute(transfer: &Transfer) -> bool {
     transfer.body.operation.as_deref().is_some_and(Operation::is_dispute)
 }
 
-/// One endpoint, for one kind of offer.
+/// One endpoint.
 struct Outlet {
     client: LedgerClient,
+    call: Call,
     /// The last failure, if it has not answered since.
     logged: Mutex<Option<String>>,
 }
@@ -98,7 +111,11 @@ impl Outlet {
     async fn offer(&self, transfer: Arc<Transfer>, is_wanted: impl Fn() -> bool) {
         let mut backoff = Backoff::new(LONGEST_RETRY);
         for _ in 0..OFFER_ATTEMPTS {
-            let result = self.client.offer(&transfer).await;
+            // A dispute goes the way that the probes have tried.
+            let is_dispute = is_dispute(&transfer);
+            let call = if is_dispute { self.call.on_new_connection() } else { self.call.clone() };
+            let (query, timeout) = (OfferQuery::default(), self.client.offer_timeout());
+            let result = call.offer(encode(&*transfer).into(), &query, timeout).await;
             debug!(id = %transfer.id(), ?result, "offered a transaction");
             match result {
                 Err(error @ LedgerError::Refused(OfferError::TooLarge { .. })) => {
@@ -108,8 +125,9 @@ impl Outlet {
                 Ok(_) | Err(LedgerError::Refused(_)) => return *self.logged.lock() = None,
                 Err(error) => {
                     self.log_failure(&error);
-                    if matches!(error, LedgerError::Unreachable { .. }) && is_dispute(&transfer) {
-                        self.client.strand(transfer.clone());
+                    if is_dispute {
+                        let stranded = &self.client.gateways.stranded;
+                        stranded.lock().insert(call.endpoint.id(), transfer.clone());
                     }
                 }
             }

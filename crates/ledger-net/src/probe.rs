@@ -4,34 +4,39 @@
 //! only reads. So a probe goes the way of a dispute. It spends entries that nobody has, which the
 //! ledger refuses at once, for no fee and ahead of any queue.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use headwater_format::{Body, EntryId, HeadId, Operation, SecretKey, Transfer};
 use headwater_http::retry::Retry;
 use headwater_lookout::{Now, probe_interval_ms};
 use tokio::sync::watch;
 
-use crate::endpoints::Way;
+use crate::call::Call;
 use crate::follow::LONGEST_RETRY;
 use crate::{LedgerClient, LedgerError, now};
 
 /// As large as a contest among the most members, as a path may drop only large packets.
 const PROBE_INPUTS: u8 = 64;
 
-/// Probes one endpoint at once, and then about once a block: `block_ms` is sent at each of its views.
+/// Probes one endpoint at once, and then about once a block: `block_ms` is sent at every endpoint's views.
 /// `answered` has when the newest answered probe of any endpoint left. It wakes its receivers only
 /// if they cannot wait for the next block to hear of that.
 pub(crate) async fn keep_probing(
-    client: LedgerClient,
+    client: &LedgerClient,
+    call: &Call,
+    takes_offers: &AtomicBool,
     mut block_ms: watch::Receiver<u64>,
     answered: watch::Sender<Option<Now>>,
 ) {
-    let (client, probe) = (client.by(Way::Fresh), probe());
+    let probe = probe();
     let mut retry = Retry::new("the main ledger for offers", LONGEST_RETRY);
     loop {
         let sent = now();
-        let answer = match client.offer_promptly(&probe).await {
+        let answer = match client.offer_promptly(&call.on_new_connection(), &probe).await {
             Ok(_) | Err(LedgerError::Refused(_)) => Ok(()),
             Err(error) => Err(error),
         };
+        takes_offers.store(answer.is_ok(), Relaxed);
         if retry.check(answer).await.is_none() {
             continue;
         }

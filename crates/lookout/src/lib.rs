@@ -4,11 +4,13 @@
 //! stuck, behind or serving another ledger. None of that proves anything, so it is waited out.
 
 mod lookout;
+mod roster;
 mod stamp;
 #[cfg(test)]
 mod tests;
 
 pub use lookout::{LEASE_BLOCKS, Lapse, Lookout, Renewal, Sighting, probe_interval_ms};
+pub use roster::{FOLLOWED_ADDRESSES, Roster};
 pub use stamp::{Stamp, Unusable};
 
 #[derive(

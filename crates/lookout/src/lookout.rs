@@ -39,6 +39,12 @@ pub struct Sighting {
     pub offer_answered: Option<Now>,
 }
 
+impl Sighting {
+    pub fn has_young_tip(&self) -> bool {
+        self.tip_age_ms.is_some_and(|ms| ms / LEASE_BLOCKS < self.view.block_ms)
+    }
+}
+
 /// An endpoint has shown a young tip.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Renewal {

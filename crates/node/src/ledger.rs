@@ -23,7 +23,7 @@ pub async fn follow(
             }
         };
         tokio::select! {
-            Some(mut sighting) = polls.next() => {
+            mut sighting = polls.next() => {
                 lease_file.note(&mut sighting);
                 if let Some(Phase::Closed { blocks_left: 1.., .. }) = sighting.view.phase() {
                     window.send_replace(());

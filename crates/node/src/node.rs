@@ -73,9 +73,8 @@ fn ledger_client(config: &Config) -> Result<LedgerClient> {
         .context("`ledger`")
 }
 
-fn checked_tower(config: &Config) -> Result<Option<TowerConfig>> {
-    config.tower.as_ref().map(|it| tower::client(it, Default::default())).transpose()?;
-    Ok(config.tower.clone())
+fn checked_tower(config: &Config) -> Result<Option<(TowerConfig, headwater_http::Endpoints)>> {
+    config.tower.as_ref().map(|it| Ok((it.clone(), tower::endpoints(it)?))).transpose()
 }
 
 /// For `work` on a disk that may hang.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
-use headwater_http::{AddressOrder, Token};
+use headwater_http::{Endpoints, Token};
 use headwater_tower::TowerClient;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -21,38 +21,45 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The head is stalled until the watchtower is ready again.
 const UNREADY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub fn client(config: &TowerConfig, addresses: AddressOrder) -> Result<TowerClient> {
+pub fn endpoints(config: &TowerConfig) -> Result<Endpoints> {
+    let endpoints = Endpoints::new(&config.url, config.ca_file.as_deref()).context("`tower`")?;
+    client(config, &endpoints)?;
+    Ok(endpoints)
+}
+
+/// Made for each connection, so that a new token or CA file needs no restart.
+fn client(config: &TowerConfig, endpoints: &Endpoints) -> Result<TowerClient> {
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
-    TowerClient::at(addresses, &config.url, token.secret(), config.ca_file.as_deref())
-        .context("`tower`")
+    endpoints.read_authorities_again().context("`tower`")?;
+    TowerClient::at(endpoints.clone(), token.secret()).context("`tower`")
 }
 
 /// Returns once the driver has stopped.
 pub async fn keep_contact(
-    config: TowerConfig,
+    (config, endpoints): (TowerConfig, Endpoints),
     mut newest: watch::Receiver<Arc<Contact>>,
     inputs: Inputs,
 ) {
     let mut retry = Retry::new("the watchtower", LONGEST_RETRY);
-    let addresses = AddressOrder::default();
-    while let Err(error) = converse(&config, &addresses, &mut newest, &inputs, &mut retry).await {
+    while let Err(error) = converse(&config, &endpoints, &mut newest, &inputs, &mut retry).await {
         if inputs.send(Event::TowerLost.into()).await.is_err() {
             return;
         }
+        // A gateway may take connections, and pass nothing on.
+        endpoints.move_on();
         retry.check::<()>(Err(error)).await;
     }
 }
 
 async fn converse(
     config: &TowerConfig,
-    addresses: &AddressOrder,
+    endpoints: &Endpoints,
     newest: &mut watch::Receiver<Arc<Contact>>,
     inputs: &Inputs,
     retry: &mut Retry,
 ) -> Result<()> {
-    // Read for each connection, so that a new token or CA file needs no restart.
-    let (config, addresses) = (config.clone(), addresses.clone());
-    let tower = tokio::task::spawn_blocking(move || client(&config, addresses)).await??;
+    let (config, endpoints) = (config.clone(), endpoints.clone());
+    let tower = tokio::task::spawn_blocking(move || client(&config, &endpoints)).await??;
     let (mut connection, mut obstacle) = (tower.connect().await?, None);
     loop {
         let contact = newest.borrow_and_update().clone();

@@ -1,104 +1,101 @@
 //! How a member talks to its watchtower.
 
-use std::{path::Path, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
 use headwater_format::{Certificate, decode, encode};
+use headwater_http::failover::Cause;
 use headwater_http::websocket::{self, Message, Socket};
-use headwater_http::{AddressOrder, ReadError, read_reply};
+use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
 use headwater_marks::{Contact, Reply};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Cheap to clone. Each call is one attempt.
+/// Cheap to clone. Each call tries every address of the watchtower's name.
 #[derive(Clone)]
 pub struct TowerClient {
-    http: reqwest::Client,
-    addresses: AddressOrder,
-    url: String,
+    endpoints: Endpoints,
     token: String,
 }
 
 impl TowerClient {
     /// For an `https` URL, `ca_file` is trusted instead of the system's authorities.
-    pub fn new(url: &str, token: &str, ca_file: Option<&Path>) -> Result<Self> {
-        Self::at(AddressOrder::default(), url, token, ca_file)
+    pub fn new(url: impl Into<ServiceUrl>, token: &str, ca_file: Option<&Path>) -> Result<Self> {
+        Self::at(Endpoints::new(url, ca_file)?, token)
     }
 
-    /// For a caller that makes a client for each attempt, and keeps `addresses` between them.
-    pub fn at(
-        addresses: AddressOrder,
-        url: &str,
-        token: &str,
-        ca_file: Option<&Path>,
-    ) -> Result<Self> {
-        let builder = headwater_http::client_builder(url, ca_file)?.dns_resolver(addresses.clone());
-        let http = builder.timeout(REPLY_TIMEOUT).build()?;
-        Ok(Self {
-            http,
-            addresses,
-            url: url.trim_end_matches('/').into(),
-            token: token.trim().into(),
-        })
+    pub fn at(endpoints: Endpoints, token: &str) -> Result<Self> {
+        ensure!(endpoints.urls().len() == 1, "a watchtower has one URL");
+        Ok(Self { endpoints, token: token.trim().into() })
     }
 
     /// The watchtower's highest certificate. The caller must verify it.
     pub async fn best(&self) -> Result<Option<Certificate>> {
-        let response = self.send(self.get(CERTIFICATE_PATH)).await?;
-        if response.status() == StatusCode::NO_CONTENT {
-            return Ok(None);
-        }
-        let best = decode(&self.read(response).await?).map(Some);
-        best.with_context(|| format!("{} is not a watchtower of this version", self.url))
+        self.ask(|at| async move {
+            let response = exchange(&at, self.get(&at, CERTIFICATE_PATH)).await?;
+            if response.status() == StatusCode::NO_CONTENT {
+                return Ok(None);
+            }
+            let best = decode(&read(&at, response).await?).map(Some);
+            best.with_context(|| format!("{at} is not a watchtower of this version"))
+        })
+        .await
     }
 
     pub async fn connect(&self) -> Result<Connection> {
-        let connecting = async {
-            let response = self.exchange(websocket::request(self.get(CONTACT_PATH))).await?;
-            websocket::accept(response, MAX_MEMORY_BYTES).await.map_err(|error| self.silent(error))
-        };
-        Ok(Connection { socket: self.addresses.try_first(connecting).await?, reply_by: None })
+        self.ask(|at| async move {
+            let response = exchange(&at, websocket::request(self.get(&at, CONTACT_PATH))).await?;
+            let socket = websocket::accept(response, MAX_MEMORY_BYTES).await;
+            Ok(Connection { socket: socket.map_err(|error| silent(&at, error))?, reply_by: None })
+        })
+        .await
     }
 
-    fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.url)).bearer_auth(&self.token)
+    async fn ask<T, F>(&self, attempt: impl Fn(Arc<Endpoint>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let asking = self.endpoints.ask(Duration::ZERO, attempt, |_| Cause::Connection);
+        let url = self.endpoints.preferred_url();
+        asking.await.with_context(|| format!("no answer from the watchtower at {url}"))?
     }
 
-    async fn send(&self, request: RequestBuilder) -> Result<Response> {
-        self.addresses.try_first(self.exchange(request)).await
+    fn get(&self, at: &Endpoint, path: &str) -> RequestBuilder {
+        let request = at.url().join(path).request(at.http(), Method::GET);
+        request.bearer_auth(&self.token).timeout(REPLY_TIMEOUT)
     }
+}
 
-    async fn exchange(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| self.silent(error))?;
-        match (response.status(), &self.url) {
-            (StatusCode::NOT_FOUND, url) => {
-                bail!("{url} is not a watchtower of this version: check the URL, or upgrade it")
-            }
-            (status, _) if status.is_success() || status.is_informational() => Ok(response),
-            (status, url) => {
-                let text = self.read(response).await?;
-                bail!("the watchtower at {url} said {status}: {}", String::from_utf8_lossy(&text))
-            }
+async fn exchange(at: &Endpoint, request: RequestBuilder) -> Result<Response> {
+    let response = request.send().await.map_err(|error| silent(at, error))?;
+    match response.status() {
+        StatusCode::NOT_FOUND => {
+            bail!("{at} is not a watchtower of this version: check the URL, or upgrade it")
+        }
+        status if status.is_success() || status.is_informational() => Ok(response),
+        status => {
+            let text = read(at, response).await?;
+            bail!("the watchtower at {at} said {status}: {}", String::from_utf8_lossy(&text))
         }
     }
+}
 
-    async fn read(&self, response: Response) -> Result<Vec<u8>> {
-        match read_reply(response, MAX_MEMORY_BYTES).await {
-            Ok(reply) => Ok(reply.into()),
-            Err(ReadError::TooLong) => bail!("{} is not a watchtower", self.url),
-            Err(ReadError::Broken(error)) => Err(self.silent(error)),
-        }
+async fn read(at: &Endpoint, response: Response) -> Result<Vec<u8>> {
+    match read_reply(response, MAX_MEMORY_BYTES).await {
+        Ok(reply) => Ok(reply.into()),
+        Err(ReadError::TooLong) => bail!("{at} is not a watchtower"),
+        Err(ReadError::Broken(error)) => Err(silent(at, error)),
     }
+}
 
-    fn silent(&self, error: impl Into<anyhow::Error>) -> anyhow::Error {
-        let cause = error.into().root_cause().to_string();
-        anyhow::anyhow!("no answer from the watchtower at {} ({cause})", self.url)
-    }
+fn silent(at: &Endpoint, error: impl Into<anyhow::Error>) -> anyhow::Error {
+    let cause = error.into().root_cause().to_string();
+    anyhow::anyhow!("no answer from the watchtower at {at} ({cause})")
 }
 
 /// Contacts need not wait for replies, and one reply may answer several. Any error ends it.

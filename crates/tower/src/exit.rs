@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
 use headwater_guard::Guard;
-use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views, first_answer};
+use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
@@ -92,7 +92,7 @@ impl Exit {
         // No later answer may be older than the certificate.
         self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
         let views = self.views();
-        let mut view = first_answer(|| views.look()).await?;
+        let mut view = views.look().await?;
         // A URL that is stuck would hide a close. If there is none, there is no hurry.
         if !view.shows_close() {
             self.ledger.hear_every_url().await;

@@ -248,7 +248,7 @@ impl Remotes {
     pub fn read_again(&self, path: &Path, head: HeadId) -> Result<Self> {
         let new = Self::of(&read_toml(path)?, path.parent().unwrap_or(Path::new(".")), head)?;
         let shape = |it: &Self| {
-            let urls: Vec<_> = it.nodes.iter().map(|node| node.client.url().to_owned()).collect();
+            let urls: Vec<_> = it.nodes.iter().map(|node| node.client.url()).collect();
             (urls, it.partner.is_some(), it.webhook.is_some())
         };
         ensure!(

@@ -9,7 +9,7 @@ use headwater_format::{
     Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
-use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views, first_answer};
+use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -288,7 +288,7 @@ async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {
 async fn begin_recovery(args: &Args, id: DepositId) -> Result<Purse> {
     let ((key, address), ledger) = (args.payer.signer()?, args.payer.ledger.client()?);
     // With no manifest to name it, the ledger is the one that has the deposit.
-    let info = first_answer(|| ledger.info()).await?;
+    let info = ledger.info().await?;
     let least = Stamp { ledger: info.ledger, final_height: info.final_height };
     let found = ledger.expecting(least).deposit(id).await?;
     let found = found.context("the main ledger has no such deposit: check the id")?;

@@ -1,12 +1,11 @@
 //! A name server that answers, but later than a connection may take.
 
-mod known_issues {
-    use std::process::Command;
+use std::process::Command;
 
-    use super::super::*;
-    use crate::support::BINARY;
+use super::*;
+use crate::support::BINARY;
 
-    const SHIM: &str = r#"
+const SHIM: &str = r#"
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdlib.h>
@@ -18,30 +17,22 @@ int getaddrinfo(const char *name, const char *service, const void *hints, void *
 }
 "#;
 
-    async fn complaint_of_a_balance() -> Result<String> {
-        let stage = Stage::start(Stage::plan()?).await?;
-        let (folder, ledger) = (stage.devnet.folder(HONEST), stage.devnet.plan().ledger_address());
-        let ledger: std::net::SocketAddr = ledger.parse()?;
-        std::fs::write(folder.join("shim.c"), SHIM)?;
-        let options = ["-shared", "-fPIC", "-o", "shim.so", "shim.c", "-ldl"];
-        ensure!(Command::new("cc").current_dir(&folder).args(options).status()?.success());
-        let output = tokio::process::Command::new(BINARY)
-            .current_dir(&folder)
-            .env("LD_PRELOAD", folder.join("shim.so"))
-            .env("LEDGER_IP", ledger.ip().to_string())
-            .args(["balance", "--on-ledger", "--key", "funds.key", "--ledger"])
-            .arg(format!("http://localhost:{}", ledger.port()))
-            .output()
-            .await?;
-        let complaint = String::from_utf8(output.stderr)?;
-        ensure!(output.status.success() || complaint.contains("cannot reach"), complaint);
-        Ok(complaint)
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: ")]
-    async fn a_command_waits_for_a_slow_name_server() {
-        let complaint = complaint_of_a_balance().await.expect("nothing else fails");
-        assert!(!complaint.contains("cannot reach"), "known issue: it does not wait for the name");
-    }
+#[tokio::test]
+async fn a_command_waits_for_a_slow_name_server() -> Result<()> {
+    let stage = Stage::start(Stage::plan()?).await?;
+    let (folder, ledger) = (stage.devnet.folder(HONEST), stage.devnet.plan().ledger_address());
+    let ledger: std::net::SocketAddr = ledger.parse()?;
+    std::fs::write(folder.join("shim.c"), SHIM)?;
+    let options = ["-shared", "-fPIC", "-o", "shim.so", "shim.c", "-ldl"];
+    ensure!(Command::new("cc").current_dir(&folder).args(options).status()?.success());
+    let output = tokio::process::Command::new(BINARY)
+        .current_dir(&folder)
+        .env("LD_PRELOAD", folder.join("shim.so"))
+        .env("LEDGER_IP", ledger.ip().to_string())
+        .args(["balance", "--on-ledger", "--key", "funds.key", "--ledger"])
+        .arg(format!("http://localhost:{}", ledger.port()))
+        .output()
+        .await?;
+    ensure!(output.status.success(), String::from_utf8(output.stderr)?);
+    Ok(())
 }

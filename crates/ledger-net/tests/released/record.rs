@@ -142,7 +142,7 @@ async fn record_f09cd06() {
     let query = ViewQuery { head: head.id, fuel, events_after: 0, known_final: None };
     fs::write(fixture("contest"), encode(&contest)).unwrap();
     fs::write(fixture("view-request"), encode(&(query, None::<Hash>, 0u64))).unwrap();
-    fs::write(fixture("view"), post(ledger.client.url(), "view", "view-request").await).unwrap();
+    fs::write(fixture("view"), post(&ledger.client.url(), "view", "view-request").await).unwrap();
     fs::copy(folder.path().join("journal"), fixture("journal")).unwrap();
 }
 

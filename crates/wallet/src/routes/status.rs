@@ -110,7 +110,7 @@ impl ServiceState {
                 Standing::StandingBy { was_replaced: true } => "replaced",
             },
             instance: self.instance.clone(),
-            member: link.member.map(|index| members.client(index).url().into()),
+            member: link.member.map(|index| members.client(index).url()),
             condition: link.condition,
             pending,
             saved,

@@ -1,0 +1,350 @@
+//! A service's endpoints: one for each address of each of its URLs.
+//!
+//! A client that is left to itself takes the first address that accepts a connection, even if that
+//! one then fails every request. So each endpoint's connections go to its own address alone.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use anyhow::{Result, ensure};
+use headwater_lookout::Roster;
+use reqwest::{Client, ClientBuilder};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::dial::Dialler;
+use crate::failover::FIRST_PATIENCE;
+use crate::url::ip_of;
+use crate::{ServiceUrl, names};
+
+/// Names that are in use are looked up once a block, within these bounds.
+const LOOK_UP_INTERVAL_MS: (u64, u64) = (1000, 20_000);
+
+type Resolver = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+
+/// Clones share their connections, and what they have learned.
+#[derive(Clone)]
+pub struct Endpoints(Arc<Shared>);
+
+struct Shared {
+    urls: Vec<ServiceUrl>,
+    ca_file: Option<PathBuf>,
+    resolve: Box<Resolver>,
+    born: Instant,
+    block_ms: AtomicU64,
+    state: Mutex<State>,
+    /// Sent at the end of each look-up.
+    changes: watch::Sender<()>,
+}
+
+struct State {
+    /// One for each URL.
+    hosts: Vec<Host>,
+    preferred: Key,
+}
+
+/// A URL's place in the list, and an address of it.
+type Key = (usize, Option<SocketAddr>);
+
+struct Host {
+    dialler: Dialler,
+    /// With its port. None if the URL has an address in its place.
+    name: Option<String>,
+    roster: Roster<SocketAddr>,
+    /// Empty until the first look-up has ended.
+    endpoints: Vec<Arc<Endpoint>>,
+    looked_up: Option<Instant>,
+    is_looking_up: bool,
+}
+
+/// Which are under way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LookUps {
+    Done,
+    Again,
+    First,
+}
+
+pub struct Endpoint {
+    id: usize,
+    place: usize,
+    url: ServiceUrl,
+    /// None if the URL has one itself, or its name has never resolved. A proxy may still know it.
+    address: Option<SocketAddr>,
+    dialler: Dialler,
+    http: Client,
+}
+
+impl Endpoints {
+    /// Looks nothing up until it is used. An `https` URL may need the `ca_file` that vouches for it.
+    pub fn new(urls: impl Into<ServiceUrl>, ca_file: Option<&Path>) -> Result<Self> {
+        Self::with_resolver(urls, ca_file, names::ask_system)
+    }
+
+    /// `resolve` gives the addresses of a `host:port`, and may block.
+    pub fn with_resolver(
+        urls: impl Into<ServiceUrl>,
+        ca_file: Option<&Path>,
+        resolve: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        let urls = urls.into().each();
+        let hosts = urls.iter().enumerate().map(|(place, url)| Host::new(place, url, ca_file));
+        Ok(Self(Arc::new(Shared {
+            state: Mutex::new(State { hosts: hosts.collect::<Result<_>>()?, preferred: (0, None) }),
+            urls,
+            ca_file: ca_file.map(Path::to_owned),
+            resolve: Box::new(resolve),
+            born: Instant::now(),
+            block_ms: AtomicU64::new(0),
+            changes: watch::Sender::new(()),
+        })))
+    }
+
+    /// Replaces every endpoint by one that trusts what the files say now. Changes nothing if it fails.
+    pub fn read_authorities_again(&self) -> Result<()> {
+        let read = |url| Dialler::new(url, self.0.ca_file.as_deref());
+        let diallers = self.urls().iter().map(read).collect::<Result<Vec<_>>>()?;
+        for (host, dialler) in self.state().hosts.iter_mut().zip(diallers) {
+            for it in &mut host.endpoints {
+                *it = Endpoint::new((it.place, it.address), &it.url, &dialler);
+            }
+            host.dialler = dialler;
+        }
+        self.0.changes.send_replace(());
+        Ok(())
+    }
+
+    pub fn urls(&self) -> &[ServiceUrl] {
+        &self.0.urls
+    }
+
+    /// The main ledger's, if this is that and it has said so. Otherwise 0.
+    pub fn block_ms(&self) -> u64 {
+        self.0.block_ms.load(Relaxed)
+    }
+
+    pub fn set_block_ms(&self, block_ms: u64) {
+        self.0.block_ms.store(block_ms, Relaxed);
+    }
+
+    /// Those that are known now, from the preferred one on.
+    pub fn all(&self) -> Vec<Arc<Endpoint>> {
+        let mut state = self.state();
+        let mut all: Vec<_> = state.hosts.iter().flat_map(|it| &it.endpoints).cloned().collect();
+        let first = all.iter().position(|it| (it.place, it.address) == state.preferred);
+        let first = first.or_else(|| all.iter().position(|it| it.place >= state.preferred.0));
+        all.rotate_left(first.unwrap_or(0));
+        state.preferred = all.first().map_or(state.preferred, |it| (it.place, it.address));
+        all
+    }
+
+    /// The one to ask first. It waits for a name however slow, as a new process would only begin
+    /// that look-up again.
+    pub async fn first(&self) -> Arc<Endpoint> {
+        let place = self.state().preferred.0;
+        let _ = tokio::time::timeout(FIRST_PATIENCE, self.of_url(place)).await;
+        self.once(|| self.all().into_iter().next()).await
+    }
+
+    /// Those of the URL at `place`, once its name has been looked up.
+    pub async fn of_url(&self, place: usize) -> Vec<Arc<Endpoint>> {
+        let known = || Some(self.state().hosts[place].endpoints.clone());
+        self.once(|| known().filter(|all| !all.is_empty())).await
+    }
+
+    async fn once<T>(&self, ready: impl Fn() -> Option<T>) -> T {
+        let mut changes = self.changes();
+        loop {
+            self.look_up_if_due();
+            if let Some(found) = ready() {
+                return found;
+            }
+            let _ = tokio::time::timeout(self.look_up_interval(), changes.changed()).await;
+        }
+    }
+
+    pub fn preferred_url(&self) -> &ServiceUrl {
+        &self.urls()[self.state().preferred.0]
+    }
+
+    pub fn prefer(&self, endpoint: &Endpoint) {
+        self.state().preferred = (endpoint.place, endpoint.address);
+    }
+
+    /// Starts the next call at another endpoint.
+    pub fn move_on(&self) {
+        match self.all().get(1) {
+            Some(next) => self.prefer(next),
+            None => {
+                let preferred = &mut self.state().preferred;
+                *preferred = ((preferred.0 + 1) % self.urls().len(), None);
+            }
+        }
+    }
+
+    /// Keeps one task running for each endpoint that the [`Roster`] says to follow. It never returns.
+    pub async fn follow<F>(self, task: impl Fn(Arc<Endpoint>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (mut tasks, mut running, mut changes) =
+            (JoinSet::new(), HashMap::new(), self.changes());
+        loop {
+            self.look_up_if_due();
+            let followed: Vec<_> = self.state().hosts.iter().flat_map(Host::followed).collect();
+            for endpoint in &followed {
+                running.entry(endpoint.id).or_insert_with(|| tasks.spawn(task(endpoint.clone())));
+            }
+            let gone = running.extract_if(|id, _| followed.iter().all(|it| it.id != *id));
+            gone.for_each(|(_, task)| task.abort());
+            while tasks.try_join_next().is_some() {}
+            let _ = tokio::time::timeout(self.look_up_interval(), changes.changed()).await;
+        }
+    }
+
+    /// Lets it keep its place among those that are followed.
+    pub fn note_working(&self, endpoint: &Endpoint) {
+        if let Some(address) = endpoint.address {
+            self.state().hosts[endpoint.place].roster.on_working(address, self.now_ms());
+        }
+    }
+
+    pub(crate) fn changes(&self) -> watch::Receiver<()> {
+        self.0.changes.subscribe()
+    }
+
+    pub(crate) fn look_ups(&self) -> LookUps {
+        let of_host = |host: &Host| match host.is_looking_up {
+            true if host.endpoints.is_empty() => LookUps::First,
+            true => LookUps::Again,
+            false => LookUps::Done,
+        };
+        self.state().hosts.iter().map(of_host).max().unwrap_or(LookUps::Done)
+    }
+
+    fn look_up_interval(&self) -> Duration {
+        Duration::from_millis(self.block_ms().clamp(LOOK_UP_INTERVAL_MS.0, LOOK_UP_INTERVAL_MS.1))
+    }
+
+    /// The system's resolver blocks. So each name has a thread, and none waits for another.
+    fn look_up_if_due(&self) {
+        for (place, host) in self.state().hosts.iter_mut().enumerate() {
+            let is_recent = host.looked_up.is_some_and(|at| at.elapsed() < self.look_up_interval());
+            if let Some(name) = host.name.as_ref().filter(|_| !is_recent && !host.is_looking_up) {
+                let (this, name) = (self.clone(), name.clone());
+                let look_up = move || this.on_look_up(place, (this.0.resolve)(&name));
+                let thread = std::thread::Builder::new().name("look-up".into()).spawn(look_up);
+                (host.looked_up, host.is_looking_up) = (Some(Instant::now()), thread.is_ok());
+            }
+        }
+    }
+
+    fn on_look_up(&self, place: usize, found: io::Result<Vec<SocketAddr>>) {
+        let host = &mut self.state().hosts[place];
+        host.is_looking_up = false;
+        host.roster.on_look_up(&found.unwrap_or_default(), self.now_ms(), self.block_ms());
+        let mut addresses: Vec<_> = host.roster.known().map(Some).collect();
+        addresses.resize(addresses.len().max(1), None);
+        let endpoint = |address| {
+            let known = host.endpoints.iter().find(|it| it.address == address).cloned();
+            known.unwrap_or_else(|| {
+                Endpoint::new((place, address), &self.urls()[place], &host.dialler)
+            })
+        };
+        host.endpoints = addresses.into_iter().map(endpoint).collect();
+        self.0.changes.send_replace(());
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.0.born.elapsed().as_millis() as u64
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Host {
+    fn new(place: usize, url: &ServiceUrl, ca_file: Option<&Path>) -> Result<Self> {
+        let (parsed, dialler) = (url.parsed()?, Dialler::new(url, ca_file)?);
+        ensure!(
+            !parsed.path().contains('@') && parsed.query().or(parsed.fragment()).is_none(),
+            "{url}: a URL here has no query, and in a password / ? and # are written %2F %3F and %23"
+        );
+        let name = parsed.host_str().filter(|_| ip_of(&parsed).is_none());
+        let name =
+            name.zip(parsed.port_or_known_default()).map(|(it, port)| format!("{it}:{port}"));
+        let literal = name.is_none().then(|| Endpoint::new((place, None), url, &dialler));
+        let (roster, looked_up, is_looking_up) = Default::default();
+        let endpoints = Vec::from_iter(literal);
+        Ok(Self { dialler, name, roster, endpoints, looked_up, is_looking_up })
+    }
+
+    fn followed(&self) -> impl Iterator<Item = Arc<Endpoint>> {
+        let has_seat = |address| self.roster.followed().any(|it| it == address);
+        self.endpoints.iter().filter(move |it| it.address.is_none_or(has_seat)).cloned()
+    }
+}
+
+impl Endpoint {
+    fn new((place, address): Key, url: &ServiceUrl, dialler: &Dialler) -> Arc<Self> {
+        static MADE: AtomicUsize = AtomicUsize::new(0);
+        let (id, http) = (MADE.fetch_add(1, Relaxed), pinned(dialler.builder(), url, address));
+        Arc::new(Self { id, place, url: url.clone(), address, dialler: dialler.clone(), http })
+    }
+
+    /// No other in this process has had it.
+    pub fn id(&self) -> usize {
+        self.id
+    }
+
+    /// Its URL's, in the list.
+    pub fn place(&self) -> usize {
+        self.place
+    }
+
+    pub fn url(&self) -> &ServiceUrl {
+        &self.url
+    }
+
+    /// Its connections are shared by all who ask this endpoint.
+    pub fn http(&self) -> &Client {
+        &self.http
+    }
+
+    /// A client that shares no connection, and so depends on no other thread.
+    pub fn new_http(&self) -> Client {
+        pinned(self.dialler.builder(), &self.url, self.address)
+    }
+}
+
+fn pinned(mut builder: ClientBuilder, url: &ServiceUrl, address: Option<SocketAddr>) -> Client {
+    if let Some((url, address)) = url.parsed().ok().zip(address) {
+        builder = builder.resolve(url.host_str().unwrap_or_default(), address);
+    }
+    builder.build().expect("only reading the authorities can fail")
+}
+
+impl PartialEq for Endpoint {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}", self.url)?;
+        self.address.map_or(Ok(()), |address| write!(f, " [{}]", address.ip()))
+    }
+}
+
+impl fmt::Debug for Endpoints {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.urls().fmt(f)
+    }
+}

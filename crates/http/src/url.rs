@@ -1,0 +1,140 @@
+//! A configured URL, whose password cannot be shown.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::net::IpAddr;
+use std::str::FromStr;
+
+use anyhow::Context;
+use reqwest::{Client, Method, RequestBuilder, Url};
+use serde::Deserialize;
+
+/// One URL, or several of one service with commas between them.
+///
+/// `Display` and `Debug` leave out the user, the password and the query, which go only into
+/// requests. Any text makes one, because a parser that refused it would quote it. It is checked
+/// when a client is made.
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[serde(transparent)]
+pub struct ServiceUrl(String);
+
+impl ServiceUrl {
+    pub fn list<'a>(urls: impl IntoIterator<Item = &'a Self>) -> Self {
+        Self(urls.into_iter().map(|url| url.0.as_str()).collect::<Vec<_>>().join(","))
+    }
+
+    /// The URLs of a list.
+    pub fn each(&self) -> Vec<Self> {
+        let mut all: Vec<Self> = Vec::new();
+        for piece in self.0.split(',') {
+            match all.last_mut() {
+                // A password may have a comma.
+                Some(last) if self.0.contains('@') && !piece.contains("://") => {
+                    last.0 = format!("{},{piece}", last.0);
+                }
+                _ => all.push(Self(piece.trim_start().into())),
+            }
+        }
+        all
+    }
+
+    /// With the password, for a configuration file that is being written.
+    pub fn expose_secret(&self) -> &str {
+        &self.0
+    }
+
+    /// A request to exactly this URL.
+    pub fn request(&self, http: &Client, method: Method) -> RequestBuilder {
+        http.request(method, &self.0)
+    }
+
+    /// `path` begins with a slash.
+    pub fn join(&self, path: &str) -> Self {
+        Self(format!("{}{path}", self.0.trim_end().trim_end_matches('/')))
+    }
+
+    pub fn is_https(&self) -> bool {
+        self.parsed().is_ok_and(|url| url.scheme() == "https")
+    }
+
+    pub(crate) fn parsed(&self) -> anyhow::Result<Url> {
+        let url = Url::parse(&self.0).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
+        url.with_context(|| format!("{self} is not a URL like http://127.0.0.1:7400"))
+    }
+}
+
+/// None if the host is a name.
+pub(crate) fn ip_of(url: &Url) -> Option<IpAddr> {
+    url.host_str()?.trim_matches(['[', ']']).parse().ok()
+}
+
+impl fmt::Display for ServiceUrl {
+    /// It goes by the text, so that a URL which cannot be parsed gives nothing away either.
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let shown = |Self(url): Self| {
+            let is_scheme = |(it, _): &(&str, &str)| it.chars().all(|it| it.is_ascii_alphabetic());
+            let start = url.split_once("://").filter(is_scheme).map_or(0, |(it, _)| it.len() + 3);
+            let (scheme, rest) = url.split_at(start);
+            let place = rest.rsplit('@').next().and_then(|it| it.split(['?', '#']).next());
+            format!("{scheme}{}", place.unwrap_or_default().trim_end().trim_end_matches('/'))
+        };
+        f.write_str(&self.each().into_iter().map(shown).collect::<Vec<_>>().join(","))
+    }
+}
+
+impl fmt::Debug for ServiceUrl {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:?}", self.to_string())
+    }
+}
+
+impl FromStr for ServiceUrl {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(text.into())
+    }
+}
+
+impl<T: AsRef<str> + ?Sized> From<&T> for ServiceUrl {
+    fn from(text: &T) -> Self {
+        Self(text.as_ref().into())
+    }
+}
+
+impl From<&Self> for ServiceUrl {
+    fn from(url: &Self) -> Self {
+        url.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Endpoints;
+
+    #[test]
+    fn no_password_is_shown_however_it_is_written() {
+        for password in
+            ["hunter", "hun,ter", "12/hunter", "hun@ter", "hun?ter", "1#hunter", "h ter"]
+        {
+            for start in ["https://", "http://", "htps://", "https:/", ""] {
+                let list = format!("https://a.example, {start}acme:{password}@b.example:7300/x/");
+                let url = ServiceUrl::from(&list);
+                let refusal = Endpoints::new(&url, None).err().map(|it| format!("{it:?}"));
+                let all = format!("{url} {url:?} {refusal:?}");
+                assert!(!all.contains("ter") && !all.contains("acme"), "{all}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_request_carries_the_password_and_its_errors_cannot() {
+        let url = ServiceUrl::from("https://acme:a,b@a.example/base/,https://b.example");
+        assert_eq!(url.to_string(), "https://a.example/base,https://b.example");
+        let http = crate::client_builder("http://127.0.0.1", None).unwrap().build().unwrap();
+        let request = url.each()[0].join("/v1/info").request(&http, Method::GET).build().unwrap();
+        assert_eq!(request.url().as_str(), "https://a.example/base/v1/info");
+        assert_eq!(request.headers()["authorization"], "Basic YWNtZTphLGI=");
+    }
+}

@@ -1,0 +1,132 @@
+//! One request to one of the ledger's endpoints, and whether to believe its reply.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use headwater_format::{HeadView, decode, encode};
+use headwater_http::{Endpoint, ReadError, read_reply};
+use headwater_ledger::{OfferError, Offered};
+use headwater_lookout::Stamp;
+use reqwest::{Method, RequestBuilder};
+use serde::de::DeserializeOwned;
+
+use crate::LedgerError;
+use crate::gateways::Gateways;
+use crate::wire::{
+    ErrorBody, MAX_REPLY_BYTES, OfferQuery, TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
+};
+
+#[derive(Clone)]
+pub(crate) struct Call {
+    gateways: Gateways,
+    pub endpoint: Arc<Endpoint>,
+    http: reqwest::Client,
+    most_bytes: usize,
+}
+
+impl Call {
+    pub fn new(gateways: &Gateways, endpoint: Arc<Endpoint>) -> Self {
+        let (gateways, http) = (gateways.clone(), endpoint.http().clone());
+        Self { gateways, endpoint, http, most_bytes: MAX_REPLY_BYTES }
+    }
+
+    /// The same on a new connection, which only its own clones use again.
+    pub fn on_new_connection(&self) -> Self {
+        Self { http: self.endpoint.new_http(), ..self.clone() }
+    }
+
+    /// For a reply that may be longer than others.
+    pub fn taking(self, most_bytes: usize) -> Self {
+        Self { most_bytes, ..self }
+    }
+
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.endpoint.url().join(&format!("/v1/{path}")).request(&self.http, method)
+    }
+
+    /// With its tip's age in ms, if the endpoint has said that in answer to this very call.
+    pub async fn view(
+        &self,
+        request: &ViewRequest,
+        timeout: Duration,
+    ) -> Result<(HeadView, Option<u64>), LedgerError> {
+        let least = self.gateways.least();
+        let asked = ViewParameters { version: Some(VIEW_VERSION), nonce: Some(rand::random()) };
+        let request = self.request(Method::POST, "view").query(&asked).body(encode(request));
+        let reply = self.send_unchecked(request.timeout(timeout)).await?;
+        let mut rest = &reply[..];
+        let view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
+        self.check(Stamp::of(&view), least)?;
+        self.gateways.endpoints.set_block_ms(view.block_ms);
+        // A gateway may have cut the age off. Its view will still do for a dispute.
+        let age = decode::<TipAge>(rest).ok().filter(|age| Some(age.nonce) == asked.nonce);
+        Ok((view, age.and_then(|age| age.ms)))
+    }
+
+    pub async fn offer(
+        &self,
+        transfer: Bytes,
+        query: &OfferQuery,
+        timeout: Duration,
+    ) -> Result<Offered, LedgerError> {
+        let request = self.request(Method::POST, "offer").query(query).body(transfer);
+        let reply = self.send(request.timeout(timeout)).await?;
+        let outcome = decode::<Result<Offered, OfferError>>(&reply);
+        Ok(outcome.map_err(|error| self.garbled(error))??)
+    }
+
+    /// Sends `request`, and checks who answered if a certain ledger is expected.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        let least = self.gateways.least();
+        if least.is_none() {
+            return self.send_unchecked(request).await;
+        }
+        let reply = self.send_unchecked(request.query(&[(crate::stamp::PARAMETER, 1)])).await?;
+        let mut rest = &reply[..];
+        self.check(Stamp::deserialize(&mut rest).map_err(|error| self.garbled(error))?, least)?;
+        Ok(reply.slice_ref(rest))
+    }
+
+    /// For replies that have no stamp.
+    pub async fn send_unchecked(&self, request: RequestBuilder) -> Result<Bytes, LedgerError> {
+        let url = || self.endpoint.to_string();
+        let unreachable = |was_sent, error: anyhow::Error| LedgerError::Unreachable {
+            url: url(),
+            cause: error.root_cause().to_string(),
+            was_sent,
+        };
+        let response = request.send().await;
+        let response = response.map_err(|error| unreachable(!error.is_connect(), error.into()))?;
+        let status = response.status();
+        let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
+            ReadError::TooLong => self.garbled("its reply is too long"),
+            ReadError::Broken(error) => unreachable(true, error),
+        })?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        let message = match serde_json::from_slice(&body) {
+            Ok(ErrorBody { error }) => error,
+            Err(_) => String::from_utf8_lossy(&body).chars().take(200).collect(),
+        };
+        Err(LedgerError::Failed { url: url(), status: status.as_u16(), message })
+    }
+
+    pub fn parse<T: DeserializeOwned>(&self, reply: &[u8]) -> Result<T, LedgerError> {
+        serde_json::from_slice(reply).map_err(|error| self.garbled(error))
+    }
+
+    /// `least` is as of before the request, so that a slow reply is not taken for a lagging endpoint.
+    fn check(&self, stamp: Stamp, least: Option<Stamp>) -> Result<(), LedgerError> {
+        let unusable = |why| LedgerError::Unusable { url: self.endpoint.to_string(), why };
+        least.map_or(Ok(()), |least| stamp.check(least)).map_err(unusable)?;
+        self.gateways.note_final_height(stamp.final_height, &self.endpoint);
+        Ok(())
+    }
+
+    fn garbled(&self, cause: impl ToString) -> LedgerError {
+        LedgerError::Garbled { url: self.endpoint.to_string(), cause: cause.to_string() }
+    }
+}
