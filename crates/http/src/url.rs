@@ -121,7 +121,7 @@ mod tests {
             for start in ["https://", "http://", "htps://", "https:/", ""] {
                 let list = format!("https://a.example, {start}acme:{password}@b.example:7300/x/");
                 let url = ServiceUrl::from(&list);
-                let refusal = Endpoints::new(&url, None).err().map(|it| format!("{it:?}"));
+                let refusal = Endpoints::new(&url, None).err().map(|it| format!("{it:#}"));
                 let all = format!("{url} {url:?} {refusal:?}");
                 assert!(!all.contains("ter") && !all.contains("acme"), "{all}");
             }
