@@ -66,7 +66,7 @@ fn client_of(listed: &Arc<Mutex<Vec<SocketAddr>>>) -> LedgerClient {
 
 async fn payment(ledger: &Running) -> Transfer {
     let payer = testkit::key("payer", 0);
-    let grant = Entry { amount: 1, address: testkit::address(&payer) };
+    let grant = Entry::new(1, testkit::address(&payer));
     let inputs = ledger.admin.faucet(&[grant]).await.unwrap();
     Body { fee: 1, ..Body::new(inputs, Vec::new()) }.sign([&payer])
 }
