@@ -1,0 +1,199 @@
+//! The wallet's accounts, their former addresses, and the head's records of them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use headwater_format::{Account, Address, SecretKey};
+
+use super::{Engine, Recurring, Stage};
+use crate::*;
+
+const MAX_ASKED: usize = 256;
+/// One record is read again in this time, so that a new key shows with no payment.
+const REFRESH_INTERVAL_MS: u64 = 500;
+/// Bounds a circle of heirs.
+const MAX_GENERATIONS: usize = 256;
+
+pub struct Accounts {
+    pub signers: Vec<Signer>,
+    places: HashMap<Address, usize>,
+    heirs: HashMap<Address, Address>,
+    records: BTreeMap<Address, Proven>,
+    /// Those whose records are wanted afresh. `unasked` has them in order, less those of `asked`.
+    wanted: BTreeSet<Address>,
+    unasked: VecDeque<Address>,
+    asked: BTreeSet<Address>,
+    refresh: Recurring,
+    refreshed: Option<Address>,
+}
+
+impl Accounts {
+    pub fn new(signers: Vec<Signer>) -> Self {
+        assert!(!signers.is_empty(), "a wallet has an account");
+        let places = signers.iter().enumerate().map(|(at, it)| (it.address, at)).collect();
+        let (heirs, records, wanted, unasked, asked, refresh, refreshed) = Default::default();
+        Self { signers, places, heirs, records, wanted, unasked, asked, refresh, refreshed }
+    }
+
+    /// Of an account or a sub-account.
+    pub fn signer(&self, address: Address) -> Option<&Signer> {
+        self.places.get(&address.account()).map(|at| &self.signers[*at])
+    }
+
+    pub fn has_all_records(&self) -> bool {
+        self.wanted.is_empty()
+    }
+
+    pub fn want_record(&mut self, account: Address) {
+        if self.wanted.insert(account) && !self.asked.contains(&account) {
+            self.unasked.push_back(account);
+        }
+    }
+
+    /// The first word on it stays, unless the user says otherwise.
+    pub fn note_heir(&mut self, former: Address, heir: Address, is_listed: bool) {
+        let known = self.heirs.entry(former).or_insert(heir);
+        *known = if is_listed { heir } else { *known };
+    }
+
+    /// A link that was saved in `snapshot` has bound this account.
+    pub fn note_binding(&mut self, account: Address, book: Address, snapshot: u64) {
+        if let Some(known) = self.records.get_mut(&account).filter(|it| it.snapshot < snapshot) {
+            known.record.book = known.record.book.or(Some(book));
+        }
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    /// Has the journal list all that the file does.
+    pub(super) fn list_addresses(&mut self) {
+        for Signer { address, formers, .. } in self.accounts.signers.clone() {
+            for (account, heir) in
+                formers.into_iter().map(|it| (it, Some(address))).chain([(address, None)])
+            {
+                let progress = self.sources.edit(Source::Memos(self.scope(account)));
+                (progress.is_listed, progress.listed_heir) = (true, heir);
+            }
+        }
+        let mut known: Vec<_> = self
+            .sources
+            .iter()
+            .filter_map(|(it, progress)| Some((it.scope()?, progress)))
+            .collect();
+        // This head's word is the newest.
+        known.sort_by_key(|it| it.0.head == self.memory.head);
+        for (Scope { account, .. }, progress) in known {
+            if let Some(heir) = progress.listed_heir.or(progress.heir) {
+                self.accounts.note_heir(account, heir, progress.listed_heir.is_some());
+            }
+        }
+    }
+
+    /// Whether it is one of the wallet's accounts, or a sub-account of one.
+    pub fn owns(&self, address: Address) -> bool {
+        self.accounts.signer(address).is_some()
+    }
+
+    /// The address that this one's account has now.
+    pub fn present(&self, address: Address) -> Address {
+        let heirs = std::iter::successors(Some(address.account()), |it| {
+            self.accounts.heirs.get(it).copied()
+        });
+        let heir = heirs.take(MAX_GENERATIONS).find(|it| self.owns(*it));
+        heir.map_or(address, |it| it.sub_account(address.number))
+    }
+
+    /// The account's former addresses, each with the snapshot of its first sweep away, if history
+    /// shows one. None until that is known.
+    pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
+        self.has_caught_up().then(|| self.known_formers(account))
+    }
+
+    pub(super) fn known_formers(&self, account: Address) -> Vec<(Address, Option<u64>)> {
+        let formers: BTreeSet<_> = self.accounts.heirs.keys().copied().collect();
+        let own = formers.into_iter().filter(|it| *it != account && self.present(*it) == account);
+        let with_sweep = |former: Address| {
+            let moves = &self.sources.get(Source::Memos(self.scope(former)))?.memos.moved_to;
+            let own =
+                moves.iter().filter(|(to, _)| **to != former && self.present(**to) == account);
+            Some((former, own.map(|it| *it.1).min()))
+        };
+        own.filter_map(with_sweep).collect()
+    }
+
+    /// What the head had for this account when the wallet last asked.
+    pub fn record(&self, account: Address) -> Option<Account> {
+        self.accounts.records.get(&account.account()).map(|it| it.record)
+    }
+
+    pub(super) fn has_key_of(&self, address: Address) -> bool {
+        let can_spend = |it: &Signer| {
+            self.record(address)
+                .is_none_or(|record| record.can_spend(&it.address, &it.key.public()))
+        };
+        self.accounts.signer(address).is_some_and(can_spend)
+    }
+
+    /// Why the wallet cannot pay from this account or sub-account.
+    pub fn bar_of(&self, address: Address) -> Option<Bar> {
+        let is_keyless = !self.is_settled() && !self.has_key_of(address);
+        self.preparation.bar.or(is_keyless.then(|| Bar::Key(address.account())))
+    }
+
+    /// For one of the wallet's accounts, as after a `Rekey`.
+    pub fn set_key(&mut self, account: Address, key: Arc<SecretKey>) {
+        let signer = self.accounts.places.get(&account).map(|at| &mut self.accounts.signers[*at]);
+        if let Some(signer) = signer.filter(|it| it.key.public() != key.public()) {
+            signer.key = key;
+            self.prepare_again();
+        }
+    }
+
+    pub(super) fn ask_records(&mut self) {
+        let accounts = &mut self.accounts;
+        if self.stage == Stage::Ready
+            && accounts.wanted.is_empty()
+            && accounts.refresh.begin(self.now_ms)
+        {
+            let mut later = accounts
+                .refreshed
+                .iter()
+                .flat_map(|it| accounts.records.range((Excluded(*it), Unbounded)));
+            accounts.refreshed =
+                later.next().or(accounts.records.first_key_value()).map(|it| *it.0);
+            accounts.refreshed.into_iter().for_each(|it| accounts.want_record(it));
+            accounts.refresh.rest_until(self.now_ms + REFRESH_INTERVAL_MS);
+        }
+        while accounts.asked.len() < MAX_ASKED
+            && let Some(account) = accounts.unasked.pop_front()
+        {
+            accounts.asked.insert(account);
+            self.effects.questions.push(Question::Record(account));
+        }
+    }
+
+    pub(super) fn on_record(&mut self, account: Address, proven: Proven) {
+        self.accounts.asked.remove(&account);
+        self.accounts.wanted.remove(&account);
+        self.note_record(account, proven);
+        if self.settled() > Some(proven.snapshot) {
+            self.accounts.want_record(account);
+        }
+    }
+
+    pub(super) fn note_record(&mut self, account: Address, proven: Proven) {
+        self.clock.note(proven.time_ms);
+        let known = self.accounts.records.get(&account).copied();
+        if known.is_some_and(|it| it.snapshot > proven.snapshot) {
+            return;
+        }
+        self.accounts.records.insert(account, proven);
+        let Some(Proven { record: old, .. }) = known else { return };
+        let is_newly_bound = old.book.is_none() && proven.record.book == self.memory.book;
+        let has_moved = old.book != proven.record.book && !is_newly_bound;
+        if (old.rekeys != proven.record.rekeys || has_moved) && self.stage != Stage::Asking {
+            self.prepare_again();
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The links that a wallet makes before it pays: they adopt what it lists, and bind its accounts.
+
+use std::io;
+
+use headwater_format::{Address, TransferId};
+use headwater_mutants::mutant;
+
+use super::{Engine, Stage};
+use crate::flights::Purpose;
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    /// Whether the book takes in all that has been read of it.
+    pub(super) fn is_adopted(&self, source: Source) -> bool {
+        self.sources.get(source).is_some_and(|it| it.is_covered)
+            && self.sources.is_reached(source, |it, _| Some(it) == self.book(), |_, _| true)
+    }
+
+    /// Takes one step at a time. True once nothing is left that this wallet could do.
+    pub(super) fn adopt_all(&mut self) -> io::Result<bool> {
+        if !self.flights.is_empty() {
+            return Ok(false);
+        }
+        self.preparation.bar = self.preparation.bar.or_else(|| self.bar_in_memos());
+        if self.is_settled() || self.stands_by || self.preparation.bar.is_some() {
+            self.may_have_forgotten &= !self.is_settled();
+            return Ok(true);
+        }
+        if !self.can_link() || !self.end_earmarks()? || !self.flights.is_empty() {
+            return Ok(false);
+        }
+        // First the books, as they may have adopted the rest.
+        let adoptions: Vec<_> =
+            self.listed().filter_map(|it| Some((it, self.adoption_of(it)?))).collect();
+        let has_book = adoptions.iter().any(|it| matches!(it.0, Source::Book(_)));
+        for (source, note) in
+            adoptions.iter().filter(|it| has_book == matches!(it.0, Source::Book(_)))
+        {
+            // A gap that hides this link must reach past all that it adopts.
+            if self.awaits_clock(self.sources[*source].time_ms) {
+                return Ok(false);
+            }
+            let own = source.scope().map(|it| it.account).filter(|it| self.has_key_of(*it));
+            self.launch_link(own, Some(*note), Purpose::Chore, |_| {});
+        }
+        if adoptions.is_empty() {
+            let is_unbound = |it: &Address| self.record(*it).is_some_and(|it| it.book.is_none());
+            let accounts = self.accounts.signers.iter().map(|it| it.address);
+            for account in
+                accounts.filter(is_unbound).filter(|it| self.has_key_of(*it)).collect::<Vec<_>>()
+            {
+                self.launch_link(Some(account), None, Purpose::Chore, |_| {});
+            }
+        }
+        if self.flights.is_empty() && self.may_have_forgotten {
+            self.launch_link(None, None, Purpose::Chore, |_| {});
+        }
+        Ok(self.flights.is_empty())
+    }
+
+    /// Whether memos that are yet to be adopted show that their ids were also paid from elsewhere.
+    fn bar_in_memos(&self) -> Option<Bar> {
+        self.listed().find_map(|source| {
+            let (Scope { head, account }, memos) = (source.scope()?, &self.sources[source].memos);
+            let is_unknown = |to: &&Address| {
+                self.sources.get(Source::Memos(Scope { head, account: **to })).is_none()
+            };
+            let moved = memos
+                .moved_to
+                .keys()
+                .find(is_unknown)
+                .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
+            let is_served =
+                memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
+            let bar = moved.map(|to| Bar::Moved(*to)).or(is_served.then_some(Bar::Served(account)));
+            bar.filter(|_| !self.is_adopted(source))
+        })
+    }
+
+    /// The note that the book lacks for this source.
+    fn adoption_of(&self, source: Source) -> Option<Note> {
+        let progress = &self.sources[source];
+        let is_adopted = self.is_adopted(source) || mutant("wallet-adopts-nothing");
+        match source {
+            Source::Book(of) if Some(source) != self.book() && !is_adopted => {
+                let is_whole = progress.is_read || of.head == self.head();
+                let last = is_whole.then_some(progress.position.last);
+                (last != Some(TransferId::default())).then_some(Note::Book { of, last })
+            }
+            Source::Memos(of) => {
+                let heir = progress.listed_heir;
+                let lacks_heir = heir.is_some() && progress.heir.is_none();
+                let is_whole = progress.is_read && !progress.memos.has_skipped;
+                let digest = is_whole.then_some(progress.memos.digest);
+                let is_due = !is_adopted || (lacks_heir && !mutant("wallet-adopts-nothing"));
+                is_due.then_some(Note::Memos { of, heir, digest })
+            }
+            _ => None,
+        }
+    }
+
+    /// Sees to it that nothing which an older wallet has signed can still pay an id. True once that
+    /// holds, or will with what is on its way.
+    fn end_earmarks(&mut self) -> io::Result<bool> {
+        let mut is_done = true;
+        let memos = self.listed().filter_map(|source| match source {
+            Source::Memos(scope) if scope.head == self.head() => Some((source, scope.account)),
+            _ => None,
+        });
+        for (source, account) in
+            memos.filter(|_| !mutant("wallet-leaves-earmarks")).collect::<Vec<_>>()
+        {
+            let progress = &self.sources[source];
+            let has_unspent = progress.memos.earmarks.values().any(|it| it.is_unspent);
+            let may_have_more = progress.memos.awaits_entries() || progress.gone_until_ms.is_some();
+            if !has_unspent && (!may_have_more || self.is_adopted(source)) {
+                continue;
+            } else if !self.owns(account) {
+                self.stop_earmarked(source)?;
+            } else if !self.has_key_of(account) {
+                self.preparation.bar = Some(Bar::Key(account));
+                is_done = false;
+            } else if !self.preparation.swept.contains(&account) {
+                is_done = false;
+                self.sweep(account);
+            } else if has_unspent {
+                // If they are still unspent after that, the listing has left them out.
+                self.preparation.swept.remove(&account);
+                self.preparation.unread.push((source, false));
+                (self.stage, is_done) = (Stage::ReadingListed, false);
+            }
+        }
+        Ok(is_done)
+    }
+
+    /// The wallet has no key for them, so it cannot know what becomes of their ids.
+    fn stop_earmarked(&mut self, source: Source) -> io::Result<()> {
+        let earmarks = self.sources[source].memos.earmarks.clone();
+        for (entry, earmark) in earmarks.into_iter().filter(|it| it.1.is_unspent) {
+            if self.cache.record(earmark.id)?.is_some() {
+                self.sources.edit(source).memos.earmarks.remove(&entry);
+            } else {
+                let note = Note::Unpaid(earmark.id, Unpaid::Stopped);
+                self.launch_link(None, Some(note), Purpose::Chore, |_| {});
+            }
+        }
+        Ok(())
+    }
+
+    /// Spends all of the account's entries, as any may be earmarked.
+    fn sweep(&mut self, account: Address) {
+        if self.purse(account).decided == 0 {
+            return self.want_listing(account, 1);
+        }
+        let mut is_left = self.purse(account).entries() > 0;
+        while is_left {
+            self.split(account, Vec::new());
+            is_left = self.purse(account).entries() > 1;
+        }
+        self.preparation.swept.insert(account);
+    }
+}

@@ -1,0 +1,284 @@
+//! Hearing what became of transfers. At any surprise the wallet drops them all, reads the book, and
+//! signs again. What it has dropped may still be saved, which is then just another surprise.
+
+use std::collections::HashSet;
+use std::io;
+use std::time::Duration;
+
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use headwater_format::{Answer, Invalid, Refusal as Refused, Rejection, TransferId};
+use headwater_mutants::mutant;
+
+use super::lines::Line;
+use super::signing::MAX_PIECES;
+use super::{Engine, Stage};
+use crate::flights::{Flight, Purpose};
+use crate::*;
+
+const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(20))
+    .with_max_delay(Duration::from_secs(2))
+    .without_max_times();
+/// A member keeps what it has called pending, even if that lacks room by its round. After this long
+/// in a head that is saving, the rest go on without it.
+const STUCK_MS: u64 = 3000;
+/// What is set aside is tried again in the next block, or after this long.
+const LONGEST_ASIDE_MS: u64 = 1000;
+const MAX_DROPPED: usize = 65_536;
+
+pub struct Setbacks {
+    pauses: ExponentialBackoff,
+    not_before_ms: u64,
+    /// The read of the book that must come before the next link.
+    read: u64,
+    must_resend: bool,
+    /// An id that is on its way has been cancelled.
+    pub is_outdated: bool,
+    /// When the first flight last changed, or the head was last seen not saving.
+    pub moved_ms: u64,
+    /// These last until the next block, or that time.
+    pub lacks_withdrawal_room: bool,
+    pub lacks_entry_room: bool,
+    block: (u64, u64),
+    last_invalid: Option<Invalid>,
+    /// The most pieces of a split.
+    pub pieces: usize,
+    /// So that the wallet does not take itself for another spender.
+    dropped: HashSet<TransferId>,
+}
+
+impl Default for Setbacks {
+    fn default() -> Self {
+        Self {
+            pauses: PAUSES.build(),
+            not_before_ms: 0,
+            read: 0,
+            must_resend: false,
+            is_outdated: false,
+            moved_ms: 0,
+            lacks_withdrawal_room: false,
+            lacks_entry_room: false,
+            block: (0, 0),
+            last_invalid: None,
+            pieces: MAX_PIECES,
+            dropped: HashSet::new(),
+        }
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn is_over_setback(&self) -> bool {
+        self.now_ms >= self.setbacks.not_before_ms && self.has_read_all(self.setbacks.read)
+    }
+
+    /// The member's word that holds up the ids of this line.
+    pub(super) fn awaited_answer(&self, line: Line) -> Option<Answer> {
+        let lacks = |why| Some(Answer::Refused(Refused::Invalid(why)));
+        match line {
+            Line::Withdrawals => lacks(Invalid::UnpaidListFull),
+            Line::Aside => self.setbacks.last_invalid.and_then(lacks),
+            _ => self.flights.first()?.answer.filter(|it| !it.is_final()),
+        }
+    }
+
+    pub(super) fn judge_flights(&mut self) -> io::Result<()> {
+        if self.status.is_none_or(|it| !it.is_saving) {
+            self.setbacks.moved_ms = self.now_ms;
+        }
+        while let Some(first) = self.flights.first() {
+            let is_stuck = self.now_ms >= self.setbacks.moved_ms + STUCK_MS;
+            match first.answer {
+                Some(Answer::Saved { snapshot }) if !needs_reading(first) => {
+                    self.land_through(1, snapshot, None)?;
+                    continue;
+                }
+                Some(Answer::Saved { .. }) => self.want_read_soon(),
+                Some(Answer::Pending) | None if is_stuck => self.on_stuck(),
+                Some(Answer::Pending) | None => {}
+                Some(Answer::Refused(Refused::Invalid(why))) => self.on_invalid(why),
+                Some(Answer::Refused(_) | Answer::Unknown) => self.on_refused(),
+                Some(Answer::Rejected(Rejection::Expired)) => self.on_invalid(Invalid::Expired),
+                Some(Answer::Rejected(Rejection::Spent { by })) => self.on_spent(by),
+                Some(Answer::Rejected(_) | Answer::Forgotten) => self.on_surprise(),
+            }
+            break;
+        }
+        Ok(())
+    }
+
+    /// The first `count` flights are saved, and the last of them in `snapshot`.
+    pub(super) fn land_through(
+        &mut self,
+        count: usize,
+        snapshot: u64,
+        withdrawal: Option<u64>,
+    ) -> io::Result<()> {
+        for _ in 0..count {
+            let Flight { id, body, from, purpose, .. } = self.flights.land();
+            if !body.money_inputs().is_empty() {
+                self.purse(from).land(from, id, &body);
+            }
+            if let Some(book) = self.book().filter(|_| body.link().is_some()) {
+                self.append(book, id, &body, snapshot, withdrawal)?;
+                self.put_off_reading();
+                self.may_have_forgotten &= self.stage < Stage::Adopting;
+            }
+            match purpose {
+                Purpose::Refuses { key, has } => self.refuse_unaffordable(key, has),
+                Purpose::Splits(_) => {
+                    self.setbacks.pieces = MAX_PIECES.min(2 * self.setbacks.pieces)
+                }
+                Purpose::Ends(_) | Purpose::Chore => {}
+            }
+        }
+        let setbacks = &mut self.setbacks;
+        (setbacks.pauses, setbacks.moved_ms, setbacks.must_resend) =
+            (PAUSES.build(), self.now_ms, false);
+        setbacks.is_outdated &= !self.flights.is_empty();
+        self.clock.hurry();
+        Ok(())
+    }
+
+    fn refuse_unaffordable(&mut self, key: IdHash, has: u128) {
+        match self.open.get(&key).map(|it| it.task.verdict) {
+            Some(None) => self.decide(key, Err(Refusal::TooLittle { has })),
+            _ => self.enqueue(key),
+        }
+    }
+
+    /// No such answer says that the transfer failed: a copy may be saved already, or yet be.
+    fn on_refused(&mut self) {
+        if !std::mem::replace(&mut self.setbacks.must_resend, true) {
+            self.flights.slow_down();
+            self.pause();
+        } else if self.now_ms >= self.setbacks.not_before_ms {
+            self.send_all_again();
+        }
+    }
+
+    pub(super) fn send_all_again(&mut self) {
+        (self.setbacks.must_resend, self.setbacks.moved_ms) = (false, self.now_ms);
+        match self.setbacks.is_outdated {
+            true => self.start_again(),
+            false => self.flights.send_all_again(),
+        }
+    }
+
+    fn on_stuck(&mut self) {
+        let first = self.flights.first().expect("it is stuck");
+        let why = match &first.purpose {
+            _ if first.answer.is_none() => return self.start_again(),
+            Purpose::Splits(_) => Invalid::TooManyEntries,
+            _ if first.is_withdrawal() => Invalid::UnpaidListFull,
+            _ if first.body.valid_from.is_some() => Invalid::NotYetValid,
+            _ => Invalid::BadWitness,
+        };
+        self.on_invalid(why);
+    }
+
+    fn on_invalid(&mut self, why: Invalid) {
+        let first = self.flights.first().expect("it was refused");
+        let (from, keys) = (
+            first.from,
+            match &first.purpose {
+                Purpose::Ends(key) => vec![*key],
+                Purpose::Splits(keys) => keys.clone(),
+                Purpose::Refuses { .. } | Purpose::Chore => Vec::new(),
+            },
+        );
+        match why {
+            _ if mutant("wallet-sets-nothing-aside") => return self.on_surprise(),
+            Invalid::BadWitness | Invalid::OtherBook => {
+                self.accounts.want_record(from.account());
+                return self.on_surprise();
+            }
+            _ if keys.is_empty() => return self.on_surprise(),
+            Invalid::UnpaidListFull => self.setbacks.lacks_withdrawal_room = true,
+            Invalid::TooManyEntries => {
+                (self.setbacks.lacks_entry_room, self.setbacks.pieces) = (true, 1)
+            }
+            Invalid::Expired | Invalid::NotYetValid => {}
+            _ => return self.on_surprise(),
+        }
+        self.setbacks.last_invalid = Some(why).filter(|it| *it != Invalid::Expired);
+        self.start_again();
+        keys.into_iter().for_each(|key| self.set_aside(key));
+    }
+
+    fn on_spent(&mut self, by: TransferId) {
+        let first = self.flights.first().expect("it was rejected");
+        // A link may have lost its tip instead, which the book will show.
+        if first.body.link().is_none() && !self.setbacks.dropped.contains(&by) {
+            self.counts.conflicts += 1;
+            self.effects.notices.push(Notice::OtherSpender(first.from));
+        }
+        self.on_surprise();
+    }
+
+    fn on_surprise(&mut self) {
+        self.flights.slow_down();
+        self.pause();
+        self.start_again();
+    }
+
+    pub(super) fn pause(&mut self) {
+        self.setbacks.not_before_ms =
+            self.now_ms + self.setbacks.pauses.next().unwrap_or_default().as_millis() as u64;
+    }
+
+    fn start_again(&mut self) {
+        self.drop_flights();
+        self.setbacks.read = self.want_all_read();
+    }
+
+    pub(super) fn drop_flights(&mut self) {
+        (self.setbacks.must_resend, self.setbacks.is_outdated) = (false, false);
+        for Flight { id, body, from, purpose, .. } in self.flights.drop_all() {
+            if !body.money_inputs().is_empty() {
+                self.forget_purse(from);
+                self.preparation.swept.remove(&from);
+                if self.setbacks.dropped.len() >= MAX_DROPPED {
+                    self.setbacks.dropped.clear();
+                }
+                self.setbacks.dropped.insert(id);
+            }
+            if let Purpose::Ends(key) | Purpose::Refuses { key, .. } = purpose {
+                self.enqueue(key);
+            }
+        }
+    }
+
+    /// It keeps its money, and the rest go on without it.
+    pub(super) fn set_aside(&mut self, key: IdHash) {
+        if self.lines.aside.is_empty() {
+            self.setbacks.block = self.next_block();
+        }
+        self.amend(key, |open| (open.line, open.task.is_funded) = (Line::Aside, true));
+    }
+
+    fn next_block(&self) -> (u64, u64) {
+        (self.status.map_or(0, |it| it.height), self.now_ms + LONGEST_ASIDE_MS)
+    }
+
+    pub(super) fn recall_aside(&mut self) {
+        let ((height, due_ms), next) = (self.setbacks.block, self.next_block());
+        if height != next.0 || self.now_ms >= due_ms {
+            let setbacks = &mut self.setbacks;
+            (setbacks.block, setbacks.lacks_entry_room, setbacks.lacks_withdrawal_room) =
+                (next, false, false);
+            self.lines
+                .aside
+                .values()
+                .copied()
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|key| self.enqueue(key));
+        }
+    }
+}
+
+/// Only the book shows a withdrawal's number, and an adoption's time.
+fn needs_reading(flight: &Flight) -> bool {
+    let note = flight.body.link().and_then(|it| Note::read(&it.note));
+    flight.is_withdrawal() || matches!(note, Some(Note::Book { .. } | Note::Memos { .. }))
+}

@@ -1,0 +1,117 @@
+//! Whole batches, which take no id unless their addresses cover them all.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+
+use headwater_format::Address;
+use headwater_mutants::mutant;
+
+use super::Engine;
+use super::tasks::Outcome;
+use crate::*;
+
+/// By then its caller has given up.
+const PATIENCE_MS: u64 = 10_000;
+
+pub struct Batch {
+    ticket: u64,
+    requests: Vec<Request>,
+    deadline_ms: u64,
+    /// It goes by decisive listings of this number or later, which these addresses have yet to get.
+    first_listing: u64,
+    unlisted: Vec<Address>,
+    /// Another wallet may have paid the batch, so money is too little only after this read of the book.
+    read: Option<u64>,
+}
+
+impl<R: Rows> Engine<R> {
+    /// Its outcome comes in [`Effects::batches`], with `ticket`.
+    pub fn request_whole(&mut self, ticket: u64, requests: Vec<Request>) {
+        let (deadline_ms, first_listing) = (self.now_ms + PATIENCE_MS, self.lines.listings + 1);
+        self.batches.push(Batch {
+            ticket,
+            requests,
+            deadline_ms,
+            first_listing,
+            unlisted: Vec::new(),
+            read: None,
+        });
+    }
+
+    pub(super) fn decide_batches(&mut self) -> io::Result<()> {
+        for mut batch in std::mem::take(&mut self.batches) {
+            let outcome = match self.now_ms < batch.deadline_ms {
+                true => self.decide_batch(&mut batch)?,
+                false => Some(Err(self.refusal_to_wait())),
+            };
+            match outcome {
+                Some(outcome) => self.effects.batches.push((batch.ticket, outcome)),
+                None => self.batches.push(batch),
+            }
+        }
+        Ok(())
+    }
+
+    /// None if it must wait.
+    fn decide_batch(
+        &mut self,
+        batch: &mut Batch,
+    ) -> io::Result<Option<Result<Vec<Reply>, Refusal>>> {
+        while let Some(&address) = batch.unlisted.last() {
+            if self.purse(address).decided < batch.first_listing {
+                self.want_listing(address, batch.first_listing);
+                return Ok(None);
+            }
+            batch.unlisted.pop();
+        }
+        if batch.read.is_some_and(|it| !self.has_read_all(it)) {
+            return Ok(None);
+        }
+        let (mut new, mut places, mut needs) =
+            (Vec::<Task>::new(), HashMap::new(), BTreeMap::new());
+        for request in &batch.requests {
+            let task = match self.consider(request)? {
+                Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
+                Outcome::Reply(Ok(_)) => continue,
+                Outcome::Takes(task) => task,
+            };
+            let place = *places.entry(task.key).or_insert(new.len());
+            if let Some(first) = new.get(place) {
+                match first.order.clone().filter(|_| first.order != task.order) {
+                    Some(order) => return Ok(Some(Err(Refusal::Conflict(order.into())))),
+                    None => continue,
+                }
+            }
+            if let Some(order) = task.order.as_ref().filter(|_| !self.has_ended()) {
+                *needs.entry(order.from).or_insert(0) += u128::from(order.output.amount);
+            }
+            new.push(Task { is_funded: true, ..task });
+        }
+        if !new.is_empty() && self.standing() != Standing::Current {
+            return Ok(Some(Err(self.refusal_to_wait())));
+        } else if new.iter().any(|task| self.is_full_for(task, new.len())) && !self.has_ended() {
+            return Ok(Some(Err(Refusal::Busy)));
+        }
+        batch.unlisted = needs
+            .keys()
+            .copied()
+            .filter(|it| self.purse(*it).decided < batch.first_listing)
+            .collect();
+        if !batch.unlisted.is_empty() {
+            batch.unlisted.iter().for_each(|it| self.want_listing(*it, batch.first_listing));
+            return Ok(None);
+        }
+        for (address, need) in needs {
+            let purse = self.purse(address);
+            let has = purse.worth().saturating_sub(purse.owed);
+            if has < need && !mutant("wallet-takes-any-batch") {
+                let is_sure = batch.read.is_some();
+                batch.read = Some(self.want_all_read());
+                return Ok(is_sure.then_some(Err(Refusal::TooLittle { has })));
+            }
+        }
+        new.into_iter().try_for_each(|task| self.take(task).map(drop))?;
+        let replies = std::mem::take(&mut batch.requests).into_iter().map(|it| self.request(it));
+        Ok(Some(Ok(replies.collect::<io::Result<_>>()?)))
+    }
+}

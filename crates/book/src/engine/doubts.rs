@@ -1,0 +1,94 @@
+//! History that is gone. An id ends only once a header's time has reached its `created_at`, so one
+//! that was created after the last header that the wallet lacks cannot have ended there.
+
+use std::collections::BTreeSet;
+
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::*;
+
+/// An older service left a memo in every account this often while it paid. So a command cannot see
+/// one that paid this long after history that is gone.
+const MEMO_LASTS_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+pub struct Doubts {
+    /// Those that lack something, and count.
+    sources: BTreeSet<Source>,
+    until_ms: Option<u64>,
+    told_ms: Option<u64>,
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn gone_until_ms(&self) -> Option<u64> {
+        self.doubts.until_ms
+    }
+
+    pub(super) fn doubted(&self) -> impl Iterator<Item = Source> {
+        self.doubts.sources.iter().copied()
+    }
+
+    pub(super) fn set_gone(&mut self, source: Source, until_ms: Option<u64>) {
+        let known = self.sources[source].gone_until_ms;
+        if known != until_ms {
+            self.sources.edit(source).gone_until_ms = until_ms;
+            match until_ms < known && self.doubts.sources.contains(&source) {
+                true => self.review_doubts(),
+                false => self.weigh_doubt(source),
+            }
+        }
+    }
+
+    pub(super) fn review_doubts(&mut self) {
+        (self.doubts.sources, self.doubts.until_ms) = Default::default();
+        let lacking = self.sources.iter().filter(|it| it.1.gone_until_ms.is_some()).map(|it| it.0);
+        lacking.collect::<Vec<_>>().into_iter().for_each(|source| self.weigh_doubt(source));
+    }
+
+    /// A source counts if the wallet lists it, is reading it, or the book adopts it.
+    pub(super) fn weigh_doubt(&mut self, source: Source) {
+        let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
+        let is_root = |source, progress: &crate::memory::Progress| {
+            progress.is_listed || Some(source) == self.book()
+        };
+        let counts = |head, snapshot| {
+            head != self.head() || !self.disowned.iter().any(|it| it.contains(&snapshot))
+        };
+        if !self.sources.is_reached(source, is_root, counts)
+            || mutant("wallet-ignores-gone-history")
+        {
+            return;
+        }
+        if self.is_command
+            && matches!(source, Source::Memos(_))
+            && !mutant("wallet-command-trusts-the-edge")
+        {
+            until_ms = until_ms.saturating_add(MEMO_LASTS_MS);
+        }
+        self.doubts.sources.insert(source);
+        self.doubts.until_ms = self.doubts.until_ms.max(Some(until_ms));
+        self.preparation.has_news = true;
+    }
+
+    pub(super) fn tell_doubts(&mut self) {
+        let Doubts { until_ms, told_ms, .. } = &mut self.doubts;
+        if let Some(until_ms) =
+            until_ms.filter(|_| std::mem::replace(told_ms, *until_ms) < *until_ms)
+        {
+            self.effects.notices.push(Notice::HistoryGone { until_ms });
+        }
+    }
+
+    pub(super) fn doubt(&self, created_at_ms: Option<u64>) -> Option<Refusal> {
+        let until_ms = self.gone_until_ms()?;
+        (created_at_ms <= Some(until_ms)).then_some(Refusal::HistoryGone { until_ms })
+    }
+
+    /// What the book is to show of an id that is not to be paid.
+    pub(super) fn verdict(&self, task: &Task, why: Unpaid) -> Unpaid {
+        let is_in_doubt =
+            self.doubt(task.created_at_ms).is_some() && !mutant("wallet-cancels-in-doubt");
+        if is_in_doubt { Unpaid::Stopped } else { why }
+    }
+}

@@ -1,0 +1,214 @@
+//! Where each pending id waits, and the purses of the addresses that they are from.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use headwater_format::Address;
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::purse::Purse;
+use crate::*;
+
+const MAX_LISTINGS: usize = 256;
+/// Past this many purses, idle ones are forgotten. Each takes about 1 KiB.
+const MAX_PURSES: usize = 200_000;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Line {
+    /// For the head's clock.
+    Early,
+    /// For its turn at its address.
+    Purse,
+    Verdicts,
+    /// For a place on the list of unpaid withdrawals.
+    Withdrawals,
+    /// For the next block.
+    Aside,
+    Signed,
+}
+
+pub struct Open {
+    pub task: Task,
+    pub arrival: u64,
+    pub line: Line,
+    /// The present address of its order, if it has one.
+    pub from: Option<Address>,
+    /// Money counts as too little only in the decisive listing of this number, or a later one.
+    pub first_listing: u64,
+}
+
+#[derive(Default)]
+pub struct Lines {
+    arrivals: u64,
+    /// By `created_at` and arrival. The others are by arrival.
+    pub early: BTreeMap<(u64, u64), IdHash>,
+    pub verdicts: BTreeMap<u64, IdHash>,
+    pub withdrawals: BTreeMap<u64, IdHash>,
+    pub aside: BTreeMap<u64, IdHash>,
+    pub purses: HashMap<Address, Purse>,
+    /// All of them, oldest first.
+    ages: VecDeque<Address>,
+    /// Those that have something to pay.
+    pub turns: VecDeque<Address>,
+    unlisted: VecDeque<Address>,
+    asked: usize,
+    /// Numbers the listings.
+    pub listings: u64,
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn purse(&mut self, address: Address) -> &mut Purse {
+        let Lines { purses, ages, .. } = &mut self.lines;
+        purses.entry(address).or_insert_with(|| {
+            ages.push_back(address);
+            Purse::default()
+        })
+    }
+
+    pub fn funds(&self, address: Address) -> Funds {
+        self.lines.purses.get(&address).map_or_else(Funds::default, |purse| Funds {
+            available: purse.is_listed.then(|| purse.worth().saturating_sub(purse.promised)),
+            free_entries: purse.entries(),
+            queued: purse.queue.len(),
+        })
+    }
+
+    /// A later task for an id replaces an earlier one.
+    pub(super) fn keep(&mut self, task: Task) {
+        self.lines.arrivals += 1;
+        let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
+        let line = self.line_for(&task);
+        self.enter(Open { task, arrival, line, from: None, first_listing: 0 });
+    }
+
+    fn line_for(&self, task: &Task) -> Line {
+        match task.created_at_ms > Some(self.clock.time_ms()) && !mutant("wallet-signs-early") {
+            true => Line::Early,
+            false if task.verdict.is_some() || task.order.is_none() => Line::Verdicts,
+            false => Line::Purse,
+        }
+    }
+
+    /// Changes a pending id's task or line.
+    pub(super) fn amend(&mut self, key: IdHash, change: impl FnOnce(&mut Open)) {
+        if let Some(mut open) = self.forget(key) {
+            change(&mut open);
+            self.enter(open);
+        }
+    }
+
+    /// Puts a pending id in line for what it needs next.
+    pub(super) fn enqueue(&mut self, key: IdHash) {
+        if let Some(line) = self.open.get(&key).map(|open| self.line_for(&open.task)) {
+            self.amend(key, |open| open.line = line);
+        }
+    }
+
+    fn enter(&mut self, mut open: Open) {
+        open.from = open.task.order.as_ref().map(|it| self.present(it.from));
+        open.first_listing = self.lines.listings + 1;
+        self.count(&open, true);
+        if let Some(from) = open.from.filter(|_| open.line == Line::Purse) {
+            self.give_turn(from);
+        }
+        self.open.insert(open.task.key, open);
+    }
+
+    pub(super) fn forget(&mut self, key: IdHash) -> Option<Open> {
+        self.open.remove(&key).inspect(|open| self.count(open, false))
+    }
+
+    /// Puts it into its line and its purse's sums, or takes it out.
+    fn count(&mut self, Open { task, arrival, line, from, .. }: &Open, is_in: bool) {
+        fn set<K: Ord>(line: &mut BTreeMap<K, IdHash>, place: K, key: Option<IdHash>) {
+            match key {
+                Some(key) => line.insert(place, key),
+                None => line.remove(&place),
+            };
+        }
+        let key = is_in.then_some(task.key);
+        match line {
+            Line::Early => {
+                set(&mut self.lines.early, (task.created_at_ms.unwrap_or(0), *arrival), key)
+            }
+            Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
+            Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
+            Line::Aside => set(&mut self.lines.aside, *arrival, key),
+            Line::Purse | Line::Signed => {}
+        }
+        let Some((from, order)) = from.zip(task.order.as_ref()) else { return };
+        let purse = self.purse(from);
+        if *line == Line::Purse {
+            set(&mut purse.queue, *arrival, key);
+        }
+        let is_owed = *line != Line::Signed && task.verdict.is_none();
+        let owed = u128::from(order.output.amount) * u128::from(is_owed);
+        let promised = owed * u128::from(task.is_funded);
+        (purse.pending, purse.owed, purse.promised) = match is_in {
+            true => (purse.pending + 1, purse.owed + owed, purse.promised + promised),
+            false => (purse.pending - 1, purse.owed - owed, purse.promised - promised),
+        };
+    }
+
+    pub(super) fn give_turn(&mut self, address: Address) {
+        let purse = self.purse(address);
+        if !purse.queue.is_empty() && !std::mem::replace(&mut purse.is_in_turn, true) {
+            self.lines.turns.push_back(address);
+        }
+    }
+
+    pub(super) fn open_in_order(&self) -> Vec<IdHash> {
+        let mut keys: Vec<_> = self.open.iter().map(|(key, open)| (open.arrival, *key)).collect();
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, key)| key).collect()
+    }
+
+    pub(super) fn forget_purse(&mut self, address: Address) {
+        self.lines.purses.get_mut(&address).into_iter().for_each(Purse::forget);
+    }
+
+    pub(super) fn forget_purses(&mut self) {
+        self.drop_flights();
+        self.lines.purses.values_mut().for_each(Purse::forget);
+    }
+
+    /// Unless `decisive` is 0, it needs a decisive listing of that number or a later one.
+    pub(super) fn want_listing(&mut self, address: Address, decisive: u64) {
+        let purse = self.purse(address);
+        purse.wanted = purse.wanted.max(decisive);
+        if purse.needs_listing()
+            && !purse.is_asked()
+            && !std::mem::replace(&mut purse.is_in_line_for_listing, true)
+        {
+            self.lines.unlisted.push_back(address);
+        }
+    }
+
+    pub(super) fn ask_entries(&mut self) {
+        while self.lines.asked < MAX_LISTINGS
+            && let Some(address) = self.lines.unlisted.pop_front()
+        {
+            let number = self.lines.listings + 1;
+            (self.lines.listings, self.lines.asked) = (number, self.lines.asked + 1);
+            let purse = self.purse(address);
+            purse.is_in_line_for_listing = false;
+            let is_decisive = purse.ask(number);
+            self.effects.questions.push(Question::Entries { address, is_decisive });
+        }
+        let Lines { purses, ages, .. } = &mut self.lines;
+        for _ in MAX_PURSES..purses.len() {
+            let oldest = ages.pop_front().expect("each purse has an age");
+            match purses[&oldest].is_idle() {
+                true => _ = purses.remove(&oldest),
+                false => ages.push_back(oldest),
+            }
+        }
+    }
+
+    pub(super) fn on_entries(&mut self, address: Address, coins: Vec<Coin>) {
+        self.lines.asked -= 1;
+        self.purse(address).list(coins);
+        self.want_listing(address, 0);
+        self.give_turn(address);
+    }
+}

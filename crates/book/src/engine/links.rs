@@ -1,0 +1,226 @@
+//! Reading a book: the links must form a chain, and a break in it is history that is gone.
+
+use std::io;
+
+use headwater_format::{Body, Output, TransferId};
+use headwater_mutants::mutant;
+
+use super::reading::{Adoption, Frame};
+use super::{Engine, Stage};
+use crate::memory::Position;
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn question_for_links(&mut self, book: Scope) -> Question {
+        let is_retry = self.frame().is_retry;
+        let progress = &self.sources[Source::Book(book)];
+        let after = progress.whole.filter(|_| is_retry).map_or(progress.position, |it| it.0);
+        self.frame().asked_after = after;
+        Question::Links { book, after: after.last, snapshot: after.snapshot }
+    }
+
+    pub(super) fn on_links(&mut self, Links { gone_until_ms, links, end }: Links) {
+        let Some(source @ Source::Book(book)) = self.end_question() else { return };
+        let mut links: Vec<_> = links.into_iter().map(|it| (it.body.id(), it)).collect();
+        let after = self.frame().asked_after;
+        let floor = self
+            .settled()
+            .filter(|_| book.head == self.head() && !mutant("wallet-ends-on-any-record"));
+        let end = end.filter(|it| it.snapshot >= after.snapshot.max(floor.unwrap_or(0)));
+        if links.is_empty() && end.is_none() {
+            return self.pause_reading();
+        }
+        let is_broken = match links.first() {
+            Some((_, first)) => !first.body.follows(book.head, after.last),
+            None => end.is_some_and(|it| it.record.last != after.last),
+        };
+        let gap = gone_until_ms.filter(|_| is_broken);
+        let goes_back = links.first().is_some_and(|it| it.1.snapshot < after.snapshot);
+        let is_false = (is_broken && gap.is_none()) || goes_back || !is_chain(book, &links, end);
+        if is_false && !mutant("wallet-takes-any-links") {
+            self.effects.notices.push(Notice::FalseLinks);
+            return self.pause_reading();
+        }
+        if std::mem::take(&mut self.frame().is_retry) && !self.go_back_to_gap(source, gap) {
+            self.frame().is_done = true;
+            return;
+        }
+        let position = self.sources[source].position;
+        if position.last != after.last {
+            // Meanwhile, the wallet's own links have been answered.
+            let passed = links.iter().position(|it| it.0 == position.last);
+            links.drain(..passed.map_or(links.len(), |at| at + 1));
+        } else if let Some(until_ms) = gap {
+            self.note_gap(source, until_ms);
+            if let Some(end) = end.filter(|_| links.is_empty()) {
+                let position = Position { last: end.record.last, snapshot: end.snapshot };
+                self.move_to(source, position);
+            }
+        } else if self.sources[source].whole.is_none() {
+            // An archive has turned up.
+            self.set_gone(source, None);
+        }
+        self.counts.old_pages += u64::from(end.is_none() && !links.is_empty());
+        let frame = self.frame();
+        (frame.links, frame.end) = (links.into(), end);
+    }
+
+    /// False if no more is there than before.
+    fn go_back_to_gap(&mut self, source: Source, gap: Option<u64>) -> bool {
+        let is_own = Some(source) == self.book();
+        let progress = self.sources.edit(source);
+        let Some((position, turn)) = progress.whole.take_if(|_| gap < progress.gone_until_ms)
+        else {
+            return progress.whole.is_none();
+        };
+        (progress.position, progress.is_read) = (position, false);
+        progress.through = position.snapshot.saturating_sub(1);
+        self.memory.turn = if is_own { turn } else { self.memory.turn };
+        self.set_gone(source, None);
+        true
+    }
+
+    fn note_gap(&mut self, source: Source, until_ms: u64) {
+        if Some(source) == self.book() {
+            self.forget_purses();
+        }
+        let progress = self.sources.edit(source);
+        // What was given up as unreadable has no other gap.
+        let known = progress.gone_until_ms.filter(|_| progress.whole.is_some());
+        progress.whole.get_or_insert((progress.position, self.memory.turn));
+        self.set_gone(source, known.max(Some(until_ms)));
+    }
+
+    fn move_to(&mut self, source: Source, position: Position) {
+        let progress = self.sources.edit(source);
+        (progress.position, progress.is_covered) = (position, false);
+        progress.through = progress.through.max(position.snapshot.saturating_sub(1));
+    }
+
+    /// False if it needs another page.
+    pub(super) fn take_next_link(&mut self, book: Scope) -> io::Result<bool> {
+        let (source, is_elsewhere) = (Source::Book(book), book.head != self.head());
+        let progress = &self.sources[source];
+        let frame = self.reader.stack.last_mut().expect("a source is being read");
+        let is_goal = |it: Adoption| {
+            it.note == Some(Note::Book { of: book, last: Some(progress.position.last) })
+        };
+        if !frame.is_retry && (progress.is_read || frame.adoption.is_some_and(is_goal)) {
+            frame.is_done = true;
+        } else if let Some((id, link)) = frame.links.front() {
+            let adopted = adopted_by(book, *id, link).filter(|_| !frame.has_descended);
+            frame.has_descended = adopted.is_some();
+            match adopted {
+                Some((adopted, adoption)) => self.descend(adopted, adoption),
+                None => {
+                    let (id, link) = frame.links.pop_front().expect("it is there");
+                    self.take_link(book, id, link)?;
+                }
+            }
+        } else if let Some(end) = frame.end {
+            frame.is_done = true;
+            let progress = self.sources.edit(source);
+            (progress.through, progress.is_read) =
+                (progress.through.max(end.snapshot), is_elsewhere);
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn descend(&mut self, source: Source, adoption: Adoption) {
+        // A book that is being read adopts only what came before.
+        let is_circle =
+            self.reader.stack.iter().any(|it| it.source == source) || Some(source) == self.book();
+        if !is_circle && !mutant("wallet-ignores-adoptions") {
+            self.push_frame(Frame::new(source, Some(adoption), false));
+        }
+    }
+
+    fn take_link(&mut self, book: Scope, id: TransferId, link: SavedLink) -> io::Result<()> {
+        let source = Source::Book(book);
+        if Some(source) == self.book() {
+            match self.flights.count_through(id) {
+                Some(count) => {
+                    return self.land_through(count, link.snapshot, link.first_withdrawal);
+                }
+                None => self.on_other_link(&link),
+            }
+        }
+        let progress = self.sources.edit(source);
+        progress.time_ms = progress.time_ms.max(link.time_ms);
+        self.append(source, id, &link.body, link.snapshot, link.first_withdrawal)
+    }
+
+    /// Another wallet has signed it, or this one did before a surprise.
+    fn on_other_link(&mut self, SavedLink { body, snapshot, .. }: &SavedLink) {
+        let link = body.link().expect("the chain is checked");
+        let is_ordered = match Note::read(&link.note) {
+            Some(Note::Paid(key)) => self.open.get(&key).is_some_and(|open| {
+                let order = open.task.order.as_ref();
+                order.is_none_or(|it| body.outputs.first() == Some(&it.output))
+            }),
+            Some(Note::Unpaid(key, _)) => self.open.contains_key(&key),
+            _ => link.note.is_empty(),
+        };
+        let is_told = matches!(self.effects.notices.last(), Some(Notice::OtherWriter { .. }));
+        if !is_ordered && !is_told && self.stage == Stage::Ready && !self.stands_by {
+            self.counts.conflicts += 1;
+            self.effects.notices.push(Notice::OtherWriter { snapshot: *snapshot });
+        }
+        self.drop_flights();
+        self.forget_purse(link.from);
+    }
+
+    /// The link is saved, and is the next of its book.
+    pub(super) fn append(
+        &mut self,
+        source: Source,
+        id: TransferId,
+        body: &Body,
+        snapshot: u64,
+        withdrawal: Option<u64>,
+    ) -> io::Result<()> {
+        let (link, is_own) =
+            (body.link().expect("the chain is checked"), Some(source) == self.book());
+        self.move_to(source, Position { last: id, snapshot });
+        if is_own {
+            self.accounts.note_binding(link.book, link.book, snapshot);
+            self.accounts.note_binding(link.from.account(), link.book, snapshot);
+        }
+        let (key, ending) = match Note::read(&link.note) {
+            Some(Note::Paid(key)) => (key, Ending::Saved(id)),
+            Some(Note::Unpaid(key, why)) => (key, Ending::Unpaid(why)),
+            _ => return Ok(()),
+        };
+        self.memory.turn = if is_own { snapshot } else { self.memory.turn };
+        let turn = if is_own { snapshot } else { self.sources[source].turn };
+        let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn });
+        if record.is_paid() {
+            // No order matches a link that pays nothing.
+            let output = body.outputs.first().cloned().unwrap_or(Output::new(0, link.from));
+            record.withdrawal = withdrawal.filter(|_| output.to_main_ledger);
+            record.order = Some(Order { from: link.from, output });
+        }
+        self.note_ending(source, key, record)
+    }
+}
+
+/// Whether they are all this book's, each follows the one before, and the last is that of `end`.
+fn is_chain(book: Scope, links: &[(TransferId, SavedLink)], end: Option<Proven>) -> bool {
+    links.iter().all(|(_, it)| it.body.link().is_some_and(|it| it.book == book.account))
+        && links.windows(2).all(|pair| pair[1].1.body.follows(book.head, pair[0].0))
+        && end.zip(links.last()).is_none_or(|(end, last)| end.record.last == last.0)
+}
+
+fn adopted_by(by: Scope, id: TransferId, link: &SavedLink) -> Option<(Source, Adoption)> {
+    let bytes = &link.body.link()?.note;
+    let note = Note::read(bytes);
+    let source = match note {
+        Some(Note::Book { of, .. }) => Source::Book(of),
+        Some(Note::Memos { of, .. }) => Source::Memos(of),
+        None if !bytes.is_empty() => Source::Unknown(id),
+        _ => return None,
+    };
+    Some((source, Adoption { by, snapshot: link.snapshot, time_ms: link.time_ms, note }))
+}

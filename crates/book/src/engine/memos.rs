@@ -1,0 +1,196 @@
+//! Reading an address's memos. The first reader must see every round, or have its own member. It
+//! leaves a digest in the book, by which later ones can check any member.
+
+use std::io;
+
+use headwater_mutants::mutant;
+
+use super::Engine;
+use super::reading::Adoption;
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    /// By the user's word, the address had no key through this snapshot.
+    fn since(&self, of: Scope) -> u64 {
+        let signer =
+            self.accounts.signer(self.present(of.account)).filter(|_| of.head == self.head());
+        signer.map_or(0, |it| if it.address == of.account { it.since } else { it.former_since })
+    }
+
+    fn expected_digest(&self) -> Option<Digest> {
+        match self.reader.stack.last()?.adoption?.note? {
+            // Hearsay may be of payments with no memo.
+            Note::Memos { digest, .. } => digest.filter(|_| !self.memory.has_hearsay),
+            _ => None,
+        }
+    }
+
+    fn can_check(&self, of: Scope) -> bool {
+        let memos = &self.sources[Source::Memos(of)].memos;
+        let has_all = memos.is_unchecked || !memos.has_skipped;
+        (self.expected_digest().is_some() && has_all) || mutant("wallet-skims-at-any-member")
+    }
+
+    pub(super) fn question_for_spends(&mut self, of: Scope) -> Question {
+        let first =
+            if self.frame().is_retry { 1 } else { self.sources[Source::Memos(of)].through + 1 };
+        Question::Spends { of, first, since: self.since(of), can_check: self.can_check(of) }
+    }
+
+    /// False if it needs another page.
+    pub(super) fn end_memos_if_read(&mut self, of: Scope) -> bool {
+        let source = Source::Memos(of);
+        let (progress, links_from) =
+            (&self.sources[source], self.status.and_then(|it| it.links_from));
+        let has_all = match of.head == self.head() {
+            true => {
+                links_from.is_some_and(|it| it <= progress.through + 1)
+                    && !progress.memos.awaits_entries()
+            }
+            false => progress.is_read,
+        };
+        let is_read = has_all && !self.frame().is_retry;
+        if is_read {
+            self.end_memos(of);
+        }
+        is_read
+    }
+
+    fn end_memos(&mut self, of: Scope) {
+        let (source, expected) = (Source::Memos(of), self.expected_digest());
+        let is_adopted = self.frame().adoption.is_some_and(|it| it.by.head == of.head);
+        let progress = self.sources.edit(source);
+        let is_borne_out = Some(progress.memos.digest) == expected;
+        if progress.memos.is_unchecked
+            && !is_borne_out
+            && !mutant("wallet-ignores-digests")
+            && !mutant("wallet-skims-at-any-member")
+        {
+            self.rewind_memos(source);
+            if let Some(Adoption { note: Some(Note::Memos { digest, .. }), .. }) =
+                &mut self.frame().adoption
+            {
+                *digest = None;
+            }
+            return;
+        }
+        (progress.is_read, progress.memos.is_unchecked) = (true, false);
+        if is_adopted {
+            // The adopter has spent all that was left, and this reading has passed that.
+            progress.memos.earmarks.retain(|_, it| it.is_unspent);
+            progress.memos.held = None;
+        }
+        if is_borne_out {
+            progress.memos.has_skipped = false;
+            self.set_gone(source, None);
+        }
+        self.frame().is_done = true;
+    }
+
+    fn rewind_memos(&mut self, source: Source) {
+        let progress = self.sources.edit(source);
+        (progress.through, progress.is_read) = (0, false);
+        progress.memos.rewind();
+        self.set_gone(source, None);
+    }
+
+    pub(super) fn on_spends(&mut self, page: Spends) -> io::Result<()> {
+        let Some(source @ Source::Memos(of)) = self.end_question() else { return Ok(()) };
+        if std::mem::take(&mut self.frame().is_retry) {
+            if page.gone_until_ms >= self.sources[source].gone_until_ms {
+                self.frame().is_done = true;
+                return Ok(());
+            }
+            self.rewind_memos(source);
+        }
+        if page.is_far_behind && !self.reader.is_far_behind {
+            self.effects.notices.push(Notice::LongRead(of.account));
+        }
+        self.reader.is_far_behind = page.is_far_behind;
+        let (before, can_check) = (self.sources[source].through, self.can_check(of));
+        let progress = self.sources.edit(source);
+        progress.memos.is_unchecked |= can_check;
+        if before == 0 && page.through > 0 && page.gone_until_ms.is_none() {
+            progress.memos.held = None;
+        }
+        if let Some(until_ms) = page.gone_until_ms.filter(|_| page.through > before) {
+            self.skip_memos(of, page.through, until_ms);
+        }
+        for spend in page.spends.iter().filter(|it| it.snapshot > before) {
+            let progress = self.sources.edit(source);
+            let mut ended = progress.memos.read(of.account, spend, progress.turn);
+            if ended.is_empty() {
+                ended.extend(self.hearsay_payment(of, spend)?);
+            }
+            ended
+                .into_iter()
+                .try_for_each(|(key, record)| self.note_ending(source, key, record))?;
+            self.note_held_entries(of, spend);
+        }
+        self.sources.edit(source).through = before.max(page.through);
+        if page.is_last && self.is_past_memos(of, page.through) {
+            self.end_memos(of);
+        } else if page.through > before {
+            self.counts.old_pages += 1;
+        } else {
+            self.pause_reading();
+        }
+        Ok(())
+    }
+
+    /// Whether no memo can follow this snapshot, and it is not before any that the wallet knows saved.
+    fn is_past_memos(&mut self, of: Scope, through: u64) -> bool {
+        let Some(status) = self.status.filter(|_| of.head == self.head()) else { return true };
+        let adopted_in =
+            self.frame().adoption.filter(|it| it.by.head == of.head).map(|it| it.snapshot);
+        let end = status.settled.or(status.links_from.map(|it| it.saturating_sub(1)));
+        let end = end.or(mutant("wallet-reads-memos-too-early").then_some(0));
+        end.is_some_and(|end| through >= end.max(adopted_in.unwrap_or(0)))
+    }
+
+    /// History is gone through that snapshot.
+    fn skip_memos(&mut self, of: Scope, through: u64, until_ms: u64) {
+        let source = Source::Memos(of);
+        // A new wallet takes no `since` for this, as one may be left over from another head.
+        let book = self.book().and_then(|it| self.sources.get(it));
+        if through <= self.since(of).min(book.map_or(0, |it| it.position.snapshot)) {
+            return;
+        }
+        // A command of 0.5.0 stepped over what was gone, with no note.
+        let is_believed = !(self.is_command && self.memory.has_hearsay);
+        let progress = self.sources.edit(source);
+        let memos = &mut progress.memos;
+        memos.skip(through);
+        memos.held = memos.held.take().filter(|_| is_believed && !memos.has_lost_held);
+        let is_known = through <= memos.known_through && is_believed;
+        let gone = if is_known { memos.lacked_until_ms } else { Some(until_ms) };
+        let gone = gone.max(progress.gone_until_ms.filter(|it| *it != u64::MAX));
+        self.set_gone(source, gone);
+    }
+
+    /// Entries that outlast history that is gone show that no wallet paid from the address in it.
+    fn note_held_entries(&mut self, of: Scope, spend: &Spend) {
+        let memos = &mut self.sources.edit(Source::Memos(of)).memos;
+        let Some(held) = memos.held.as_mut().filter(|it| !it.is_empty()) else { return };
+        for input in &spend.inputs {
+            memos.has_lost_held |= held.remove(input);
+        }
+        if held.is_empty() {
+            for account in
+                self.known_formers(of.account).into_iter().map(|it| it.0).chain([of.account])
+            {
+                let source = Source::Memos(Scope { account, ..of });
+                let Some(progress) = self
+                    .sources
+                    .get(source)
+                    .filter(|it| it.memos.held.as_ref().is_some_and(|it| it.is_empty()))
+                else {
+                    continue;
+                };
+                let gone = progress.gone_until_ms.min(progress.memos.lacked_until_ms);
+                self.sources.edit(source).memos.held = None;
+                self.set_gone(source, gone);
+            }
+        }
+    }
+}

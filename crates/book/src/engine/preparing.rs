@@ -1,0 +1,213 @@
+//! What comes before paying: finding the book, reading it and all that it is to adopt, and adopting that.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use headwater_format::{Account, Address, TransferId};
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::*;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// For the accounts' records, which say which book is theirs.
+    Asking,
+    /// The book, through the read of this number.
+    ReadingBook(u64),
+    /// What the file and the journal list.
+    ReadingListed,
+    Adopting,
+    Ready,
+}
+
+#[derive(Default)]
+pub struct Preparation {
+    pub bar: Option<Bar>,
+    /// The bar that the operator last heard of.
+    told: Option<Bar>,
+    /// Each with whether history that was gone is to be asked for again.
+    pub unread: Vec<(Source, bool)>,
+    has_asked_for_gaps: bool,
+    /// The addresses whose entries have all been spent, for the sake of their memos.
+    pub swept: BTreeSet<Address>,
+    /// Pending ids may have ended elsewhere than in the book's own links, or be in doubt.
+    pub has_news: bool,
+}
+
+impl<R: Rows> Engine<R> {
+    pub fn standing(&self) -> Standing {
+        match self.preparation.bar {
+            Some(bar) if self.stage == Stage::Ready => Standing::Barred(bar),
+            _ if self.stands_by && !self.is_settled() => Standing::StandingBy,
+            _ if self.stage == Stage::Ready && self.has_caught_up() => Standing::Current,
+            _ => Standing::CatchingUp,
+        }
+    }
+
+    /// Whether it has read the book and all that it adopts, as they were a moment ago.
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.stage >= Stage::Adopting && !self.reads_elsewhere()
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.is_settled() && self.standing() == Standing::Current
+    }
+
+    pub(super) fn on_status(&mut self, mut status: HeadStatus) {
+        let old = self.status.unwrap_or_default();
+        status.settled = old.settled.or(status.settled);
+        status.links_from = old.links_from.into_iter().chain(status.links_from).min();
+        self.status = Some(status);
+        if old.settled != status.settled {
+            self.prepare_again();
+        }
+    }
+
+    pub(super) fn set_standing_by(&mut self, stands_by: bool) {
+        if std::mem::replace(&mut self.stands_by, stands_by) != stands_by {
+            self.prepare_again();
+        }
+    }
+
+    pub(super) fn prepare_again(&mut self) {
+        self.drop_flights();
+        self.stop_reading();
+        (self.stage, self.preparation.bar) = (Stage::Asking, None);
+        let listed = self.listed().filter_map(Source::scope).filter(|it| it.head == self.head());
+        for scope in listed.collect::<Vec<_>>() {
+            self.accounts.want_record(scope.account);
+        }
+    }
+
+    pub(super) fn listed(&self) -> impl Iterator<Item = Source> {
+        self.sources.iter().filter(|it| it.1.is_listed).map(|it| it.0)
+    }
+
+    pub(super) fn prepare(&mut self) -> io::Result<()> {
+        if self.stage == Stage::Asking && self.status.is_some() && self.accounts.has_all_records() {
+            self.choose_book();
+            self.stage = Stage::ReadingBook(self.want_all_read());
+        }
+        if matches!(self.stage, Stage::ReadingBook(read) if self.has_read_all(read)) {
+            self.list_books();
+            self.stage = Stage::ReadingListed;
+        }
+        if self.stage == Stage::ReadingListed && self.accounts.has_all_records() {
+            self.read_listed()?;
+        }
+        if self.stage == Stage::Adopting && self.has_caught_up() && self.adopt_all()? {
+            (self.stage, self.preparation.has_news) = (Stage::Ready, true);
+            let Preparation { bar, told, .. } = &mut self.preparation;
+            let is_news = std::mem::replace(told, *bar) != *bar;
+            let notice =
+                bar.map_or(Some(Notice::CaughtUp), |it| is_news.then_some(Notice::Barred(it)));
+            self.effects.notices.extend(notice);
+        }
+        if self.stage == Stage::Ready && self.has_caught_up() && self.preparation.has_news {
+            self.preparation.has_news = false;
+            self.tell_doubts();
+            self.take_up_tasks()?;
+        }
+        Ok(())
+    }
+
+    fn record_of(&self, account: Address) -> Account {
+        self.record(account).unwrap_or_else(|| Account::initial(&account))
+    }
+
+    /// The one to which the accounts are bound, or else the first account's.
+    fn choose_book(&mut self) {
+        let accounts = || self.accounts.signers.iter().map(|it| it.address);
+        let bound = || accounts().filter_map(|it| Some((it, self.record_of(it).book?)));
+        let bound = || bound().filter(|_| !mutant("wallet-takes-its-first-account-for-the-book"));
+        let kept = bound().find(|it| Some(it.1) == self.memory.book);
+        let book = kept.or(bound().next()).map_or(self.accounts.signers[0].address, |it| it.1);
+        let others: Vec<_> = bound().filter(|it| it.1 != book).collect();
+        self.memory.book = Some(book);
+        let bar = match others.first() {
+            // Nothing can be bound anew, so it reads them all.
+            _ if self.is_settled() => {
+                others.iter().for_each(|it| self.list_book(it.1));
+                None
+            }
+            Some(other) if !mutant("wallet-ignores-other-books") => Some(Bar::OtherBook(other.0)),
+            _ if !self.owns(book) => Some(Bar::UnlistedBook(book)),
+            _ => (!self.has_key_of(book)).then_some(Bar::Key(book)),
+        };
+        self.preparation.bar = bar;
+        let progress = self.sources.edit(Source::Book(self.scope(book)));
+        progress.is_listed |= matches!(bar, None | Some(Bar::Key(_)));
+        self.review_doubts();
+    }
+
+    fn list_book(&mut self, book: Address) {
+        self.sources.edit(Source::Book(self.scope(book))).is_listed = true;
+        if self.record(book).is_none() {
+            self.accounts.want_record(book);
+        }
+    }
+
+    /// Lists the books that the wallet's addresses have had.
+    fn list_books(&mut self) {
+        let memos = self.listed().filter_map(|source| match source {
+            Source::Memos(scope) if scope.head == self.head() => Some(scope.account),
+            _ => None,
+        });
+        for account in memos.collect::<Vec<_>>() {
+            let Account { book, last, .. } = self.record_of(account);
+            if book == self.memory.book {
+                if book != Some(account) && last != TransferId::default() {
+                    self.list_book(account);
+                }
+            // Later, a former key's thief could stop the wallet with a book of its own.
+            } else if !self.owns(account) && !self.is_adopted(Source::Memos(self.scope(account))) {
+                book.into_iter().for_each(|book| self.list_book(book));
+            }
+        }
+        let asks_for_gaps = !std::mem::replace(&mut self.preparation.has_asked_for_gaps, true);
+        let gaps =
+            self.doubted().filter(|it| asks_for_gaps && it.scope().is_some()).map(|it| (it, true));
+        let listed = self.listed().filter(|it| Some(*it) != self.book()).map(|it| (it, false));
+        self.preparation.unread = listed.chain(gaps).collect();
+    }
+
+    fn read_listed(&mut self) -> io::Result<()> {
+        while self.is_reader_idle() {
+            let Some((source, is_retry)) = self.preparation.unread.pop() else {
+                self.check_hearsay()?;
+                self.stage = Stage::Adopting;
+                break;
+            };
+            if is_retry || self.must_read(source) {
+                self.begin_reading(source, is_retry);
+                self.read_on()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets a bar if it is a book that can still grow.
+    fn must_read(&mut self, source: Source) -> bool {
+        let progress = &self.sources[source];
+        match source {
+            Source::Book(Scope { head, account }) if head == self.head() => {
+                let Account { book, last, .. } = self.record_of(account);
+                let is_open = book.is_none_or(|it| it == account) && !self.is_settled();
+                let is_open = is_open && !mutant("wallet-adopts-an-open-book");
+                if is_open && last != TransferId::default() && !self.is_adopted(source) {
+                    self.preparation.bar.get_or_insert(Bar::OpenBook(account));
+                }
+                // It also tells a next head's journal that this one lacks nothing.
+                !is_open
+                    && (last != progress.position.last || Some(progress.through) < self.settled())
+            }
+            Source::Memos(scope)
+                if scope.head == self.head() && progress.memos.awaits_entries() =>
+            {
+                true
+            }
+            _ => !progress.is_read,
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Reading the book, and what it adopts: one source at a time, in the book's order.
+
+use std::collections::VecDeque;
+use std::io;
+
+use headwater_format::TransferId;
+
+use super::{Engine, Stage};
+use crate::memory::Position;
+use crate::*;
+
+/// Other wallets' links are seen within this time, or at once when a payment needs to know.
+const INTERVAL_MS: u64 = 500;
+/// After a page that got nowhere.
+const STUCK_PAUSE_MS: u64 = 50;
+
+#[derive(Default)]
+pub struct Reader {
+    /// Each source but the first is adopted by the next link of the one before.
+    pub stack: Vec<Frame>,
+    asked: Asked,
+    /// These are numbers of reads of the book: the last that was asked, the last that reached the end,
+    /// and the first that is good enough for those who wait.
+    reads: u64,
+    read: u64,
+    wanted: u64,
+    due_ms: u64,
+    not_before_ms: u64,
+    pub is_far_behind: bool,
+}
+
+#[derive(Default, PartialEq, Eq)]
+enum Asked {
+    #[default]
+    Nothing,
+    Page,
+    /// For a frame that is no more.
+    Outdated,
+}
+
+pub struct Frame {
+    pub source: Source,
+    pub adoption: Option<Adoption>,
+    /// It asks for history that was gone.
+    pub is_retry: bool,
+    pub is_done: bool,
+    /// What the last question was after, and its number.
+    pub asked_after: Position,
+    pub read: u64,
+    pub links: VecDeque<(TransferId, SavedLink)>,
+    pub end: Option<Proven>,
+    /// What the first of `links` adopts has been read.
+    pub has_descended: bool,
+}
+
+/// A link that adopts.
+#[derive(Clone, Copy)]
+pub struct Adoption {
+    pub by: Scope,
+    pub snapshot: u64,
+    pub time_ms: u64,
+    /// None if it cannot be read.
+    pub note: Option<Note>,
+}
+
+impl Frame {
+    pub fn new(source: Source, adoption: Option<Adoption>, is_retry: bool) -> Self {
+        let (is_done, asked_after, read, links, end, has_descended) = Default::default();
+        Self { source, adoption, is_retry, is_done, asked_after, read, links, end, has_descended }
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    /// Has the book read to its end. Returns the number that [`Self::has_read_all`] needs.
+    pub fn want_all_read(&mut self) -> u64 {
+        self.reader.wanted = self.reader.reads + 1;
+        self.reader.wanted
+    }
+
+    /// The same, unless a read is wanted or under way.
+    pub(super) fn want_read_soon(&mut self) {
+        if self.is_reader_idle() {
+            self.want_all_read();
+        }
+    }
+
+    pub fn has_read_all(&self, read: u64) -> bool {
+        self.reader.read >= read
+    }
+
+    pub(super) fn read_through(&self) -> u64 {
+        self.book().and_then(|it| self.sources.get(it)).map_or(0, |it| it.through)
+    }
+
+    pub(super) fn is_reader_idle(&self) -> bool {
+        self.reader.stack.is_empty()
+    }
+
+    pub(super) fn reads_elsewhere(&self) -> bool {
+        self.reader.stack.last().is_some_and(|it| Some(it.source) != self.book())
+    }
+
+    /// A link of the wallet's own shows as much as a read would.
+    pub(super) fn put_off_reading(&mut self) {
+        self.reader.due_ms = self.now_ms + INTERVAL_MS;
+    }
+
+    pub(super) fn stop_reading(&mut self) {
+        let reader = &mut self.reader;
+        (reader.stack, reader.is_far_behind) = Default::default();
+        if reader.asked == Asked::Page {
+            reader.asked = Asked::Outdated;
+        }
+    }
+
+    pub(super) fn begin_reading(&mut self, source: Source, is_retry: bool) {
+        self.push_frame(Frame::new(source, None, is_retry));
+    }
+
+    pub(super) fn push_frame(&mut self, frame: Frame) {
+        let is_new = !frame.is_retry && !self.is_adopted(frame.source);
+        let progress = self.sources.edit(frame.source);
+        progress.turn = if is_new { self.memory.turn } else { progress.turn };
+        self.reader.stack.push(frame);
+    }
+
+    pub(super) fn frame(&mut self) -> &mut Frame {
+        self.reader.stack.last_mut().expect("a source is being read")
+    }
+
+    /// Goes as far as it can with no question.
+    pub(super) fn read_on(&mut self) -> io::Result<()> {
+        while let Some(frame) =
+            self.reader.stack.last().filter(|_| self.reader.asked != Asked::Page)
+        {
+            let has_moved = match frame.source {
+                _ if frame.is_done => {
+                    self.end_frame();
+                    true
+                }
+                Source::Book(book) => self.take_next_link(book)?,
+                Source::Memos(of) => self.end_memos_if_read(of),
+                Source::Unknown(_) => {
+                    self.give_up_source();
+                    true
+                }
+            };
+            if !has_moved {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn end_frame(&mut self) {
+        let Frame { source, adoption, read, end, .. } =
+            self.reader.stack.pop().expect("a source is being read");
+        self.reader.is_far_behind = false;
+        if let Some(adoption) = adoption {
+            self.note_adoption(source, adoption);
+        }
+        if Some(source) != self.book() {
+            self.preparation.has_news = true;
+        } else if let Some((end, book)) = end.zip(self.memory.book) {
+            self.reader.read = self.reader.read.max(read);
+            self.put_off_reading();
+            self.note_record(book, end);
+        }
+    }
+
+    fn note_adoption(
+        &mut self,
+        source: Source,
+        Adoption { by, snapshot, time_ms, note }: Adoption,
+    ) {
+        let progress = self.sources.edit(source);
+        progress.adopted_by.entry(by).or_insert([snapshot; 2])[1] = snapshot;
+        progress.is_covered |= match note {
+            Some(Note::Book { last: Some(last), .. }) => last == progress.position.last,
+            _ => true,
+        };
+        let (gone, is_listed) = (progress.gone_until_ms, progress.is_listed);
+        if let Some(Note::Memos { of, heir: Some(heir), .. }) = note {
+            progress.heir.get_or_insert(heir);
+            self.accounts.note_heir(of.account, heir, false);
+        }
+        // All that it adopts had ended by then. Only the first adoption may be in time for that.
+        if gone == Some(u64::MAX) || matches!(source, Source::Memos(it) if it.head == by.head) {
+            self.set_gone(source, gone.map(|it| it.min(time_ms)));
+        }
+        if !is_listed && matches!(source, Source::Book(_)) {
+            self.review_doubts();
+        } else {
+            self.weigh_doubt(source);
+        }
+        if gone.is_some() && !is_listed && by.head == self.head() {
+            self.effects.notices.push(Notice::UnreadAdoption { snapshot, source });
+        }
+    }
+
+    pub(super) fn ask_for_history(&mut self) {
+        let reader = &self.reader;
+        if reader.asked != Asked::Nothing || self.now_ms < reader.not_before_ms {
+            return;
+        }
+        let is_due =
+            reader.wanted > reader.read || (self.now_ms >= reader.due_ms && !self.has_ended());
+        if let Some(book) =
+            self.book().filter(|_| is_due && self.stage != Stage::Asking && self.is_reader_idle())
+        {
+            self.reader.stack.push(Frame::new(book, None, false));
+        }
+        let question = match self.reader.stack.last().map(|it| it.source) {
+            Some(Source::Book(book)) => {
+                self.reader.reads += 1;
+                self.frame().read = self.reader.reads;
+                self.question_for_links(book)
+            }
+            Some(Source::Memos(of)) => self.question_for_spends(of),
+            _ => return,
+        };
+        self.reader.asked = Asked::Page;
+        self.effects.questions.push(question);
+    }
+
+    /// The source that an answer is about, unless it is of no use now.
+    pub(super) fn end_question(&mut self) -> Option<Source> {
+        let is_wanted = std::mem::take(&mut self.reader.asked) == Asked::Page;
+        self.reader.stack.last().filter(|_| is_wanted).map(|it| it.source)
+    }
+
+    pub(super) fn pause_reading(&mut self) {
+        self.reader.not_before_ms = self.now_ms + STUCK_PAUSE_MS;
+    }
+
+    pub(super) fn on_unreadable(&mut self) {
+        if self.end_question().is_some() {
+            self.give_up_source();
+        }
+    }
+
+    /// Its ids may have ended at any time up to its adoption.
+    fn give_up_source(&mut self) {
+        let frame = self.frame();
+        frame.is_done = true;
+        let (source, is_retry) = (frame.source, frame.is_retry);
+        if !is_retry && !self.is_adopted(source) {
+            self.set_gone(source, Some(u64::MAX));
+        }
+    }
+
+    /// The book, or something that it adopts, shows this ending.
+    pub(super) fn note_ending(
+        &mut self,
+        source: Source,
+        key: IdHash,
+        mut record: Record,
+    ) -> io::Result<()> {
+        record.head = source.scope().map(|it| it.head).filter(|it| *it != self.head());
+        let progress = self.sources.edit(source);
+        progress.first_ending = progress.first_ending.into_iter().chain(record.snapshot).min();
+        // Its writer may have been a thief, who knew of an earlier ending.
+        if !record.is_paid() && !matches!(record.origin, Origin::Memo { rank: 0..2, .. }) {
+            record.doubted_until_ms = self.gone_until_ms();
+        }
+        // A memo may yet give way to another address's.
+        if matches!(record.origin, Origin::Memo { .. }) {
+            let record = self.cache.add(key, record)?.0;
+            self.memory.payouts.follow(&record);
+            return Ok(());
+        }
+        self.end(key, record)
+    }
+}

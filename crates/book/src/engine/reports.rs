@@ -1,0 +1,103 @@
+//! What callers are told of one id, and the lists of them.
+
+use std::io;
+
+use headwater_format::Address;
+use headwater_mutants::mutant;
+
+use super::Engine;
+use super::lines::{Line, Open};
+use crate::*;
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn needs_ledger(&self) -> bool {
+        self.status.is_some_and(|it| it.needs_ledger)
+    }
+
+    /// A former address does not make it another order.
+    fn report(&self, order: Option<Order>, state: State) -> Report {
+        let former = order.as_ref().map(|it| it.from).filter(|it| self.present(*it) != *it);
+        let order = order.map(|order| Order { from: self.present(order.from), ..order });
+        Report { order, former, head: None, state }
+    }
+
+    pub(super) fn report_record(&self, record: Record) -> Report {
+        let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some();
+        let ending = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
+            true => Ending::Unpaid(Unpaid::Stopped),
+            false => record.ending,
+        };
+        let state = State::Ended {
+            ending,
+            snapshot: record.snapshot,
+            payout: self.memory.payouts.of(&record),
+        };
+        Report { head: record.head, ..self.report(record.order, state) }
+    }
+
+    pub(super) fn report_open(&self, key: IdHash) -> Report {
+        let Open { task, line, from, .. } = &self.open[&key];
+        let is_ending_unpaid = task.verdict.is_some();
+        let bar = from.filter(|_| !is_ending_unpaid).and_then(|it| self.bar_of(it));
+        let delay = match (self.standing(), line) {
+            (Standing::StandingBy, _) => Delay::StandingBy,
+            (Standing::Barred(bar), _) => Delay::Barred(bar),
+            _ if self.needs_ledger() => Delay::Ledger,
+            (Standing::CatchingUp, _) if self.reader.is_far_behind => Delay::LongRead,
+            (Standing::CatchingUp, _) => Delay::CatchingUp,
+            (_, Line::Early) => Delay::Clock,
+            _ if let Some(bar) = bar => Delay::Barred(bar),
+            _ => match self.awaited_answer(*line) {
+                None if *line == Line::Purse => Delay::Entries,
+                answer => Delay::Head { answer, is_ending_unpaid },
+            },
+        };
+        let state = match task.verdict.filter(|_| mutant("wallet-tells-verdicts-unwritten")) {
+            Some(why) => State::Ended { ending: Ending::Unpaid(why), snapshot: None, payout: None },
+            None => State::Pending(delay),
+        };
+        self.report(task.order.clone(), state)
+    }
+
+    /// The oldest ids with no known ending. Each order is from its account's present address.
+    pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
+        let task =
+            |key| Task { order: self.report_open(key).order, ..self.open[&key].task.clone() };
+        self.open_in_order().into_iter().take(limit).map(task).collect()
+    }
+
+    /// The oldest pending ids. None while some of them may have ended.
+    pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
+        let with_report = |task: Task| (task.clone(), self.report_open(task.key));
+        let is_pending = |task: &Task| !self.memory.told_early.contains(&task.key);
+        let pending = self.open_tasks(limit).into_iter().filter(is_pending).map(with_report);
+        (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
+    }
+
+    /// This head's ended ids from `first` on, as far as no other can still come before them.
+    pub fn list(
+        &self,
+        first: Place,
+        limit: usize,
+    ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
+        let Some(last) = self.listed_through() else { return Ok(Vec::new()) };
+        let found = self.cache.list(first, last, limit)?.into_iter();
+        Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
+    }
+
+    /// Where the ids of that list have ended, each with its first snapshot that ended one. Memos go by
+    /// their address, and a book by its sub-account 1. None until the list has got as far as `place`.
+    pub fn list_sources(&self, place: Place) -> Option<Vec<(Address, Option<u64>)>> {
+        let sources = self.sources.iter().filter_map(|(source, progress)| {
+            let scope = source.scope().filter(|it| it.head == self.head())?;
+            let number = u32::from(matches!(source, Source::Book(_)));
+            Some((scope.account.sub_account(number), Some(progress.first_ending?)))
+        });
+        (self.listed_through()? >= place.snapshot).then(|| sources.collect())
+    }
+
+    fn listed_through(&self) -> Option<u64> {
+        let last = if self.has_ended() { u64::MAX } else { self.read_through() };
+        self.has_caught_up().then_some(last)
+    }
+}

@@ -1,0 +1,290 @@
+//! Turning what is pending into links, and the splits that make their exact amounts.
+
+use std::sync::Arc;
+
+use headwater_format::limits::MAX_UNPAID;
+use headwater_format::{Address, Body, EntryId, Link, Output};
+use headwater_mutants::{assert_rule, mutant};
+
+use super::lines::Line;
+use super::{Engine, Recurring};
+use crate::flights::{Flight, Purpose};
+use crate::*;
+
+/// With the most inputs and change, a split for this many payments still fits one transfer.
+pub const MAX_PIECES: usize = 128;
+/// Past this many entries, an address that pays is merged even if no payment needs that.
+const MAX_ENTRIES: usize = 1024;
+const FIRST_NUDGE_PAUSE_MS: u64 = 10;
+const LONGEST_NUDGE_PAUSE_MS: u64 = 1000;
+
+/// The highest time of a saved header, which an idle head does not move by itself.
+#[derive(Default)]
+pub struct HeadClock {
+    time_ms: u64,
+    question: Recurring,
+    /// The last answer was short of this.
+    awaited_ms: u64,
+    needs_nudge: bool,
+    pause_ms: u64,
+}
+
+impl HeadClock {
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    pub fn note(&mut self, time_ms: u64) {
+        self.time_ms = self.time_ms.max(time_ms);
+    }
+
+    /// The head's time has moved, so it is asked again unless it is known to lag.
+    pub fn hurry(&mut self) {
+        if self.pause_ms <= FIRST_NUDGE_PAUSE_MS {
+            self.question.due_ms = 0;
+        }
+    }
+}
+
+impl<R: Rows> Engine<R> {
+    pub(super) fn can_link(&self) -> bool {
+        self.status.is_some_and(|it| it.links_from.is_some() && it.settled.is_none())
+            && self.has_caught_up()
+            && self.is_over_setback()
+    }
+
+    pub(super) fn sign_all(&mut self) {
+        if self.standing() != Standing::Current || !self.can_link() {
+            return;
+        }
+        self.recall_aside();
+        while let Some((&(created_at_ms, _), &key)) = self.lines.early.first_key_value()
+            && !self.awaits_clock(created_at_ms)
+        {
+            self.enqueue(key);
+        }
+        let waiting = self.lines.withdrawals.values().take(self.withdrawal_room());
+        waiting.copied().collect::<Vec<_>>().into_iter().for_each(|key| self.enqueue(key));
+        while self.flights.room() > 0
+            && !(self.lines.verdicts.is_empty() && self.lines.turns.is_empty())
+        {
+            let verdicts = self.lines.verdicts.values().take(MAX_PIECES.min(self.flights.room()));
+            for key in verdicts.copied().collect::<Vec<_>>() {
+                self.link_unpaid(key, self.open[&key].task.verdict.unwrap_or(Unpaid::Cancelled));
+            }
+            if let Some(address) = self.lines.turns.pop_front() {
+                self.purse(address).is_in_turn = false;
+                self.pay_from(address);
+            }
+        }
+    }
+
+    fn withdrawal_room(&self) -> usize {
+        match self.setbacks.lacks_withdrawal_room {
+            true => 0,
+            false => MAX_UNPAID.saturating_sub(self.flights.withdrawals()),
+        }
+    }
+
+    /// One split's worth of orders, strictly in order, so that a large one is not starved by small ones.
+    fn pay_from(&mut self, address: Address) {
+        if self.purse(address).queue.is_empty() {
+            return;
+        } else if self.has_key_of(address) && !self.purse(address).is_listed {
+            return self.want_listing(address, 0);
+        }
+        let (height, mut withdrawal_room) =
+            (self.status.map_or(0, |it| it.height), self.withdrawal_room());
+        let (mut pieces, mut sum) = (Vec::new(), 0u64);
+        let queue = self.lines.purses[&address].queue.values();
+        for key in queue
+            .take(self.setbacks.pieces.min(self.flights.room().max(1)))
+            .copied()
+            .collect::<Vec<_>>()
+        {
+            let (open, purse) = (&self.open[&key], &self.lines.purses[&address]);
+            let output = &open.task.order.as_ref().expect("only orders queue").output;
+            let (amount, is_withdrawal) = (output.amount, output.to_main_ledger);
+            let kept = if open.task.is_funded || mutant("wallet-keeps-no-money") {
+                0
+            } else {
+                purse.promised
+            };
+            let has = purse.worth().saturating_sub(kept + u128::from(sum));
+            if open.task.valid_until.is_some_and(|it| it < height) {
+                self.link_unpaid(key, Unpaid::Expired);
+            } else if !self.has_key_of(address) {
+                self.amend(key, |open| open.line = Line::Aside);
+            } else if has < u128::from(amount) || sum.checked_add(amount).is_none() {
+                if !pieces.is_empty() {
+                    break;
+                } else if purse.decided < open.first_listing
+                    && !mutant("wallet-fails-on-an-old-listing")
+                {
+                    return self.want_listing(address, open.first_listing);
+                }
+                self.fail(key, has);
+            } else if is_withdrawal && withdrawal_room == 0 {
+                self.amend(key, |open| {
+                    (open.line, open.task.is_funded) = (Line::Withdrawals, true)
+                });
+            } else {
+                withdrawal_room -= usize::from(is_withdrawal);
+                match purse.exactly(amount) {
+                    Some(coin) if pieces.is_empty() => self.link_payment(key, address, coin),
+                    _ => (_, sum) = (pieces.push((key, amount)), sum + amount),
+                }
+            }
+        }
+        if !pieces.is_empty() {
+            self.split_and_pay(address, pieces, sum);
+        }
+        if self.purse(address).entries() > MAX_ENTRIES {
+            self.split(address, Vec::new());
+        }
+        self.give_turn(address);
+    }
+
+    /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The links
+    /// follow the split at once, and the head saves them all in one round.
+    fn split_and_pay(&mut self, address: Address, pieces: Vec<(IdHash, u64)>, sum: u64) {
+        let is_covered = |coins: &[Coin]| coins.iter().map(|it| it.amount).sum::<u64>() >= sum;
+        while !is_covered(&self.purse(address).largest()) && self.purse(address).largest().len() > 1
+        {
+            self.split(address, Vec::new());
+        }
+        let coins = self.purse(address).largest();
+        if !is_covered(&coins) || (self.setbacks.lacks_entry_room && coins.len() <= pieces.len()) {
+            return pieces.into_iter().for_each(|(key, _)| self.set_aside(key));
+        }
+        let split = self.split(address, pieces.clone());
+        for (at, (key, amount)) in pieces.into_iter().enumerate() {
+            self.link_payment(key, address, Coin { id: EntryId::of_output(split, at), amount });
+        }
+    }
+
+    /// Spends the address's largest entries into these pieces, and the change.
+    pub(super) fn split(
+        &mut self,
+        address: Address,
+        pieces: Vec<(IdHash, u64)>,
+    ) -> headwater_format::TransferId {
+        let coins = self.purse(address).largest();
+        let (keys, mut amounts): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
+        let change = coins.iter().map(|it| it.amount).sum::<u64>() - amounts.iter().sum::<u64>();
+        amounts.extend((change > 0).then_some(change));
+        let outputs = amounts.into_iter().map(|amount| Output::new(amount, address)).collect();
+        self.counts.merges += u64::from(keys.is_empty());
+        let body = Body::new(coins.iter().map(|it| it.id).collect(), outputs);
+        self.launch(address, &coins, body, Purpose::Splits(keys))
+    }
+
+    fn link_payment(&mut self, key: IdHash, from: Address, coin: Coin) {
+        let task = &self.open[&key].task;
+        assert_rule(self.doubt(task.created_at_ms).is_none(), "no id is paid that may have ended");
+        let output = task.order.as_ref().expect("only orders queue").output.clone();
+        let valid_until = task.valid_until.filter(|_| !mutant("wallet-pays-late"));
+        let body = self.link(from, Some(Note::Paid(key)), vec![coin.id], vec![output]);
+        self.amend(key, |open| open.line = Line::Signed);
+        self.launch(from, &[coin], Body { valid_until, ..body }, Purpose::Ends(key));
+    }
+
+    fn fail(&mut self, key: IdHash, has: u128) {
+        if !self.is_command {
+            return self.link_unpaid(key, Unpaid::TooLittle);
+        }
+        self.amend(key, |open| open.line = Line::Signed);
+        self.launch_link(None, None, Purpose::Refuses { key, has }, |_| {});
+    }
+
+    fn link_unpaid(&mut self, key: IdHash, why: Unpaid) {
+        let task = &self.open[&key].task;
+        // So the head bears out that the time is over.
+        let valid_from = task
+            .valid_until
+            .filter(|_| why == Unpaid::Expired && !mutant("wallet-expires-on-a-members-word"));
+        let note = Note::Unpaid(key, self.verdict(task, why));
+        self.amend(key, |open| open.line = Line::Signed);
+        let limit = |body: &mut Body| body.valid_from = valid_from.map(|it| it + 1);
+        self.launch_link(None, Some(note), Purpose::Ends(key), limit);
+    }
+
+    /// One that spends no money. It binds `from`, which is by default the book.
+    pub(super) fn launch_link(
+        &mut self,
+        from: Option<Address>,
+        note: Option<Note>,
+        purpose: Purpose,
+        adjust: impl FnOnce(&mut Body),
+    ) {
+        let from = from.or(self.memory.book).expect("the book is chosen");
+        let mut body = self.link(from, note, Vec::new(), Vec::new());
+        adjust(&mut body);
+        self.launch(from, &[], body, purpose);
+    }
+
+    fn link(
+        &self,
+        from: Address,
+        note: Option<Note>,
+        inputs: Vec<EntryId>,
+        outputs: Vec<Output>,
+    ) -> Body {
+        assert_rule(self.has_caught_up(), "a link goes only behind a chain that is known whole");
+        let book = self.memory.book.expect("the book is chosen");
+        let last = self
+            .flights
+            .tip()
+            .unwrap_or(self.sources[Source::Book(self.scope(book))].position.last);
+        let note = note.map_or_else(Vec::new, |it| it.bytes());
+        Link { book, from, note }.into_body(self.head(), last, inputs, outputs)
+    }
+
+    fn launch(
+        &mut self,
+        from: Address,
+        coins: &[Coin],
+        body: Body,
+        purpose: Purpose,
+    ) -> headwater_format::TransferId {
+        let id = body.id();
+        let key_of = |address| self.accounts.signer(address).map(|it| it.key.clone());
+        let key = key_of(from);
+        let is_other = |it: &Arc<headwater_format::SecretKey>| {
+            key.as_ref().is_none_or(|key| key.public() != it.public())
+        };
+        let keys = [body.link().and_then(|it| key_of(it.book)).filter(is_other), key];
+        if !coins.is_empty() {
+            self.purse(from).launch(from, coins, id, &body);
+        }
+        if self.flights.is_empty() {
+            self.setbacks.moved_ms = self.now_ms;
+        }
+        self.flights.launch(Flight { id, body: body.into(), keys, from, purpose, answer: None });
+        id
+    }
+
+    /// True, with the head nudged, until a saved header's time has reached this.
+    pub(super) fn awaits_clock(&mut self, time_ms: u64) -> bool {
+        if time_ms <= self.clock.time_ms {
+            return false;
+        }
+        if std::mem::take(&mut self.clock.needs_nudge) && self.flights.is_empty() {
+            self.launch_link(None, None, Purpose::Chore, |_| {});
+        }
+        if self.clock.question.begin(self.now_ms) {
+            self.clock.awaited_ms = time_ms;
+            self.effects.questions.push(Question::Clock);
+        }
+        true
+    }
+
+    pub(super) fn on_clock(&mut self, time_ms: u64) {
+        let clock = &mut self.clock;
+        clock.note(time_ms);
+        clock.needs_nudge = clock.time_ms < clock.awaited_ms;
+        let longer_ms = (2 * clock.pause_ms).clamp(FIRST_NUDGE_PAUSE_MS, LONGEST_NUDGE_PAUSE_MS);
+        clock.pause_ms = if clock.needs_nudge { longer_ms } else { 0 };
+        clock.question.rest_until(self.now_ms + clock.pause_ms);
+    }
+}

@@ -1,0 +1,287 @@
+//! An id's life, from a caller's request to the ending that the book shows.
+
+use std::io;
+
+use headwater_mutants::mutant;
+
+use super::Engine;
+use super::lines::Line;
+use crate::*;
+
+/// An address that has fewer pending ids than this gets more, until all have twice the limit.
+const FAIR_SHARE: usize = 128;
+
+/// What a request would do.
+pub enum Outcome {
+    Reply(Reply),
+    Takes(Task),
+}
+
+impl<R: Rows> Engine<R> {
+    /// A payment must be from an address that the wallet [owns](Self::owns).
+    pub fn request(&mut self, request: Request) -> io::Result<Reply> {
+        match self.consider(&request)? {
+            Outcome::Reply(reply) => Ok(reply),
+            Outcome::Takes(task) => self.take(task),
+        }
+    }
+
+    /// Does all but take a new id.
+    pub(super) fn consider(&mut self, request: &Request) -> io::Result<Outcome> {
+        let key = IdHash::of(&request.id);
+        let reply = if self.open.contains_key(&key) {
+            if request.action == Action::Cancel {
+                self.cancel(key);
+            }
+            let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
+            if may_have_ended { Err(self.refusal_to_wait()) } else { Ok(self.report_open(key)) }
+        } else if self.memory.has_hearsay {
+            Err(self.refusal_to_wait())
+        } else if let Some(record) = self.cache.record(key)? {
+            let created_at_ms = self.first_date(key, request)?;
+            match self.can_tell(&record) {
+                true => {
+                    let record = self.learn(key, record, &request.id, created_at_ms)?;
+                    Ok(self.report_record(record))
+                }
+                false => Err(self.refusal_to_wait()),
+            }
+        } else {
+            let task = self.task_for(key, request)?;
+            let is_look = request.action == Action::Look;
+            match self.refuse(&task, is_look) {
+                None if is_look => {
+                    Ok(self.report_record(self.settled_record(task, self.next_place())))
+                }
+                None => return Ok(Outcome::Takes(task)),
+                Some(refusal) => {
+                    if !is_look && self.doubt(task.created_at_ms).is_some() {
+                        self.note_date(&task)?;
+                    }
+                    Err(refusal)
+                }
+            }
+        };
+        Ok(Outcome::Reply(request.action.checked(reply)))
+    }
+
+    /// False if it is pending, has ended, or is refused for good.
+    pub fn is_new(&self, request: &Request) -> io::Result<bool> {
+        let key = IdHash::of(&request.id);
+        let is_old = request.action != Action::Cancel
+            && self.doubt(self.first_date(key, request)?).is_some();
+        let is_refused = is_old && self.standing() == Standing::Current;
+        Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
+    }
+
+    /// Until all is read, a memo may give way to another, and an address may turn out to be a former one.
+    fn can_tell(&self, record: &Record) -> bool {
+        let is_new_memo = matches!(record.origin, Origin::Memo { .. }) && record.id.is_none();
+        let is_strange = record.order.as_ref().is_some_and(|it| !self.owns(self.present(it.from)));
+        self.has_caught_up() || !(is_new_memo || is_strange) || mutant("wallet-tells-memos-early")
+    }
+
+    /// The book has only an id's hash. So the cache learns the id from whoever names it, and whether it
+    /// is too new for an earlier ending.
+    fn learn(
+        &mut self,
+        key: IdHash,
+        known: Record,
+        id: &str,
+        created_at_ms: Option<u64>,
+    ) -> io::Result<Record> {
+        // A crash can keep a record, and lose the memory that it is to be followed.
+        self.memory.payouts.follow(&known);
+        let doubted_until_ms = known.doubted_until_ms.filter(|_| {
+            self.doubt(created_at_ms).is_some() && created_at_ms <= known.doubted_until_ms
+        });
+        if known.id.is_some() && doubted_until_ms == known.doubted_until_ms {
+            return Ok(known);
+        }
+        Ok(self.cache.add(key, Record { id: Some(id.into()), doubted_until_ms, ..known })?.0)
+    }
+
+    /// A task of the order log.
+    pub(super) fn resume(&mut self, task: Task) -> io::Result<()> {
+        match self.cache.record(task.key)?.filter(|it| self.can_tell(it)) {
+            Some(record) => _ = self.learn(task.key, record, &task.id, task.created_at_ms)?,
+            None => self.keep(task),
+        }
+        Ok(())
+    }
+
+    fn task_for(&self, key: IdHash, request: &Request) -> io::Result<Task> {
+        Ok(Task {
+            key,
+            id: request.id.clone(),
+            order: request.action.order().cloned(),
+            created_at_ms: self.first_date(key, request)?,
+            verdict: (request.action == Action::Cancel).then_some(Unpaid::Cancelled),
+            valid_until: request.valid_until,
+            is_funded: false,
+        })
+    }
+
+    /// A later `created_at` does not get a refused order past history that is gone.
+    fn first_date(&self, key: IdHash, request: &Request) -> io::Result<Option<u64>> {
+        if self.gone_until_ms().is_none() || mutant("wallet-takes-a-new-date") {
+            return Ok(request.created_at_ms);
+        }
+        let first = self.cache.created_at_ms(key)?.unwrap_or(u64::MAX);
+        Ok(request.created_at_ms.map(|given| given.min(first)))
+    }
+
+    fn note_date(&mut self, task: &Task) -> io::Result<()> {
+        task.created_at_ms.map_or(Ok(()), |time_ms| self.cache.set_created_at_ms(task.key, time_ms))
+    }
+
+    /// Why there is no answer yet.
+    pub(super) fn refusal_to_wait(&self) -> Refusal {
+        match self.standing() {
+            Standing::StandingBy => Refusal::StandingBy,
+            Standing::Barred(bar) => Refusal::Barred(bar),
+            // A command asks again until it has read all, as the book may show the id paid.
+            _ if self.needs_ledger() && (!self.is_command || self.has_caught_up()) => {
+                Refusal::NeedsLedger
+            }
+            _ if self.reader.is_far_behind => Refusal::LongRead,
+            _ => Refusal::CatchingUp,
+        }
+    }
+
+    /// For an id that is neither pending nor known to have ended.
+    fn refuse(&self, task: &Task, is_look: bool) -> Option<Refusal> {
+        let doubt = self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none());
+        let must_wait = match self.standing() {
+            Standing::Current => self.needs_ledger() && self.is_command,
+            Standing::CatchingUp => {
+                let is_unsure =
+                    self.may_have_forgotten || self.reader.is_far_behind || self.is_command;
+                is_look || doubt.is_some() || is_unsure
+            }
+            Standing::StandingBy | Standing::Barred(_) => true,
+        };
+        let from = task.order.as_ref().map(|it| it.from);
+        match () {
+            _ if must_wait => Some(self.refusal_to_wait()),
+            _ if doubt.is_some() || self.has_ended() => doubt,
+            _ if is_look => Some(Refusal::NotFound),
+            _ => from
+                .and_then(|it| self.bar_of(it))
+                .map(Refusal::Barred)
+                .or(self.is_full_for(task, 1).then_some(Refusal::Busy)),
+        }
+    }
+
+    /// One address must not take the room of all.
+    pub(super) fn is_full_for(&self, task: &Task, more: usize) -> bool {
+        let purse = task.order.as_ref().and_then(|it| self.lines.purses.get(&it.from));
+        let own = purse
+            .map_or(if task.order.is_some() { 0 } else { self.lines.verdicts.len() }, |it| {
+                it.pending
+            });
+        self.open.len() + more > MAX_PENDING * if own + more <= FAIR_SHARE { 2 } else { 1 }
+    }
+
+    pub(super) fn take(&mut self, task: Task) -> io::Result<Reply> {
+        let key = task.key;
+        if self.has_ended() {
+            let record = self.settled_record(task, self.next_place());
+            self.keep_place();
+            let record = self.cache.add(key, record)?.0;
+            return Ok(Ok(self.report_record(record)));
+        }
+        self.effects.tasks.push(task.clone());
+        self.keep(task);
+        Ok(Ok(self.report_open(key)))
+    }
+
+    fn cancel(&mut self, key: IdHash) {
+        if self.open[&key].task.verdict.is_none() {
+            self.amend(key, |open| open.task.verdict = Some(Unpaid::Cancelled));
+            self.effects.tasks.push(self.open[&key].task.clone());
+            match self.open[&key].line {
+                Line::Signed => self.setbacks.is_outdated = true,
+                _ => self.enqueue(key),
+            }
+        }
+    }
+
+    /// The book has ended without the id, which shows as much as a link would. It is listed last.
+    fn settled_record(&self, task: Task, place: u64) -> Record {
+        let ending = Ending::Unpaid(self.verdict(&task, Unpaid::Settled));
+        Record {
+            id: Some(task.id),
+            order: task.order,
+            ..Record::new(ending, Some(place), Origin::Settlement)
+        }
+    }
+
+    fn next_place(&self) -> u64 {
+        self.memory.last_place.max(self.read_through() + 1) + 1
+    }
+
+    /// Durable before a list can show it, or a later id could get a place that a reader has passed.
+    fn keep_place(&mut self) {
+        (self.memory.last_place, self.save_due_ms) = (self.next_place(), 0);
+    }
+
+    /// The wallet has caught up, so it knows what is to become of each pending id.
+    pub(super) fn take_up_tasks(&mut self) -> io::Result<()> {
+        let is_current = self.standing() == Standing::Current;
+        for key in self.open_in_order() {
+            let (task, line) = (self.open[&key].task.clone(), self.open[&key].line);
+            let doubt =
+                self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none() && is_current);
+            if let Some(record) = self.cache.record(key)? {
+                self.end(key, record)?;
+            } else if let Some(doubt) = doubt {
+                self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
+                self.note_date(&task)?;
+                self.decide(key, Err(doubt));
+            } else if self.has_ended() {
+                let record = self.settled_record(task, self.next_place());
+                self.keep_place();
+                self.end(key, record)?;
+            } else if line != Line::Signed {
+                // That key may be a thief's, and any other payee would not be what was ordered.
+                if task.order.is_some_and(|it| it.pays_replaced_owner(self.present(it.from))) {
+                    self.cancel(key);
+                }
+                self.enqueue(key);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn decide(&mut self, key: IdHash, reply: Reply) {
+        self.forget(key);
+        self.effects.decided.push((key, reply));
+    }
+
+    /// The book shows this ending. Another wallet may have linked it for another order.
+    pub(super) fn end(&mut self, key: IdHash, mut record: Record) -> io::Result<()> {
+        let task = self.open.get(&key).map(|open| &open.task);
+        if let Some(task) = task {
+            record.id = Some(task.id.clone());
+            record.doubted_until_ms.take_if(|until_ms| task.created_at_ms > Some(*until_ms));
+            // The book has no order for such an id, and a resend must still match the one taken here.
+            if !record.is_paid() && record.order.is_none() {
+                record.order = task.order.clone();
+            }
+        }
+        let is_pending = task.is_some();
+        let record = self.cache.add(key, record)?.0;
+        self.memory.payouts.follow(&record);
+        self.memory.told_early.remove(&key);
+        if is_pending && self.can_tell(&record) {
+            match record.ending {
+                Ending::Saved(_) => self.counts.saved += 1,
+                Ending::Unpaid(Unpaid::Cancelled | Unpaid::Stopped) => self.counts.cancelled += 1,
+                Ending::Unpaid(_) => self.counts.failed += 1,
+            }
+            self.decide(key, Ok(self.report_record(record)));
+        }
+        Ok(())
+    }
+}

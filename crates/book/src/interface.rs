@@ -1,0 +1,319 @@
+//! What goes into an engine, and what comes out. Callers' requests are in `request.rs`.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use headwater_format::{
+    Account, Address, Answer, Body, EntryId, HeadId, Output, SecretKey, Transfer, TransferId,
+    Witness, encode,
+};
+
+use crate::{Bar, IdHash, Record, Refusal, Reply, Task};
+
+/// An account. Its sub-accounts need no listing.
+#[derive(Clone)]
+pub struct Signer {
+    /// Its present key, or its owner's.
+    pub key: Arc<SecretKey>,
+    pub address: Address,
+    /// Its earlier addresses, whose ids the book is to adopt.
+    pub formers: Vec<Address>,
+    /// By the user's word, snapshots from before this address existed, and before any former one did.
+    pub since: u64,
+    pub former_since: u64,
+}
+
+impl Signer {
+    pub fn new(key: SecretKey, address: Address) -> Self {
+        Self { key: key.into(), address, formers: Vec::new(), since: 0, former_since: 0 }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Service,
+    /// A service that signs nothing until [`Event::TakeOver`].
+    Standby,
+    /// It refuses what it cannot afford, and the id stays free.
+    Command,
+}
+
+pub struct Config {
+    pub role: Role,
+    /// In the order of their names, as the first is the book if none is bound.
+    pub signers: Vec<Signer>,
+    /// The cache may have lost endings that callers were told.
+    pub may_have_forgotten: bool,
+    /// Snapshots of this head in which a thief had a key. What links of that time adopt puts no id
+    /// in doubt.
+    pub disowned: Vec<RangeInclusive<u64>>,
+}
+
+/// An address in one head.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Scope {
+    pub head: HeadId,
+    pub account: Address,
+}
+
+/// Where ids have ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Source {
+    Book(Scope),
+    /// What wallets before 0.8.0 wrote at an address.
+    Memos(Scope),
+    /// A link whose note this release cannot read.
+    Unknown(TransferId),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Coin {
+    pub id: EntryId,
+    pub amount: u64,
+}
+
+/// What the member in use says of the head.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct HeadStatus {
+    /// The snapshot on which it has settled for good. Proven.
+    pub settled: Option<u64>,
+    /// The member says that it has settled, and only the main ledger could show that.
+    pub needs_ledger: bool,
+    /// The lowest snapshot whose certified header was seen to have version 3.
+    pub links_from: Option<u64>,
+    pub is_saving: bool,
+    /// The main ledger's final height, or the snapshot's if that is higher.
+    pub height: u64,
+}
+
+/// The shell asks members until it can give the event of the same name, once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Question {
+    Record(Address),
+    /// The links that follow `after`, which is in the snapshot `snapshot`. Zeros stand for the start.
+    /// [`Event::Unreadable`] answers it too.
+    Links {
+        book: Scope,
+        after: TransferId,
+        snapshot: u64,
+    },
+    /// What the address spent from the snapshot `first` on. Unless the engine `can_check` that
+    /// nothing is left out, that takes the firm's own member, or every round after `since`.
+    /// [`Event::Unreadable`] answers it too.
+    Spends {
+        of: Scope,
+        first: u64,
+        since: u64,
+        can_check: bool,
+    },
+    /// If it `is_decisive`, an order fails by it. That takes the firm's own member, or else the
+    /// richest listing of all members that answer.
+    Entries {
+        address: Address,
+        is_decisive: bool,
+    },
+    Clock,
+    Payouts,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// There is a new connection for transfers, and the old one owes no more answers.
+    Connected,
+    Status(HeadStatus),
+    /// Each `saved` is proven, with its snapshot.
+    Answers(Vec<(u64, Answer)>),
+    Record(Address, Proven),
+    Links(Links),
+    Spends(Spends),
+    /// The question was about another head, and nothing at hand has its history.
+    Unreadable,
+    /// All the coin's entries at exactly that address, from behind the read barrier.
+    Entries(Address, Vec<Coin>),
+    /// The highest time of a saved header.
+    Clock {
+        time_ms: u64,
+    },
+    /// A certified snapshot, its count of withdrawals, and how many of the head's are paid for good.
+    Payouts {
+        snapshot: u64,
+        count: u64,
+        final_below: u64,
+    },
+    TakeOver,
+    StandBy,
+}
+
+/// An account's record, proven under a saved header.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Proven {
+    /// [`Account::initial`] if it is proven to have none.
+    pub record: Account,
+    pub snapshot: u64,
+    /// The highest time up to that header.
+    pub time_ms: u64,
+}
+
+/// The engine checks that they form a chain.
+#[derive(Debug, Clone, Default)]
+pub struct Links {
+    /// Every member says that the next link is gone, and `links` starts with the first that is kept.
+    /// No link between is in a header later than this.
+    pub gone_until_ms: Option<u64>,
+    pub links: Vec<SavedLink>,
+    /// The book's record from behind the read barrier, if `links` goes up to its `last`.
+    pub end: Option<Proven>,
+}
+
+/// All of it is proven.
+#[derive(Debug, Clone)]
+pub struct SavedLink {
+    pub snapshot: u64,
+    /// The highest time up to that header.
+    pub time_ms: u64,
+    pub first_withdrawal: Option<u64>,
+    pub body: Body,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Spends {
+    /// Every member says that history is gone through `through`, and no header in it is later than this.
+    pub gone_until_ms: Option<u64>,
+    pub spends: Vec<Spend>,
+    /// The page ends with this whole snapshot, which is certified.
+    pub through: u64,
+    /// Nothing that was saved before the question is left to read.
+    pub is_last: bool,
+    /// Reading the rest would take more than some minutes, which the user has not asked for.
+    pub is_far_behind: bool,
+}
+
+/// A transfer that took entries from an address. All of it is proven.
+#[derive(Debug, Clone)]
+pub struct Spend {
+    pub snapshot: u64,
+    pub transfer: TransferId,
+    pub inputs: Vec<EntryId>,
+    pub outputs: Vec<Output>,
+    pub first_withdrawal: Option<u64>,
+}
+
+/// Any thread can sign it.
+#[derive(Clone)]
+pub struct Unsigned {
+    /// Its answers carry this.
+    pub tag: u64,
+    pub id: TransferId,
+    pub body: Arc<Body>,
+    pub(crate) keys: [Option<Arc<SecretKey>>; 2],
+}
+
+impl Unsigned {
+    pub fn signed(&self) -> Transfer {
+        let witnesses = self.keys.iter().flatten().map(|key| Witness::new(key, self.id)).collect();
+        Transfer { body: Body::clone(&self.body), witnesses }
+    }
+
+    pub fn signed_bytes(&self) -> Bytes {
+        encode(&self.signed()).into()
+    }
+
+    /// Whether it is a link that pays an order.
+    pub fn is_payment(&self) -> bool {
+        self.body.link().is_some() && !self.body.outputs.is_empty()
+    }
+}
+
+/// `tasks` must be durable before anything else here, or any [`Reply`], leaves.
+#[derive(Default)]
+pub struct Effects {
+    pub tasks: Vec<Task>,
+    /// They must reach the member in this order.
+    pub transfers: Vec<Unsigned>,
+    pub questions: Vec<Question>,
+    /// Ids that are no longer pending.
+    pub decided: Vec<(IdHash, Reply)>,
+    /// The outcomes of [`crate::Engine::request_whole`].
+    pub batches: Vec<(u64, Result<Vec<Reply>, Refusal>)>,
+    pub notices: Vec<Notice>,
+}
+
+/// What an operator should hear of.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Notice {
+    CaughtUp,
+    /// Something that the wallet did not sign spent this address's entries.
+    OtherSpender(Address),
+    /// While it was paying, another holder of its keys linked what it had no order for.
+    OtherWriter {
+        snapshot: u64,
+    },
+    Barred(Bar),
+    /// See [`Spends::is_far_behind`].
+    LongRead(Address),
+    HistoryGone {
+        until_ms: u64,
+    },
+    /// A link in this snapshot adopts ids that cannot be read.
+    UnreadAdoption {
+        snapshot: u64,
+        source: Source,
+    },
+    /// The member's links form no chain. The shell should leave it.
+    FalseLinks,
+    /// An older release's journal had this, and history shows otherwise.
+    Corrected(Box<Record>),
+    /// A pending id was given up, as it may have ended in history that is gone.
+    Dropped {
+        id: String,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    CatchingUp,
+    Current,
+    /// It follows the book and signs nothing.
+    StandingBy,
+    /// It follows the book, and cannot link. It goes on by itself if the bar is lifted.
+    Barred(Bar),
+}
+
+/// Since the start.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Counts {
+    pub saved: u64,
+    pub cancelled: u64,
+    pub failed: u64,
+    /// Times that another spender took the wallet's entries, or another writer its tip.
+    pub conflicts: u64,
+    pub merges: u64,
+    pub corrected: u64,
+    /// Pages that got further, but not to an end.
+    pub old_pages: u64,
+}
+
+#[derive(Debug, Clone)]
+pub struct Summary {
+    pub standing: Standing,
+    pub book: Option<Address>,
+    pub pending: usize,
+    pub counts: Counts,
+    pub gone_until_ms: Option<u64>,
+    /// The book has been read through this snapshot.
+    pub read_through: u64,
+}
+
+/// Of one address.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Funds {
+    /// What is left once all that is signed is saved, less what is kept for pending orders. None
+    /// unless the wallet has lately paid from it. New money shows only once an order needs it.
+    pub available: Option<u128>,
+    pub free_entries: usize,
+    pub queued: usize,
+}

@@ -1,0 +1,35 @@
+//! Pays each payment id at most once, whatever its journal holds and however many copies run.
+//!
+//! A wallet's *book* is a chain of links in the head, each of which spends the one before. There is
+//! one rule:
+//!
+//! **An id has ended if it is in the book. A wallet links an id only behind a chain that it knows
+//! whole, and that lacks it.**
+//!
+//! A wallet that has missed a link spends a tip that is gone, so nothing that it signs can be saved.
+//! At any surprise it therefore drops what it has signed, reads the book, and signs again. No signed
+//! transfer is ever stored. The journal is a [`Cache`] of the book, and an [order log](order_log) of
+//! what is yet to be done.
+//!
+//! A link can also *adopt* the ids of a book that can grow no more, or those of [older wallets](old).
+//! `docs/book.md` has the format.
+
+mod cache;
+mod engine;
+mod flights;
+mod interface;
+mod memory;
+mod note;
+pub mod old;
+pub mod order_log;
+mod payment;
+mod payouts;
+mod purse;
+mod request;
+
+pub use cache::{Cache, Place, Rows};
+pub use engine::Engine;
+pub use interface::*;
+pub use note::{Digest, Note};
+pub use payment::*;
+pub use request::*;

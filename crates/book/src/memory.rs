@@ -1,0 +1,138 @@
+//! How much of the book, and of what it adopts, the cache covers. It is written with the records, so
+//! it is never ahead of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, HeadId, TransferId};
+
+use crate::old::Memos;
+use crate::payouts::Payouts;
+use crate::{IdHash, Scope, Source};
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Memory {
+    pub head: HeadId,
+    pub book: Option<Address>,
+    /// The snapshot of the book's last link that ended an id.
+    pub turn: u64,
+    pub payouts: Payouts,
+    /// Of the newest id that has ended after the settlement, in the list of ended ids.
+    pub last_place: u64,
+    /// Ids that release 0.4.0 called unpaid before history showed it.
+    pub told_early: BTreeSet<IdHash>,
+    /// The cache has endings that a release before 0.6.0 took on a member's word, and that have yet
+    /// to be held against history.
+    pub has_hearsay: bool,
+}
+
+impl Memory {
+    pub fn new(head: HeadId) -> Self {
+        let (book, turn, payouts, last_place, told_early, has_hearsay) = Default::default();
+        Self { head, book, turn, payouts, last_place, told_early, has_hearsay }
+    }
+}
+
+/// A link of a book.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    pub last: TransferId,
+    pub snapshot: u64,
+}
+
+/// What is known of one [`Source`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    /// The wallet's file or journal has named it, so the book must adopt it.
+    pub is_listed: bool,
+    /// The books that adopt it, each with the snapshots of its first and last link that does.
+    pub adopted_by: BTreeMap<Scope, [u64; 2]>,
+    /// An adoption takes in all of it that has been read.
+    pub is_covered: bool,
+    /// The account whose former address it is: by the file or journal, and by an adoption.
+    pub listed_heir: Option<Address>,
+    pub heir: Option<Address>,
+    /// [`Memory::turn`] when it was adopted.
+    pub turn: u64,
+    /// The last snapshot that has been read whole.
+    pub through: u64,
+    /// It has been read to an end that stays.
+    pub is_read: bool,
+    pub first_ending: Option<u64>,
+    /// No header with an ending of its that the cache lacks is later than this.
+    pub gone_until_ms: Option<u64>,
+    /// No header with an ending of its that the cache has is later than this.
+    pub time_ms: u64,
+    /// Only for a book: the last link that has been read.
+    pub position: Position,
+    /// Only for a book: the position and turn before the first links that are gone.
+    pub whole: Option<(Position, u64)>,
+    pub memos: Memos,
+}
+
+/// Each has a row of its own, as a wallet may have very many.
+#[derive(Default)]
+pub(crate) struct Sources {
+    all: BTreeMap<Source, Progress>,
+    changed: BTreeSet<Source>,
+}
+
+impl Sources {
+    pub fn new(all: BTreeMap<Source, Progress>) -> Self {
+        Self { all, changed: BTreeSet::new() }
+    }
+
+    pub fn get(&self, source: Source) -> Option<&Progress> {
+        self.all.get(&source)
+    }
+
+    pub fn edit(&mut self, source: Source) -> &mut Progress {
+        self.changed.insert(source);
+        self.all.entry(source).or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Source, &Progress)> {
+        self.all.iter().map(|(source, progress)| (*source, progress))
+    }
+
+    pub fn take_changed(&mut self) -> impl Iterator<Item = (Source, &Progress)> {
+        std::mem::take(&mut self.changed).into_iter().map(|source| (source, &self.all[&source]))
+    }
+
+    /// Whether a chain of adoptions that all `count` leads to `source` from one that `is_root`.
+    pub fn is_reached(
+        &self,
+        source: Source,
+        is_root: impl Fn(Source, &Progress) -> bool,
+        counts: impl Fn(HeadId, u64) -> bool,
+    ) -> bool {
+        let (mut seen, mut unseen) = (BTreeSet::from([source]), vec![source]);
+        while let Some(next) = unseen.pop() {
+            let Some(progress) = self.get(next) else { continue };
+            if is_root(next, progress) {
+                return true;
+            }
+            let books = progress.adopted_by.iter();
+            let books = books.filter(|(book, at)| at.iter().any(|it| counts(book.head, *it)));
+            unseen.extend(books.map(|it| Source::Book(*it.0)).filter(|it| seen.insert(*it)));
+        }
+        false
+    }
+}
+
+impl std::ops::Index<Source> for Sources {
+    type Output = Progress;
+
+    fn index(&self, source: Source) -> &Progress {
+        &self.all[&source]
+    }
+}
+
+impl Source {
+    pub fn scope(self) -> Option<Scope> {
+        match self {
+            Self::Book(scope) | Self::Memos(scope) => Some(scope),
+            Self::Unknown(_) => None,
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a link says of ids. The head does not read it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, Hash, TransferId, decode, encode, hash_of};
+
+use crate::{IdHash, Scope, Unpaid};
+
+/// A link with an empty note has none of these. New kinds go last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    /// The link's first output is the payment.
+    Paid(IdHash),
+    Unpaid(IdHash, Unpaid),
+    /// Adopts an address's memos. `heir` is the account whose former address it is. The `digest` is
+    /// None if the writer did not read them all from history.
+    Memos {
+        of: Scope,
+        heir: Option<Address>,
+        digest: Option<Digest>,
+    },
+    /// Adopts another book up to the link `last`, or to its end if the writer could not read that.
+    Book {
+        of: Scope,
+        last: Option<TransferId>,
+    },
+}
+
+/// Shows a later reader that it has been given every transfer that bears on an address's memos.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Digest {
+    pub count: u64,
+    pub hash: Hash,
+}
+
+impl Digest {
+    pub fn add(&mut self, transfer: TransferId) {
+        *self = Self { count: self.count + 1, hash: hash_of("memos", &(self.hash, transfer)) };
+    }
+}
+
+impl Note {
+    pub fn bytes(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// None if it is empty, or of no kind that this release knows.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        decode(bytes).ok()
+    }
+}

@@ -1,0 +1,297 @@
+//! Carrying an older release's journal over into a new cache.
+//!
+//! Its endings stand where history is gone. Releases before 0.6.0 took a member's word, so theirs are
+//! kept apart as hearsay, until the engine has held them against history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use borsh::BorshDeserialize;
+use headwater_format::{Address, EntryId, HeadId, Output, Rejection, TransferId, decode};
+
+use super::memos::{Earmark, output_hash};
+use crate::cache::{check_rows, for_each_record, parse};
+use crate::memory::{Memory, Progress, Sources};
+use crate::payouts::Payouts;
+use crate::*;
+
+const MEMORY_KEY: &[u8] = b"m";
+/// From 0.6.0 on.
+const LINEAGES_KEY: &[u8] = b"l";
+/// From 0.7.0 on.
+const NOTES_KEY: &[u8] = b"mn";
+
+#[derive(BorshDeserialize)]
+struct OldMemory {
+    head: HeadId,
+    bookmarks: BTreeMap<Address, Bookmark>,
+    gone_until_ms: Option<u64>,
+    payouts: Payouts,
+}
+
+#[derive(BorshDeserialize)]
+struct Bookmark {
+    cursor: Option<String>,
+    earmarks: BTreeMap<EntryId, (IdHash, [u8; 10])>,
+    known_through: u64,
+    held: Option<Vec<EntryId>>,
+}
+
+#[derive(Default, BorshDeserialize)]
+struct Lineages {
+    all: BTreeMap<Address, Lineage>,
+    told_early: BTreeSet<IdHash>,
+    /// It was yet to take over a cache of 0.5.0.
+    rechecked: Option<[u64; 2]>,
+}
+
+#[derive(BorshDeserialize)]
+struct Lineage {
+    formers: BTreeSet<Address>,
+    _has_spent: bool,
+    moved_to: BTreeMap<Address, u64>,
+    is_served: bool,
+    _rest: (bool, Option<(TransferId, IdHash)>, Vec<Address>),
+    _tally: Tally,
+}
+
+#[derive(BorshDeserialize)]
+struct Tally {
+    _unspent: BTreeMap<EntryId, [u64; 2]>,
+    _entries: (BTreeMap<EntryId, u64>, BTreeSet<EntryId>),
+    _rest: (Option<String>, Option<u64>, bool, u64, bool, bool),
+}
+
+#[derive(BorshDeserialize)]
+struct Notes {
+    _swept_in: (BTreeMap<Address, BTreeSet<Address>>, BTreeMap<Address, u8>),
+    /// Anyone could have the wallet read these.
+    unlisted: BTreeSet<Address>,
+    _latecomers: BTreeMap<Address, Option<u64>>,
+    _dates: [BTreeMap<Address, u64>; 2],
+    _reuses: BTreeMap<Address, BTreeMap<(u64, Address), Reuse>>,
+    _partners: BTreeSet<Address>,
+    /// The second is how far an address was read on another firm's word, with no audit since.
+    skimmed: BTreeMap<Address, [u64; 2]>,
+    _has_skipped: bool,
+    last_place: u64,
+    first_endings: BTreeMap<Address, u64>,
+}
+
+type Reuse = (Address, Option<u64>, u64, Option<(Address, u64, bool)>, bool, bool);
+
+#[derive(BorshDeserialize)]
+struct OldRecord {
+    id: Option<String>,
+    order: Option<Order>,
+    ending: OldEnding,
+    snapshot: Option<u64>,
+    withdrawal: Option<u64>,
+}
+
+#[derive(BorshDeserialize)]
+enum OldEnding {
+    Saved(TransferId),
+    Unpaid(Unpaid),
+    Rejected(Rejection),
+}
+
+impl From<OldRecord> for Record {
+    fn from(OldRecord { id, order, ending, snapshot, withdrawal }: OldRecord) -> Self {
+        let ending = match ending {
+            OldEnding::Saved(transfer) => Ending::Saved(transfer),
+            OldEnding::Unpaid(why) => Ending::Unpaid(why),
+            OldEnding::Rejected(why) => Ending::Unpaid(unpaid(why)),
+        };
+        let is_settled = ending == Ending::Unpaid(Unpaid::Settled);
+        let origin = if is_settled { Origin::Settlement } else { Origin::Journal };
+        Self { id, order, withdrawal, ..Self::new(ending, snapshot, origin) }
+    }
+}
+
+/// How an id now reads that an older release ended with this rejection.
+pub fn unpaid(why: Rejection) -> Unpaid {
+    match why {
+        Rejection::Settled => Unpaid::Settled,
+        Rejection::Expired => Unpaid::Expired,
+        _ => Unpaid::Cancelled,
+    }
+}
+
+/// A commit of the order log's version 1.
+pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
+    let (head, number, tasks): (_, _, Vec<_>) = decode(body).ok()?;
+    let task = |(key, id, order, created_at_ms, verdict)| Task {
+        key,
+        id,
+        order,
+        created_at_ms,
+        verdict,
+        valid_until: None,
+        is_funded: false,
+    };
+    Some((head, number, tasks.into_iter().map(task).collect()))
+}
+
+fn row<T: BorshDeserialize>(rows: &impl Rows, key: &[u8]) -> io::Result<Option<T>> {
+    rows.get(key)?.as_deref().map(parse).transpose()
+}
+
+/// None if the old cache is empty.
+pub fn head_of(rows: &impl Rows) -> io::Result<Option<HeadId>> {
+    Ok(row::<OldMemory>(rows, MEMORY_KEY)?.map(|it| it.head))
+}
+
+/// Fills an empty cache. Until [`Self::finish`], that has no head.
+pub struct Import<R> {
+    cache: Cache<R>,
+    memory: Memory,
+    sources: Sources,
+    /// A cache has come that no older one can add to.
+    is_whole: bool,
+}
+
+impl<R: Rows> Import<R> {
+    pub fn new(cache: Cache<R>, head: HeadId) -> Self {
+        Self { cache, memory: Memory::new(head), sources: Sources::default(), is_whole: false }
+    }
+
+    /// A cache of 0.5.0 to 0.7.0. If there are two, the newer must come first. It fails with
+    /// `InvalidData` if the cache is damaged, and then has taken nothing.
+    pub fn cache(&mut self, rows: &impl Rows) -> io::Result<()> {
+        if self.is_whole {
+            return Ok(());
+        }
+        check_rows(rows, |_, _| {})?;
+        let Some(old) = row::<OldMemory>(rows, MEMORY_KEY)? else { return Ok(()) };
+        if old.head != self.memory.head {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "it is another head's"));
+        }
+        let (lineages, notes) =
+            (row::<Lineages>(rows, LINEAGES_KEY)?, row::<Notes>(rows, NOTES_KEY)?);
+        let is_checked = lineages.is_some();
+        let lineages = lineages.unwrap_or_default();
+        for_each_record(rows, &[], |page: Vec<(IdHash, OldRecord)>| {
+            for (key, record) in page {
+                self.add(key, record.into(), is_checked)?;
+            }
+            self.cache.write(false)
+        })?;
+        self.cache.copy_dates(rows)?;
+        self.is_whole = is_checked && lineages.rechecked.is_none();
+        self.memory.told_early.extend(&lineages.told_early);
+        if self.is_whole {
+            self.memory.payouts = old.payouts;
+            self.memory.last_place = notes.as_ref().map_or(0, |it| it.last_place);
+        }
+        let is_listed =
+            |address: &Address| notes.as_ref().is_none_or(|it| !it.unlisted.contains(address));
+        // What a newer cache knows of an address rests on the older one, which may be lost.
+        let is_known = self.is_whole || !is_checked;
+        for (address, bookmark) in old.bookmarks.into_iter().filter(|it| is_listed(&it.0)) {
+            let cursor =
+                bookmark.cursor.as_deref().and_then(|it| it.split('.').next()?.parse().ok());
+            let read = cursor.unwrap_or(0u64).saturating_sub(1);
+            let is_sound = |notes: &&Notes| notes.skimmed.get(&address).is_none_or(|it| it[1] == 0);
+            let sound = notes.as_ref().filter(is_sound).filter(|_| self.is_whole && read > 0);
+            let progress = self.progress(address);
+            let memos = &mut progress.memos;
+            let is_unspent = sound.is_some();
+            let earmark = |(entry, (id, output))| (entry, Earmark { id, output, is_unspent });
+            memos.earmarks.extend(bookmark.earmarks.into_iter().map(earmark));
+            if is_known {
+                memos.known_through = bookmark.known_through.max(read);
+                memos.lacked_until_ms = old.gone_until_ms;
+                memos.held = bookmark.held.map(BTreeSet::from_iter);
+            }
+            progress.first_ending = Some(0);
+            // Only 0.7.0 read every round, so only there can the reading go on.
+            if let Some((notes, lineage)) = sound.zip(lineages.all.get(&address)) {
+                (progress.through, progress.gone_until_ms) = (read, old.gone_until_ms);
+                progress.first_ending = notes.first_endings.get(&address).copied();
+                memos.go_on_from(lineage.moved_to.clone(), lineage.is_served);
+            }
+        }
+        for (heir, lineage) in lineages.all.iter().filter(|it| is_listed(it.0)) {
+            for former in lineage.formers.iter().filter(|it| is_listed(it)) {
+                self.progress(*former).listed_heir = Some(*heir);
+            }
+        }
+        Ok(())
+    }
+
+    /// An ending of release 0.4.0.
+    pub fn record(
+        &mut self,
+        key: IdHash,
+        id: Option<String>,
+        order: Option<Order>,
+        ending: Ending,
+        snapshot: Option<u64>,
+    ) -> io::Result<()> {
+        let record = Record { id, order, ..Record::new(ending, snapshot, Origin::Journal) };
+        self.add(key, record, false)?;
+        self.cache.write(false)
+    }
+
+    fn add(&mut self, key: IdHash, record: Record, is_checked: bool) -> io::Result<()> {
+        self.memory.has_hearsay |= !is_checked;
+        match is_checked {
+            true => self.cache.add(key, record).map(drop),
+            false => self.cache.add_hearsay(key, &record),
+        }
+    }
+
+    /// The journal has every ending of this address through that snapshot.
+    pub fn address(&mut self, address: Address, known_through: u64) {
+        self.progress(address).memos.known_through = known_through;
+    }
+
+    /// All the entries that the wallet could spend at this address.
+    pub fn held(&mut self, address: Address, entries: impl IntoIterator<Item = EntryId>) {
+        self.progress(address).memos.held = Some(entries.into_iter().collect());
+    }
+
+    /// Says that spending `entry` into `output` alone pays `id`.
+    pub fn earmark(&mut self, address: Address, entry: EntryId, id: IdHash, output: &Output) {
+        let earmark = Earmark { id, output: output_hash(output), is_unspent: false };
+        self.progress(address).memos.earmarks.insert(entry, earmark);
+    }
+
+    /// The id is among the tasks, and callers were told its verdict already.
+    pub fn told_early(&mut self, key: IdHash) {
+        self.memory.told_early.insert(key);
+    }
+
+    /// Those that the new order log is to have. A caller who was told a false ending may have paid
+    /// another way, so no order is taken up that has hearsay.
+    pub fn open_tasks(&self, tasks: Vec<Task>) -> io::Result<Vec<Task>> {
+        let mut open = Vec::new();
+        for task in tasks {
+            if self.cache.hearsay(task.key)?.is_none() {
+                open.push(task);
+            }
+        }
+        Ok(open)
+    }
+
+    /// All that the old journal has read so far.
+    pub fn addresses(&self) -> Vec<Address> {
+        self.sources.iter().filter_map(|it| Some(it.0.scope()?.account)).collect()
+    }
+
+    fn progress(&mut self, account: Address) -> &mut Progress {
+        let progress = self.sources.edit(Source::Memos(Scope { head: self.memory.head, account }));
+        progress.is_listed = true;
+        progress
+    }
+
+    pub fn finish(mut self) -> io::Result<Cache<R>> {
+        for (source, progress) in self.sources.take_changed() {
+            self.cache.set_progress(source, progress)?;
+        }
+        self.cache.set_memory(&self.memory)?;
+        self.cache.write(true)?;
+        Ok(self.cache)
+    }
+}

@@ -1,0 +1,200 @@
+//! Reading the ids that older wallets ended at an address.
+//!
+//! A memo is the reference of an output that returns to the address. It counts only in a transfer
+//! that spends from there, so only a holder of its keys could make one. Version 3 refuses new ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, EntryId, Output, decode, encode};
+use headwater_mutants::mutant;
+
+use crate::{Digest, Ending, IdHash, Order, Origin, Record, Spend, Unpaid, short_hash};
+
+/// Not UTF-8, so no caller's reference passes for a memo.
+const MAGIC: &[u8] = b"\xffw";
+
+/// Bounds what a thief could have a wallet keep.
+const MAX_MOVES: usize = 64;
+
+/// Kept apart the transfers of two wallets that listed the same entries.
+type Nonce = [u8; 7];
+
+/// Histories store these by position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Memo {
+    /// This transfer's first output is the payment. Only releases before 0.6.0 wrote it.
+    Paid(IdHash),
+    /// The payment spends this entry alone into that output.
+    Earmarked {
+        id: IdHash,
+        output: [u8; 10],
+    },
+    Cancelled(IdHash),
+    TooLittle(IdHash),
+    /// A wallet took the account over.
+    Sweep {
+        wallet: [u8; 8],
+        is_service: bool,
+    },
+    Stopped(IdHash),
+    /// On what left for the account's new address, at a change of key.
+    Moved,
+    /// On a unit that a service sent to an empty account of its own, and on its way back.
+    Lent,
+    Repaid,
+}
+
+impl Memo {
+    pub fn earmark(id: IdHash, output: &Output) -> Self {
+        Self::Earmarked { id, output: output_hash(output) }
+    }
+
+    pub fn reference(self, nonce: Nonce) -> Vec<u8> {
+        [MAGIC, &encode(&(self, nonce))].concat()
+    }
+
+    pub fn in_reference(reference: &[u8]) -> Option<Self> {
+        decode::<(Self, Nonce)>(reference.strip_prefix(MAGIC)?).ok().map(|(memo, _)| memo)
+    }
+
+    /// Whether this is a loan within a wallet or its return, and so no new money.
+    pub fn is_loan(amount: u64, reference: &[u8]) -> bool {
+        amount == 1 && matches!(Self::in_reference(reference), Some(Self::Lent | Self::Repaid))
+    }
+
+    fn on(output: &Output, address: Address) -> Option<Self> {
+        let returns = output.address == address && !output.to_main_ledger;
+        Self::in_reference(&output.reference).filter(|_| returns)
+    }
+}
+
+/// An entry that a payment signed by an older wallet can still spend.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Earmark {
+    pub id: IdHash,
+    pub output: [u8; 10],
+    /// False if it may never have been made, or was spent in history that is gone.
+    pub is_unspent: bool,
+}
+
+/// How far one address's memos have been read.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Memos {
+    pub earmarks: BTreeMap<EntryId, Earmark>,
+    pub digest: Digest,
+    /// Some were not read from history, so the digest lacks them.
+    pub has_skipped: bool,
+    pub gone_through: u64,
+    /// Some were read on any member's word, and the digest has yet to bear that out.
+    pub is_unchecked: bool,
+    /// An older journal had them through this snapshot, but for history up to that time.
+    pub known_through: u64,
+    pub lacked_until_ms: Option<u64>,
+    /// All that the older journal's wallet could spend. If they outlast history that is gone, nothing
+    /// was paid in it. A former address has none, and goes by its heir's.
+    pub held: Option<BTreeSet<EntryId>>,
+    /// Some have been spent, so the rest show nothing of a later gap.
+    pub has_lost_held: bool,
+    /// The addresses that it was swept to, each with the snapshot of the first sweep.
+    pub moved_to: BTreeMap<Address, u64>,
+    pub is_served: bool,
+    was_swept: bool,
+}
+
+impl Memos {
+    /// Whether an entry's fate may yet say something of an id.
+    pub fn awaits_entries(&self) -> bool {
+        !self.earmarks.is_empty() || self.held.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Forgets what history has shown, and keeps what a journal said.
+    pub fn rewind(&mut self) {
+        (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
+        (self.moved_to, self.is_served, self.was_swept) = Default::default();
+    }
+
+    /// From where an older journal has left off.
+    pub fn go_on_from(&mut self, moved_to: BTreeMap<Address, u64>, is_served: bool) {
+        (self.moved_to, self.is_served, self.has_skipped, self.was_swept) =
+            (moved_to, is_served, true, true);
+    }
+
+    /// History is gone through this snapshot.
+    pub fn skip(&mut self, through: u64) {
+        (self.has_skipped, self.gone_through) = (true, through);
+        self.earmarks.values_mut().for_each(|it| it.is_unspent = false);
+    }
+
+    /// The ids that `spend` ended. It needs to have read the spends that made its inputs.
+    pub fn read(&mut self, from: Address, spend: &Spend, turn: u64) -> Vec<(IdHash, Record)> {
+        let Spend { snapshot, transfer, ref inputs, ref outputs, first_withdrawal } = *spend;
+        let is_late = !self.moved_to.is_empty();
+        // After a sweep away, the key may have been a thief's.
+        let record = |ending| {
+            let rank = match ending {
+                _ if mutant("wallet-believes-a-thief") => 0,
+                Ending::Unpaid(Unpaid::Stopped) => 3,
+                _ => 2 * u8::from(is_late) + u8::from(matches!(ending, Ending::Unpaid(_))),
+            };
+            Record::new(ending, Some(snapshot), Origin::Memo { turn, rank })
+        };
+        let paid = || Record {
+            order: outputs.first().map(|output| Order { from, output: output.clone() }),
+            withdrawal: first_withdrawal.filter(|_| outputs[0].to_main_ledger),
+            ..record(Ending::Saved(transfer))
+        };
+        let unpaid = |id, why| (id, record(Ending::Unpaid(why)));
+        let spent: Vec<_> = inputs.iter().filter_map(|it| self.earmarks.remove(it)).collect();
+        if !spent.is_empty() || outputs.iter().any(|it| Memo::in_reference(&it.reference).is_some())
+        {
+            self.digest.add(transfer);
+        }
+        if let ([earmark], [only]) = (&spent[..], &outputs[..])
+            && earmark.output == output_hash(only)
+        {
+            return vec![(earmark.id, paid())];
+        }
+        let mut ended = Vec::new();
+        for (index, output) in outputs.iter().enumerate() {
+            match Memo::on(output, from) {
+                Some(Memo::Paid(id)) => ended.push((id, paid())),
+                Some(Memo::Cancelled(id)) => ended.push(unpaid(id, Unpaid::Cancelled)),
+                Some(Memo::TooLittle(id)) => ended.push(unpaid(id, Unpaid::TooLittle)),
+                Some(Memo::Stopped(id)) => ended.push(unpaid(id, Unpaid::Stopped)),
+                Some(Memo::Earmarked { id, output }) if !mutant("wallet-ignores-earmarks") => {
+                    let earmark = Earmark { id, output, is_unspent: true };
+                    self.earmarks.insert(EntryId::of_output(transfer, index), earmark);
+                }
+                _ => {}
+            }
+        }
+        self.note_wallet(from, spend);
+        ended
+    }
+
+    fn note_wallet(&mut self, from: Address, spend: &Spend) {
+        let sent = match &spend.outputs[..] {
+            [only] => Memo::in_reference(&only.reference),
+            _ => None,
+        };
+        let last = spend.outputs.last().and_then(|output| Memo::on(output, from));
+        self.was_swept |= matches!(last, Some(Memo::Sweep { .. }));
+        let is_served = match last {
+            Some(Memo::Sweep { is_service, .. }) => is_service,
+            // Every command swept first. A service of 0.4.0 never did, and one of 0.5.0 only once.
+            Some(Memo::Paid(_) | Memo::Cancelled(_) | Memo::TooLittle(_)) => !self.was_swept,
+            // After a gap, this may be the end of a command's run.
+            Some(Memo::Earmarked { .. }) => !self.was_swept && !self.has_skipped,
+            _ => sent == Some(Memo::Repaid),
+        };
+        self.is_served |= is_served && self.moved_to.is_empty();
+        if sent == Some(Memo::Moved) && self.moved_to.len() < MAX_MOVES {
+            self.moved_to.entry(spend.outputs[0].address).or_insert(spend.snapshot);
+        }
+    }
+}
+
+pub(super) fn output_hash(output: &Output) -> [u8; 10] {
+    short_hash("wallet output", output)
+}

@@ -1,0 +1,142 @@
+//! The bytes of the file of tasks, which nothing else could give back.
+//!
+//! Each commit is a numbered frame with a checksum, written twice. So a flipped bit loses nothing,
+//! and worse damage shows as a number that is missing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{HeadId, decode, encode};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Task, old};
+
+const MAGIC: &[u8] = b"\xffhw-orders";
+/// Releases 0.5.0 to 0.7.0 wrote version 1.
+const VERSION: u8 = 2;
+
+/// What such a file can hold.
+pub trait Item: BorshSerialize + BorshDeserialize {
+    fn of_version_1(_body: &[u8]) -> Option<Commit<Self>> {
+        None
+    }
+}
+
+impl Item for Task {
+    fn of_version_1(body: &[u8]) -> Option<Commit<Self>> {
+        old::read_commit(body)
+    }
+}
+
+/// Commits are numbered from 0. A later task for an id replaces an earlier one.
+pub fn commit(head: HeadId, number: u64, tasks: &[impl Item]) -> Vec<u8> {
+    let body = encode(&(head, number, tasks));
+    [MAGIC, &encode(&(VERSION, xxh3_64(&body), body.len() as u64)), &body].concat().repeat(2)
+}
+
+#[derive(Debug)]
+pub struct Contents<T> {
+    pub head: Option<HeadId>,
+    pub tasks: Vec<T>,
+    pub damage: Option<Damage>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Damage {
+    /// One copy of a commit is bad, and the other was read.
+    Mended,
+    /// The file ends in bytes that are no commit, as after a crash in the middle of a write.
+    TornEnd,
+    /// Tasks may be lost that callers were told are pending.
+    Lost,
+}
+
+pub fn read<T: Item>(mut rest: &[u8]) -> Contents<T> {
+    let mut contents = Contents { head: None, tasks: Vec::new(), damage: None };
+    let mut note = |damage| contents.damage = contents.damage.max(Some(damage));
+    let (mut next, mut copies, mut skipped) = (0, 2, false);
+    while !rest.is_empty() {
+        let Some(((head, number, tasks), after)) = frame(rest) else {
+            (rest, skipped) = (&rest[1..], true);
+            continue;
+        };
+        if std::mem::take(&mut skipped) {
+            note(Damage::Mended);
+        }
+        if number > next {
+            note(Damage::Lost);
+        }
+        if number >= next {
+            (contents.head, next, copies) = (Some(head), number + 1, 0);
+            contents.tasks.extend(tasks);
+        }
+        (rest, copies) = (after, copies + 1);
+    }
+    if next == 0 {
+        note(Damage::Lost);
+    } else if skipped || copies < 2 {
+        note(Damage::TornEnd);
+    }
+    contents
+}
+
+type Commit<T> = (HeadId, u64, Vec<T>);
+
+fn frame<T: Item>(bytes: &[u8]) -> Option<(Commit<T>, &[u8])> {
+    let (start, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk::<17>()?;
+    let (version, checksum, length): (u8, u64, u64) = decode(start).ok()?;
+    let (body, rest) = rest.split_at_checked(length.try_into().ok()?)?;
+    let commit = match version {
+        _ if xxh3_64(body) != checksum => None,
+        1 => T::of_version_1(body),
+        VERSION => decode(body).ok(),
+        _ => None,
+    };
+    Some((commit?, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::IdHash;
+
+    fn read(bytes: &[u8]) -> Contents<Task> {
+        super::read(bytes)
+    }
+
+    fn three_commits() -> (Vec<Task>, Vec<Vec<u8>>) {
+        let task = |id: &str| {
+            let (key, id) = (IdHash::of(id), id.into());
+            let (order, verdict, valid_until, is_funded) = Default::default();
+            Task { key, id, order, created_at_ms: Some(7), verdict, valid_until, is_funded }
+        };
+        let tasks = vec![task("a"), task("b"), task("c")];
+        let commits = (0..).zip(tasks.chunks(1)).map(|(at, it)| commit(HeadId([1; 32]), at, it));
+        (tasks.clone(), commits.collect())
+    }
+
+    #[test]
+    fn any_flipped_bit_is_named_and_loses_nothing() {
+        let (tasks, commits) = three_commits();
+        let whole = commits.concat();
+        assert_eq!(read(&whole).damage, None);
+        for bit in 0..whole.len() * 8 {
+            let mut flipped = whole.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            let found = read(&flipped);
+            assert_eq!(found.tasks, tasks);
+            assert!(matches!(found.damage, Some(Damage::Mended | Damage::TornEnd)), "bit {bit}");
+        }
+    }
+
+    #[test]
+    fn a_torn_write_is_named_and_a_missing_commit_is_a_loss() {
+        let (tasks, commits) = three_commits();
+        for length in 1..commits[2].len() {
+            let found = read(&[&commits[0], &commits[1], &commits[2][..length]].concat());
+            assert!(found.tasks.starts_with(&tasks[..2]));
+            assert_eq!(found.damage, Some(Damage::TornEnd));
+        }
+        let found = read(&[&commits[0][..], &commits[2]].concat());
+        assert_eq!((found.tasks.len(), found.damage), (2, Some(Damage::Lost)));
+        assert_eq!(read(&[]).damage, Some(Damage::Lost));
+    }
+}

@@ -1,0 +1,154 @@
+//! A payment id's order, and how it ended.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, HeadId, Output, TransferId, hash_of};
+use headwater_mutants::mutant;
+
+/// Stands for a payment id in the book.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct IdHash(pub [u8; 16]);
+
+impl IdHash {
+    pub fn of(id: &str) -> Self {
+        Self(short_hash("wallet id", &id.as_bytes()))
+    }
+}
+
+pub fn short_hash<const BYTES: usize>(domain: &str, value: &impl BorshSerialize) -> [u8; BYTES] {
+    let hash = hash_of(domain, value);
+    std::array::from_fn(|at| hash.0[at])
+}
+
+/// What was asked for. A resend must match all of it.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    /// An account or a sub-account.
+    pub from: Address,
+    pub output: Output,
+}
+
+impl Order {
+    /// Whether it withdraws to an owner that the account, which is now at `present`, has replaced.
+    pub fn pays_replaced_owner(&self, present: Address) -> bool {
+        self.output.to_main_ledger
+            && self.output.address == Address::owner_only(self.from.owner)
+            && present.owner != self.from.owner
+    }
+}
+
+/// Why an id is never to be paid from now on. Notes and journals store these by position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Unpaid {
+    Cancelled,
+    TooLittle,
+    /// History that is gone may have paid it before.
+    Stopped,
+    /// Its `valid_until` has passed.
+    Expired,
+    /// The head in which it was ordered has settled without it.
+    Settled,
+}
+
+/// An id that the wallet has taken, and the book does not show yet.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Task {
+    pub key: IdHash,
+    pub id: String,
+    /// None if a cancellation came first.
+    pub order: Option<Order>,
+    pub created_at_ms: Option<u64>,
+    /// What to link, unless it has been paid.
+    pub verdict: Option<Unpaid>,
+    pub valid_until: Option<u64>,
+    /// It came in a whole batch, so its money is kept for it.
+    pub is_funded: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Ending {
+    Saved(TransferId),
+    Unpaid(Unpaid),
+}
+
+/// What the book shows of one id.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    /// The book has only its hash, so this is None until a caller has named it.
+    pub id: Option<String>,
+    /// The book has it only if it was paid.
+    pub order: Option<Order>,
+    pub ending: Ending,
+    pub snapshot: Option<u64>,
+    /// A withdrawal's number.
+    pub withdrawal: Option<u64>,
+    /// The head in which it ended, if that is not the journal's.
+    pub head: Option<HeadId>,
+    pub(crate) origin: Origin,
+    /// When it was read, the wallet lacked history up to this time, which may have an earlier ending.
+    pub(crate) doubted_until_ms: Option<u64>,
+}
+
+/// Where an ending stands in the book. Endings are not always read in that order, as history that
+/// was gone can turn up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Origin {
+    /// `turn` is the snapshot of the book's last link that ended an id, up to this one or its adoption.
+    Link { turn: u64 },
+    /// Memos that were adopted in one turn have no order of their own. The lowest `rank` stands.
+    Memo { turn: u64, rank: u8 },
+    /// The journal of an earlier release or head has it.
+    Journal,
+    /// Its head settled without it, so no link shows it.
+    Settlement,
+}
+
+impl Record {
+    pub(crate) fn new(ending: Ending, snapshot: Option<u64>, origin: Origin) -> Self {
+        let (id, order, withdrawal, head, doubted_until_ms) = Default::default();
+        Self { id, order, ending, snapshot, withdrawal, head, origin, doubted_until_ms }
+    }
+
+    pub fn is_paid(&self) -> bool {
+        matches!(self.ending, Ending::Saved(_))
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.is_paid() && self.order.as_ref().is_some_and(|order| order.output.to_main_ledger)
+    }
+
+    /// The first ending in the book stands. `other` was read after this one.
+    pub(crate) fn joined_with(self, other: Self) -> Self {
+        let (kept, other) = if other.precedes(&self) { (other, self) } else { (self, other) };
+        let id = kept.id.or(other.id);
+        if kept.ending != other.ending {
+            return Self { id, ..kept };
+        }
+        Self {
+            id,
+            order: kept.order.or(other.order),
+            snapshot: kept.snapshot.or(other.snapshot),
+            withdrawal: kept.withdrawal.or(other.withdrawal),
+            doubted_until_ms: kept.doubted_until_ms.min(other.doubted_until_ms),
+            ..kept
+        }
+    }
+
+    fn precedes(&self, known: &Self) -> bool {
+        use Origin::{Link, Memo};
+        match (self.origin, known.origin) {
+            _ if mutant("wallet-takes-the-last-ending") => true,
+            (Memo { turn, rank }, Memo { turn: its_turn, rank: its_rank }) => {
+                (turn, rank, self.snapshot) < (its_turn, its_rank, known.snapshot)
+            }
+            (Link { turn } | Memo { turn, .. }, Link { turn: its } | Memo { turn: its, .. }) => {
+                let is_stopped = known.ending == Ending::Unpaid(Unpaid::Stopped);
+                turn < its || (turn == its && is_stopped && self.snapshot < known.snapshot)
+            }
+            // It was in doubt, and history has turned up.
+            (_, Origin::Settlement) => known.ending == Ending::Unpaid(Unpaid::Stopped),
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! One address's money, as it will be once all that is signed is saved.
+//!
+//! It rests on a member's word. That is safe, as a false entry only gets a transfer refused.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use headwater_format::limits::MAX_INPUTS;
+use headwater_format::{Address, Body, EntryId, TransferId};
+
+use crate::{Coin, IdHash};
+
+#[derive(Default)]
+pub struct Purse {
+    /// By amount.
+    coins: BTreeSet<(u64, EntryId)>,
+    worth: u128,
+    /// How often each entry is spent or made by transfers that a listing may or may not show.
+    moving: HashMap<EntryId, u8>,
+    /// Those of transfers that were saved while a listing was on its way.
+    landed: Vec<EntryId>,
+    asked: Option<Listing>,
+    pub is_listed: bool,
+    /// The numbers of the last decisive listing, and of the first that is good enough for those who wait.
+    pub decided: u64,
+    pub wanted: u64,
+    /// Orders that wait for their turn, by arrival.
+    pub queue: BTreeMap<u64, IdHash>,
+    pub is_in_turn: bool,
+    pub is_in_line_for_listing: bool,
+    pub pending: usize,
+    /// The sum of the orders that are not signed, and of those among them whose money is kept.
+    pub owed: u128,
+    pub promised: u128,
+}
+
+#[derive(Clone, Copy)]
+struct Listing {
+    /// 0 unless it is decisive.
+    number: u64,
+    is_outdated: bool,
+}
+
+/// The entries that a transfer leaves at `address`.
+fn made_at(address: Address, id: TransferId, body: &Body) -> impl Iterator<Item = Coin> {
+    let outputs = body.outputs.iter().enumerate();
+    let own = outputs.filter(move |(_, it)| it.address == address && !it.to_main_ledger);
+    own.map(move |(at, it)| Coin { id: EntryId::of_output(id, at), amount: it.amount })
+}
+
+fn moved_by(address: Address, id: TransferId, body: &Body) -> impl Iterator<Item = EntryId> {
+    body.money_inputs().iter().copied().chain(made_at(address, id, body).map(|it| it.id))
+}
+
+impl Purse {
+    pub fn worth(&self) -> u128 {
+        self.worth
+    }
+
+    pub fn entries(&self) -> usize {
+        self.coins.len()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        let is_in_line = self.is_in_turn || self.is_in_line_for_listing;
+        self.pending == 0 && self.moving.is_empty() && self.asked.is_none() && !is_in_line
+    }
+
+    pub fn needs_listing(&self) -> bool {
+        !self.is_listed || self.wanted > self.decided
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.asked.is_some()
+    }
+
+    /// Returns whether the listing is decisive.
+    pub fn ask(&mut self, number: u64) -> bool {
+        let is_decisive = self.wanted > self.decided;
+        self.asked =
+            Some(Listing { number: if is_decisive { number } else { 0 }, is_outdated: false });
+        is_decisive
+    }
+
+    pub fn list(&mut self, listed: Vec<Coin>) {
+        if let Some(Listing { number, is_outdated: false }) = self.asked.take() {
+            self.coins.retain(|(_, id)| self.moving.contains_key(id));
+            let still =
+                listed.into_iter().filter(|it| it.amount > 0 && !self.moving.contains_key(&it.id));
+            // A liar could give one entry two amounts.
+            let still: HashMap<_, _> = still.map(|it| (it.id, it.amount)).collect();
+            self.coins.extend(still.into_iter().map(|(id, amount)| (amount, id)));
+            self.worth = self.coins.iter().map(|it| u128::from(it.0)).sum();
+            (self.is_listed, self.decided) = (true, self.decided.max(number));
+        }
+        std::mem::take(&mut self.landed).into_iter().for_each(|entry| self.come_to_rest(entry));
+    }
+
+    /// Nothing of its own is on its way any more, and it needs a new listing.
+    pub fn forget(&mut self) {
+        (self.coins, self.worth, self.moving, self.landed) = Default::default();
+        (self.is_listed, self.decided) = (false, 0);
+        self.asked.iter_mut().for_each(|it| it.is_outdated = true);
+    }
+
+    pub fn exactly(&self, amount: u64) -> Option<Coin> {
+        let &(found, id) = self.coins.range((amount, EntryId([0; 32]))..).next()?;
+        (found == amount).then_some(Coin { id, amount })
+    }
+
+    /// As many as one transfer can spend, so that paying also merges.
+    pub fn largest(&self) -> Vec<Coin> {
+        let mut sum = Some(0u64);
+        let fits = |coin: &Coin| {
+            sum = sum.and_then(|it| it.checked_add(coin.amount));
+            sum.is_some()
+        };
+        let coins = self.coins.iter().rev().map(|&(amount, id)| Coin { id, amount });
+        coins.take(MAX_INPUTS).take_while(fits).collect()
+    }
+
+    pub fn launch(&mut self, address: Address, inputs: &[Coin], id: TransferId, body: &Body) {
+        for coin in inputs {
+            assert!(self.coins.remove(&(coin.amount, coin.id)), "an entry is spent twice");
+            self.worth -= u128::from(coin.amount);
+            *self.moving.entry(coin.id).or_default() += 1;
+        }
+        for coin in made_at(address, id, body) {
+            // A liar may have listed it already.
+            self.worth +=
+                u128::from(self.coins.insert((coin.amount, coin.id))) * u128::from(coin.amount);
+            *self.moving.entry(coin.id).or_default() += 1;
+        }
+    }
+
+    pub fn land(&mut self, address: Address, id: TransferId, body: &Body) {
+        match self.is_asked() {
+            true => self.landed.extend(moved_by(address, id, body)),
+            false => moved_by(address, id, body).for_each(|entry| self.come_to_rest(entry)),
+        }
+    }
+
+    fn come_to_rest(&mut self, entry: EntryId) {
+        match self.moving.get_mut(&entry) {
+            Some(count @ 2..) => *count -= 1,
+            _ => _ = self.moving.remove(&entry),
+        }
+    }
+}

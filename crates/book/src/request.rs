@@ -1,0 +1,164 @@
+//! Callers' requests, and the replies to them.
+
+use headwater_format::{Address, Answer, HeadId};
+
+use crate::{Ending, Order, Scope};
+
+/// With this many ids pending, a new one is refused, unless its address has few of them.
+pub const MAX_PENDING: usize = 65_536;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Request {
+    pub id: String,
+    pub action: Action,
+    /// When the caller first sent anything for this id.
+    pub created_at_ms: Option<u64>,
+    /// The last main-ledger height at which a new order may be paid.
+    pub valid_until: Option<u64>,
+}
+
+impl Request {
+    pub fn new(id: String, action: Action) -> Self {
+        Self { id, action, created_at_ms: None, valid_until: None }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    Pay(Order),
+    /// A withdrawal that names no payee, and so is to the account's owner. A former address may
+    /// have had another.
+    PayOwner(Order),
+    Cancel,
+    Look,
+}
+
+pub type Reply = Result<Report, Refusal>;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Report {
+    /// It is from the account's present address.
+    pub order: Option<Order>,
+    /// The address that the account had when this order was made or ended, if that was another.
+    pub former: Option<Address>,
+    /// The earlier head in which it ended. Its transfer, snapshot and payout are that head's.
+    pub head: Option<HeadId>,
+    pub state: State,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    Pending(Delay),
+    Ended { ending: Ending, snapshot: Option<u64>, payout: Option<Payout> },
+}
+
+/// What a pending id waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Delay {
+    CatchingUp,
+    StandingBy,
+    Barred(Bar),
+    /// See [`crate::HeadStatus::needs_ledger`].
+    Ledger,
+    /// See [`crate::Spends::is_far_behind`].
+    LongRead,
+    /// A saved header's time has yet to reach its `created_at`.
+    Clock,
+    /// Its turn, or a listing of its address's entries.
+    Entries,
+    /// With the member's latest answer.
+    Head {
+        answer: Option<Answer>,
+        is_ending_unpaid: bool,
+    },
+}
+
+/// A saved withdrawal on the main ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payout {
+    pub number: Option<u64>,
+    pub is_final: bool,
+}
+
+/// Why the wallet cannot link, until an operator has done something.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Bar {
+    /// The head has another key for this account. Unless it is the book, the other accounts go on.
+    Key(Address),
+    /// The accounts are bound to this book, and the wallet does not list it.
+    UnlistedBook(Address),
+    /// This account is bound to another book than the rest.
+    OtherBook(Address),
+    /// This book has ids of the wallet's, and can still grow. Its owner must bind it to the wallet's.
+    OpenBook(Address),
+    /// Before 0.8.0, an account was swept to this address, which has had its ids since. The wallet does
+    /// not list it.
+    Moved(Address),
+    /// Only for a command: this address's memos show a service, which may have other accounts.
+    Served(Address),
+}
+
+/// None of these ends an id.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Refusal {
+    /// The id belongs to this other order.
+    Conflict(Box<Order>),
+    NotFound,
+    Busy,
+    CatchingUp,
+    StandingBy,
+    Barred(Bar),
+    /// See [`crate::HeadStatus::needs_ledger`].
+    NeedsLedger,
+    /// See [`crate::Spends::is_far_behind`].
+    LongRead,
+    /// The id may have ended in history that is gone, which reaches up to this time.
+    HistoryGone {
+        until_ms: u64,
+    },
+    /// Only for a command: its journal has the id for another head or account.
+    Elsewhere(Box<Scope>),
+    /// Only for a command or a whole batch: the address has only this much.
+    TooLittle {
+        has: u128,
+    },
+}
+
+impl Action {
+    pub fn order(&self) -> Option<&Order> {
+        match self {
+            Self::Pay(order) | Self::PayOwner(order) => Some(order),
+            Self::Cancel | Self::Look => None,
+        }
+    }
+
+    /// The order that the same request made while the account had the address `from`.
+    pub fn order_at(&self, from: Address) -> Option<Order> {
+        let mut output = self.order()?.output.clone();
+        if matches!(self, Self::PayOwner(_)) {
+            output.address = Address::owner_only(from.owner);
+        }
+        Some(Order { from, output })
+    }
+
+    /// Refuses a report whose id belongs to another order.
+    pub fn checked(&self, reply: Reply) -> Reply {
+        let report = reply?;
+        let Some((order, first)) = self.order().zip(report.order.as_ref()) else {
+            return Ok(report);
+        };
+        let earlier = report.former.and_then(|former| self.order_at(former));
+        let has_its_output = earlier.iter().chain([order]).any(|it| it.output == first.output);
+        match has_its_output && order.from == first.from {
+            true => Ok(report),
+            false => Err(Refusal::Conflict(first.clone().into())),
+        }
+    }
+}
+
+impl State {
+    /// A withdrawal is final only once the main ledger has paid it for good.
+    pub fn is_final(&self) -> bool {
+        matches!(self, Self::Ended { payout, .. } if payout.is_none_or(|it| it.is_final))
+    }
+}
