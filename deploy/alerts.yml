@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: A member closes the stalled head in {{ $value | humanizeDuration }}. The status says which.
 
+      - alert: HeadwaterCloseNeedsOrder
+        expr: headwater_close_needs_order == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The member has not heard every peer since it started, so it will not close the head by itself.
+
       - alert: HeadwaterHalted
         expr: headwater_condition{condition="halted"} == 1
         labels: { severity: page }

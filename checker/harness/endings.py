@@ -111,6 +111,13 @@ class Ending:
         await self.vanish()
 
     async def stall(self) -> None:
+        """Only nodes that have heard every peer since their last start close by themselves."""
+
+        async def may_close() -> bool:
+            statuses = [await self.cluster.status(node) for node in self.survivor.group]
+            return all(status.get("condition") == "saving" and not status["close_held_by"] for status in statuses)
+
+        await until("the survivor had heard its peers", may_close)
         await self._vanish(self.others)
         await asyncio.sleep(2)
         await self.ledger.insist("/v1/admin/config", {"block_ms": 10})

@@ -115,6 +115,7 @@ for (const [name, samples, alerts] of [
   ],
   ["a group with a dead watchtower", { headwater_group_tower_out: 1 }, ["WatchtowerOut"]],
   ["offers that fail", { headwater_ledger_offers_fail: 1 }, ["OffersFail"]],
+  ["a start with a peer absent", { headwater_close_needs_order: 1 }, ["CloseNeedsOrder"]],
   ["a halt", condition("halted"), ["Halted"]],
   ["a close", { ...condition("closing"), ...cut, headwater_dispute_reserve: 0 }, ["Closing"]],
   ["a close with too little fuel", { ...condition("closing"), ...spent }, ["Closing", "FuelLow"]],

@@ -99,8 +99,7 @@ pub enum CloseHold {
     #[error("a newer process has taken its place")]
     Replaced,
     #[error(
-        "its data is new, damaged, copied or just upgraded, so it may lack the newest snapshot until \
-         every peer or its group has been heard"
+        "it has not heard from every peer since it started, so it may lack the newest snapshot"
     )]
     Unvouched,
     #[error("it has yet to read its own log")]

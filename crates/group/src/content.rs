@@ -192,7 +192,6 @@ impl Content {
             marks,
             close_reason,
             postponed,
-            vouched,
             stall,
             retirements,
             closers,
@@ -217,7 +216,7 @@ impl Content {
         let owed = least_to_publish.filter(|_| !mutant("image-without-loss"));
         records.extend(owed.map(Record::Publish));
         records.extend(marks.map(Record::Marks));
-        records.extend([Record::Postponed(postponed), Record::Vouched(vouched)]);
+        records.push(Record::Postponed(postponed));
         // After the holds and the doubt, which both change it.
         records.push(Record::PendingSinceDoubt(pending_since_doubt));
         records.push(Record::PendingAt { replaces: true, chunks: pending_at });
@@ -258,7 +257,6 @@ impl Content {
             Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
-            Record::Vouched(vouched) => new_if(*vouched != facts.vouched),
             Record::PendingSinceDoubt(all) => new_if(*all != facts.pending_since_doubt),
             Record::PendingAt { replaces, chunks } => {
                 new_if(!*replaces || *chunks != facts.pending_at)
@@ -390,19 +388,6 @@ mod tests {
         assert_eq!(reached, [4, 8, 12]);
         leader.image(follower.reach()).unwrap().iter_mut().for_each(|it| _ = follower.admit(it));
         assert_eq!((follower.reach(), follower.facts()), (leader.reach(), leader.facts()));
-    }
-
-    #[test]
-    fn an_image_says_what_has_become_pending_since_a_doubt() {
-        let pending = |byte| {
-            let chunks = headwater_format::Chunk::pack_up_to(usize::MAX, [&[byte][..]]);
-            Record::Pending { replaces: false, chunks }
-        };
-        let doubt = Record::Vouched(headwater_store::Vouched::NotYet);
-        let [mut old, mut new] = [(); 2].map(|()| Content::new(Summary::default(), 0));
-        [pending(1), doubt, pending(2)].iter_mut().for_each(|record| _ = old.admit(record));
-        old.image(new.reach()).unwrap().iter_mut().for_each(|record| _ = new.admit(record));
-        assert_eq!(new.facts().pending_since_doubt, Some(vec![old.facts().pending[1].hash()]));
     }
 
     #[test]

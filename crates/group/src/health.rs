@@ -38,8 +38,10 @@ pub(crate) struct Health {
     /// What it has counted, while transfers want a leader and it has none.
     pub waited_us: Option<u64>,
     pub close_hold: Option<CloseHold>,
-    /// The nodes that it has seen come back with less than they had synced.
-    pub set_back: [Option<NodeId>; 2],
+    /// Since it started, by itself or through its mates.
+    pub has_heard_peers: bool,
+    /// The mates that may inherit that from this node alone.
+    pub vouches_for: [Option<NodeId>; 2],
 }
 
 impl Health {

@@ -118,8 +118,6 @@ pub(crate) enum Body {
         /// The rounds and chunks that an image need only name.
         has: BTreeSet<Hash>,
     },
-    /// Goes before each `Join` of a node that has seen two of the three lack their data at once.
-    TwoLost,
     /// What makes the follower's log equal to the leader's, which ends at `position`.
     Image {
         position: Position,

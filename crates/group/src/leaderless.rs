@@ -1,14 +1,14 @@
 //! Counts how long two linked nodes have had no leader while transfers wanted one.
 //!
-//! Any saved certificate, and any postponement, is on two of the three nodes. So two may close where
-//! one may not. Each counts for itself: one that was away knows nothing of the leaders in between.
+//! Any saved certificate, and any postponement, is on two of the three nodes. So two that have
+//! [heard the peers](crate::replica::hearing) may close where one may not. Each counts for itself: one
+//! that was away knows nothing of the leaders in between.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_head::Tip;
 
 use crate::timing::UNCOUNTED_GAP_US;
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Waited {
     pub blocks: u64,
     pub time_us: u64,
@@ -24,8 +24,8 @@ pub(crate) struct Leaderless {
 }
 
 impl Leaderless {
-    pub fn new(limit_blocks: u64, logged: Option<Waited>) -> Self {
-        Self { limit_blocks, waited: logged, counted_us: None, height: None }
+    pub fn new(limit_blocks: u64) -> Self {
+        Self { limit_blocks, waited: None, counted_us: None, height: None }
     }
 
     pub fn waited(&self) -> Option<Waited> {

@@ -25,7 +25,6 @@ mod pulse;
 mod recalls;
 mod replica;
 mod roster;
-mod setbacks;
 mod start;
 mod timing;
 mod trailer;

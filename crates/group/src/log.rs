@@ -10,12 +10,9 @@ use headwater_store::Record;
 use crate::consensus::Consensus;
 use crate::content::{Admitted, Batch, Content};
 use crate::dispatch::Dispatch;
-use crate::leaderless::Waited;
 use crate::pair::Pair;
 use crate::roster::Roster;
-use crate::setbacks::Setbacks;
 use crate::start::Standing;
-use crate::timing::SETBACKS_US;
 use crate::trailer::Trailer;
 
 /// What must hold before the member is told that its first `records` are durable.
@@ -32,7 +29,6 @@ pub(crate) struct Log {
     trailer: Trailer,
     /// The last that was written, if this run has written any.
     written: Trailer,
-    written_us: u64,
     is_trailer_due: bool,
     /// Logged here, and not yet sent to followers.
     unproposed: Option<Batch>,
@@ -62,7 +58,6 @@ impl Log {
             content,
             written: trailer.clone(),
             trailer,
-            written_us: 0,
             is_trailer_due: false,
             unproposed: None,
             close_at: None,
@@ -151,25 +146,6 @@ impl Log {
         }
     }
 
-    /// It is written once a block.
-    pub fn set_waited(&mut self, waited: Option<Waited>) {
-        if self.trailer.waited.map(|it| it.blocks) != waited.map(|it| it.blocks) {
-            (self.trailer.waited, self.is_trailer_due) = (waited, true);
-        }
-    }
-
-    pub fn setbacks(&self) -> Setbacks {
-        self.trailer.setbacks
-    }
-
-    /// Under traffic, a mark that has only risen goes with the next write.
-    pub fn set_setbacks(&mut self, setbacks: Setbacks, now_us: u64) {
-        let logged = self.written.setbacks;
-        self.is_trailer_due |= logged.nodes() != setbacks.nodes()
-            || (logged != setbacks && self.written_us + SETBACKS_US <= now_us);
-        self.trailer.setbacks = setbacks;
-    }
-
     /// The log may lack what this node has acknowledged.
     pub fn disown(&mut self) {
         self.trailer.disown(&self.content);
@@ -206,7 +182,7 @@ impl Log {
         }
         if std::mem::take(&mut self.is_trailer_due) {
             self.trailer.last_round = self.content.last_round();
-            (self.written, self.written_us) = (self.trailer.clone(), out.now_us());
+            self.written = self.trailer.clone();
             out.append(self.trailer.record());
             self.syncing.push_back((out.appended(), self.content.certified()));
         }

@@ -34,6 +34,8 @@ struct Mate {
 #[derive(Default)]
 struct Link {
     id: LinkId,
+    /// The process at its far end had started by then.
+    made_us: u64,
     is_greeted: bool,
     /// The names that the node at its far end has on its disk as retired.
     retired: BTreeSet<String>,
@@ -169,7 +171,7 @@ impl Mates {
         }
         self.disconnect(seat, "a newer link replaces it", out);
         if let Some(mate) = &mut self.seats[seat.index()] {
-            mate.link = Some(Link { id, ..Link::default() });
+            mate.link = Some(Link { id, made_us: out.now_us(), ..Link::default() });
         }
     }
 
@@ -316,6 +318,10 @@ impl Mates {
         Some(self.seats[seat.index()].as_ref()?.link.as_ref()?.id)
     }
 
+    pub fn linked_since_us(&self, seat: Seat) -> Option<u64> {
+        Some(self.seats[seat.index()].as_ref()?.link.as_ref()?.made_us)
+    }
+
     pub fn health(&self, seat: Seat) -> Option<Health> {
         self.seats[seat.index()].as_ref()?.link.as_ref()?.health
     }
@@ -379,7 +385,8 @@ mod tests {
         lacks_single_copy: false,
         waited_us: None,
         close_hold: None,
-        set_back: [None; 2],
+        has_heard_peers: false,
+        vouches_for: [None; 2],
         is_disk_hung: false,
         has_both_mates: false,
         is_tower_out: false,

@@ -67,8 +67,6 @@ pub const HUNG_DISK_US: u64 = 5_000_000;
 /// How long an operator waits for a second disk to have a retirement.
 pub const RETIRING_US: u64 = 5_000_000;
 pub const HEALTH_US: u64 = 500_000;
-/// A log that has rested this long is written once more, with how far the others have synced.
-pub const SETBACKS_US: u64 = 2 * HEALTH_US;
 /// Two nodes under one name take each other's link several times a second.
 pub const TWIN_MEMORY_US: u64 = 10_000_000;
 /// A node looks at least as often as it reports. After a longer gap it was held up itself.

@@ -7,9 +7,7 @@ use headwater_store::Record;
 
 use crate::consensus::Position;
 use crate::content::Content;
-use crate::leaderless::Waited;
 use crate::roster::Roster;
-use crate::setbacks::Setbacks;
 use crate::start::Standing;
 
 /// No leader has this term. It ranks logs that no leader vouches for by their length.
@@ -22,8 +20,6 @@ pub(crate) struct Trailer {
     pub last_round: u64,
     pub proposes_close: bool,
     pub roster: Roster,
-    pub waited: Option<Waited>,
-    pub setbacks: Setbacks,
 }
 
 impl Trailer {
@@ -54,42 +50,23 @@ impl Trailer {
     }
 
     pub fn record(&self) -> Record {
-        let Self {
-            standing: Standing { term, position, pair },
-            last_round,
-            proposes_close,
-            roster,
-            waited,
-            setbacks,
-        } = self;
-        Record::Group(encode(&(
-            term,
-            position,
-            last_round,
-            proposes_close,
-            roster,
-            pair,
-            waited,
-            setbacks,
-        )))
+        let Self { standing: Standing { term, position, pair }, last_round, roster, .. } = self;
+        Record::Group(encode(&(term, position, last_round, self.proposes_close, roster, pair)))
     }
 
     fn read(mut bytes: &[u8]) -> Option<Self> {
         let (term, position, last_round, proposes_close, roster) =
             BorshDeserialize::deserialize(&mut bytes).ok()?;
-        // Release 0.5 ended here, and 0.6 with a bare pair if it had one. No two lengths are equal.
-        let of_0_6 = |pair| (Some(pair), None, Setbacks::default());
-        let (pair, waited, setbacks) = match bytes {
-            [] => Default::default(),
-            _ => decode(bytes).or_else(|_| decode(bytes).map(of_0_6)).ok()?,
+        // Release 0.5 ended here, and 0.6 with a bare pair if it had one. 0.7 went on after the pair.
+        let pair = match bytes {
+            [] => None,
+            _ => decode(bytes).map(Some).or_else(|_| Option::deserialize(&mut bytes)).ok()?,
         };
         Some(Self {
             standing: Standing { term, position, pair },
             last_round,
             proposes_close,
             roster,
-            waited,
-            setbacks,
         })
     }
 }
@@ -118,10 +95,11 @@ mod tests {
         assert_eq!(Trailer::read(&of_0_6).as_ref(), Some(&trailer));
 
         for pair in [trailer.standing.pair, None] {
-            for waited in [Some(Waited { blocks: 3, time_us: 4 }), None] {
-                (trailer.standing.pair, trailer.waited) = (pair, waited);
-                let Record::Group(bytes) = trailer.record() else { unreachable!() };
-                assert_eq!(Trailer::read(&bytes).as_ref(), Some(&trailer));
+            trailer.standing.pair = pair;
+            let Record::Group(bytes) = trailer.record() else { unreachable!() };
+            for added_by_0_7 in [&[][..], &[0; 35], &[1; 51]] {
+                let stored = [&bytes, added_by_0_7].concat();
+                assert_eq!(Trailer::read(&stored).as_ref(), Some(&trailer));
             }
         }
     }

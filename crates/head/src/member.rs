@@ -73,9 +73,7 @@ impl Member {
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
         self.recover();
-        if !self.is_fenced() {
-            self.keeper.votes.end_doubt_if_vouched(&self.keeper.links, &mut self.keeper.out);
-        }
+        self.keeper.hear_peers();
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {
             voter.tend_links(&mut self.keeper);

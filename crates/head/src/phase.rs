@@ -32,7 +32,9 @@ pub(crate) struct Lifecycle {
     phase: Phase,
     /// At most one of each kind, the oldest first.
     halts: Vec<Halt>,
-    has_ever_caught_up: bool,
+    /// Every peer has shown its best certificate since this process started, to it or to its group.
+    /// No file records this, as a restored disk would have that file too.
+    has_heard_peers: bool,
 }
 
 impl Lifecycle {
@@ -41,7 +43,7 @@ impl Lifecycle {
             true => Phase::Closing { is_caught_up: false },
             false => Phase::Loading,
         };
-        Self { phase, halts: Vec::new(), has_ever_caught_up: false }
+        Self { phase, halts: Vec::new(), has_heard_peers: false }
     }
 
     pub fn phase(&self) -> Phase {
@@ -85,8 +87,12 @@ impl Lifecycle {
         })
     }
 
-    pub fn has_ever_caught_up(&self) -> bool {
-        self.has_ever_caught_up
+    pub fn has_heard_peers(&self) -> bool {
+        self.has_heard_peers
+    }
+
+    pub fn set_heard_peers(&mut self, has_heard: bool) {
+        self.has_heard_peers = has_heard;
     }
 
     pub fn has_lost_final_state(&self) -> bool {
@@ -123,7 +129,6 @@ impl Lifecycle {
     pub fn finish_catching_up(&mut self) {
         assert_ne!(self.phase, Phase::Loading, "a member votes only on a loaded state");
         self.step_to(Phase::Voting);
-        self.has_ever_caught_up = true;
     }
 
     pub fn begin_closing(&mut self) {

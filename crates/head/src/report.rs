@@ -6,6 +6,7 @@ use headwater_api::{
 };
 use headwater_format::{Certificate, Phase as LedgerPhase, Refusal};
 use headwater_lookout::Lapse;
+use headwater_mutants::mutant;
 
 use crate::config::Identity;
 use crate::executor::Executor;
@@ -39,6 +40,8 @@ pub(crate) struct Report<'a> {
     /// A follower has neither.
     pub lanes: Option<&'a Lanes>,
     pub stalls: Option<&'a Stalls>,
+    /// It leads a group, in which no other node is known to have heard every peer.
+    pub lacks_witness: bool,
     pub proposes_end: bool,
 }
 
@@ -103,12 +106,17 @@ impl Report<'_> {
         will_close.then(|| left.max(self.countdown.postponed_blocks(self.ledger)))
     }
 
+    /// Whether a snapshot may have been saved whose certificate this member lacks.
+    pub fn may_lack_newest(&self) -> bool {
+        (!self.life.has_heard_peers() && !mutant("close-unheard"))
+            || (self.lacks_witness && !mutant("close-on-one-memory"))
+    }
+
     /// Why this member may start no close by itself.
     pub fn close_hold(&self) -> Option<CloseHold> {
         let holds = [
             (self.life.is_fenced(), CloseHold::Replaced),
-            (self.votes.may_lack_newest(), CloseHold::Unvouched),
-            // Only the load shows whether the log reaches the best certificate.
+            (self.may_lack_newest(), CloseHold::Unvouched),
             (!self.executor.has_ever_loaded(), CloseHold::Loading),
             (self.countdown.postponed_blocks(self.ledger) > 0, CloseHold::Postponed),
         ];

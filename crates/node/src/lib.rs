@@ -13,7 +13,6 @@ mod ledger;
 mod link;
 mod node;
 mod opening;
-mod origin;
 mod patience;
 mod payout;
 mod second_look;

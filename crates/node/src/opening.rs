@@ -8,12 +8,12 @@ use std::time::Duration;
 use headwater_format::HeadId;
 use headwater_store::{
     Database, Disk, FakeDisk, Log, PatientDisk, ReadOnlyDisk, RealDisk, SlowDisk, StoreConfig,
-    Summary, Vouched, open_patiently, read_log_alone,
+    Summary, open_patiently, read_log_alone,
 };
 
+use crate::Config;
 use crate::config::Testing;
 use crate::patience::Patience;
-use crate::{Config, origin};
 
 const SYNC_DELAY_POLL: Duration = Duration::from_millis(100);
 
@@ -26,7 +26,6 @@ pub struct Start<'a> {
     head: HeadId,
     limits: StoreConfig,
     patience: Patience,
-    is_copy: bool,
 }
 
 impl<'a> Start<'a> {
@@ -34,11 +33,7 @@ impl<'a> Start<'a> {
         let mut limits = StoreConfig::default();
         limits.history_bytes = config.history_mib.map_or(limits.history_bytes, |mib| mib << 20);
         let (data, testing) = (&config.data, config.testing.as_ref());
-        Self { data, testing, head, limits, patience: Patience::default(), is_copy: false }
-    }
-
-    pub fn is_copy(&self) -> bool {
-        self.is_copy
+        Self { data, testing, head, limits, patience: Patience::default() }
     }
 
     /// Also returns why the store is a stand-in.
@@ -60,41 +55,14 @@ impl<'a> Start<'a> {
 
     fn open_on(&mut self, disk: PatientDisk) -> Opened {
         let (disk, head, limits) = (Arc::new(disk), self.head, self.limits);
-        self.decide_if_copy();
-        // During any wait, the disk's own too, the operator may mend it with a backup.
         let reads_again = |has_errors| {
             if has_errors {
                 // A group's node waits too, as its mates' disks may give the same errors.
                 self.patience.wait(&self.data.join("log-*"), || true);
-                let _ = self.look_for_copy();
-            } else {
-                self.decide_if_copy();
             }
             has_errors
         };
         open_patiently(disk.clone(), head, limits, reads_again).inspect(|_| disk.renew_patience())
-    }
-
-    fn decide_if_copy(&mut self) {
-        while let Err(error) = self.look_for_copy() {
-            if self.wait(&error).is_some() {
-                self.note_copy(true);
-            }
-        }
-    }
-
-    fn look_for_copy(&mut self) -> io::Result<()> {
-        if !self.is_copy {
-            self.note_copy(origin::may_be_copy(self.data)?);
-        }
-        Ok(())
-    }
-
-    fn note_copy(&mut self, is_copy: bool) {
-        self.is_copy = is_copy;
-        if is_copy {
-            origin::disown(self.data);
-        }
     }
 
     /// Pauses after `error`. Once it is time to go on without what that hides, returns what the log
@@ -123,7 +91,7 @@ impl<'a> Start<'a> {
         nowhere.set_capacity(Some(0));
         let (log, db, empty) = headwater_store::open(Arc::new(nowhere), self.head, self.limits)?;
         let Summary { best, first, closing, close_reason, postponed, .. } = logged;
-        let empty = Summary { vouched: Vouched::NotYet, is_unread: true, ..empty };
+        let empty = Summary { is_unread: true, ..empty };
         Ok((log, db, Summary { best, first, closing, close_reason, postponed, ..empty }))
     }
 }
@@ -158,39 +126,5 @@ fn follow_sync_delay(path: &Path, disk: &Weak<SlowDisk>) {
             None => return,
         }
         std::thread::sleep(SYNC_DELAY_POLL);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use headwater_store::Record;
-
-    use super::*;
-
-    #[test]
-    fn a_restore_while_the_disk_retries_a_read_makes_the_folder_a_copy() {
-        for is_restored in [false, true] {
-            let (folder, fake) = (tempfile::tempdir().unwrap(), FakeDisk::new(0));
-            let (data, head, limits) = (folder.path(), HeadId::default(), StoreConfig::default());
-            std::fs::write(data.join("identity"), "head").unwrap();
-            origin::adopt(data);
-            let (mut log, ..) =
-                headwater_store::open(Arc::new(fake.clone()), head, limits).unwrap();
-            log.append(&[Record::Word(1)]).unwrap();
-            let segment = fake.list().unwrap().into_iter().find(|it| it.starts_with("log-"));
-            fake.fail_to_read(segment.as_deref());
-
-            let (mended, origin) = (fake.clone(), data.join("origin"));
-            let disk = PatientDisk::new(Arc::new(fake), move |_| {
-                if is_restored {
-                    std::fs::remove_file(&origin).unwrap();
-                }
-                mended.fail_to_read(None);
-            });
-            let patience = Patience::default();
-            let mut start = Start { data, testing: None, head, limits, patience, is_copy: false };
-            assert_eq!(start.open_on(disk).unwrap().2.word_ms, 1);
-            assert_eq!(start.is_copy(), is_restored);
-        }
     }
 }

@@ -39,7 +39,7 @@ impl Patience {
                 error = error.map(tracing::field::display),
                 "this node waits until it can read a file that may have saved transfers, and only \
                  contests and settles; if the file is lost for good, stop the node, move the file \
-                 and `origin` out of the folder, and start it"
+                 out of the folder, and start it"
             );
         }
         self.tries += 1;

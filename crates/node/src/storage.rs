@@ -1,7 +1,7 @@
 //! Opens the store, and runs the one thread that writes its log.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::{thread::Thread, time::Duration};
@@ -10,12 +10,12 @@ use anyhow::{Context, Result};
 use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
-use headwater_store::{Database, Log, ReadOnlyDisk, Record, Summary, Vouched, read_log_alone};
+use headwater_store::{Database, Log, ReadOnlyDisk, Record, Summary, read_log_alone};
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
 use crate::opening::{Start, is_a_mistake};
-use crate::{Config, history, origin};
+use crate::{Config, history};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
@@ -41,35 +41,19 @@ pub fn open(
 ) -> Result<Stored> {
     let mut start = Start::new(config, head);
     let (opened, failure) = start.open_or_stand_in();
-    let (mut log, db, mut summary) = opened.context("`data`")?;
-    if failure.is_none() && start.is_copy() {
-        let doubt = Record::of_a_copy();
-        doubt.iter().for_each(|record| summary.apply(record));
-        if log.append(&doubt).is_ok() {
-            origin::adopt(&config.data);
-        }
-    }
+    let (log, db, mut summary) = opened.context("`data`")?;
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
     let history = history::spawn(&db, &config.history)?;
-    Ok(Stored {
-        log: LogWriter::spawn(log, config.data.clone(), history, inputs)?,
-        db,
-        summary,
-        failure,
-    })
+    Ok(Stored { log: LogWriter::spawn(log, history, inputs)?, db, summary, failure })
 }
 
 /// Whether the log of a lone node may lack a certificate that its kit has. Changes nothing.
 pub fn may_trail_kit(config: &Config, head: HeadId) -> bool {
-    let may_be_copy = || origin::may_be_copy(&config.data).unwrap_or(true);
     let may_trail = || match read_log_alone(&ReadOnlyDisk::new(&config.data), head) {
-        Ok(Summary { best, is_damaged, vouched, .. }) => {
-            let is_in_doubt = matches!(vouched, Vouched::NotYet | Vouched::NotByPeers);
-            best.is_none() || is_damaged || is_in_doubt || may_be_copy()
-        }
+        Ok(Summary { best, is_damaged, .. }) => best.is_none() || is_damaged,
         Err(error) => !is_a_mistake(&error),
     };
     config.group.is_none() && may_trail()
@@ -95,12 +79,12 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
-    fn spawn(mut log: Log, data: PathBuf, history: Thread, inputs: Inputs) -> io::Result<Self> {
+    fn spawn(mut log: Log, history: Thread, inputs: Inputs) -> io::Result<Self> {
         let (batches, queue) = std::sync::mpsc::channel::<Vec<Record>>();
         let (running, ended) = oneshot::channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
             let _running = running;
-            if let Err(error) = keep_writing(&mut log, &data, &queue, &history, &inputs) {
+            if let Err(error) = keep_writing(&mut log, &queue, &history, &inputs) {
                 let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
             }
         })?;
@@ -120,15 +104,11 @@ impl LogWriter {
 
 fn keep_writing(
     log: &mut Log,
-    data: &Path,
     queue: &Receiver<Vec<Record>>,
     history: &Thread,
     inputs: &Inputs,
 ) -> io::Result<()> {
-    let (mut records, mut next) = (0, rest(log, data, queue)?);
-    let mut inodes = origin::SegmentInodes::default();
-    // The last process may have left its note.
-    next.iter().for_each(|_| origin::end_rest(data));
+    let (mut records, mut next) = (0, rest(log, queue)?);
     while let Some(mut group) = next {
         // What arrived during the last sync shares the next.
         let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
@@ -143,26 +123,20 @@ fn keep_writing(
         records += group.len() as u64;
         let _ = inputs.blocking_send(Event::Durable { records }.into());
         history.unpark();
-        // Without it, the next start goes by the other signs.
-        let _ = inodes.note(data);
-        next = queue.try_recv().ok().map_or_else(|| rest(log, data, queue), |it| Ok(Some(it)))?;
+        next = queue.try_recv().ok().map_or_else(|| rest(log, queue), |it| Ok(Some(it)))?;
     }
     Ok(())
 }
 
 /// Closes the last append, and waits for the next records. None at a stop.
-fn rest(
-    log: &mut Log,
-    data: &Path,
-    queue: &Receiver<Vec<Record>>,
-) -> io::Result<Option<Vec<Record>>> {
+fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> io::Result<Option<Vec<Record>>> {
     log.write_closing_frame()?;
     if let Ok(records) = queue.recv_timeout(CLOSING_PAUSE) {
         return Ok(Some(records));
     }
     // The log itself is sound, and an error that lasts fails its next append too.
-    if let Err(error) = log.note_rest().and_then(|()| origin::begin_rest(data)) {
+    if let Err(error) = log.note_rest() {
         tracing::warn!(%error, "cannot note where the log ends");
     }
-    Ok(queue.recv().ok().inspect(|_| origin::end_rest(data)))
+    Ok(queue.recv().ok())
 }

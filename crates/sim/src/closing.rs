@@ -24,12 +24,19 @@ impl World {
             && self.rollbacks == 0
             && matches!(why, Ok(CloseReason::Stalled));
         require!(P5, !is_postponed, "node {node} closed at {height}, within its postponement");
-        // Otherwise those who vouched for it may have known no better.
-        let head = &self.heads[this.head];
-        let is_only_loss = head.data_losses == 1 && self.setup.liars == 0 && self.setup.towers == 0;
-        let lacks_saved = process.best_logged.max(this.durable_best) < head.model.saved;
-        let is_too_soon = this.was_wiped && is_only_loss && lacks_saved;
-        require!(P1, !is_too_soon, "node {node} closed from a new disk, without what was saved");
+        self.check_has_what_was_saved(node)
+    }
+
+    /// After a second loss, or beside a liar, the peers that it heard may have known no better.
+    fn check_has_what_was_saved(&self, node: usize) -> Verdict {
+        let (this, head) = (&self.nodes[node], &self.heads[self.nodes[node].head]);
+        let best = this.process.as_ref().map_or(0, |it| it.best_logged).max(this.durable_best);
+        let may_lack = head.data_losses > 1 || self.setup.liars > 0 || this.is_replaced;
+        require!(
+            P1,
+            may_lack || best >= head.model.saved,
+            "node {node} closed on old snapshot {best}"
+        );
         Ok(())
     }
 
@@ -37,15 +44,18 @@ impl World {
     pub(crate) fn check_groups_close(&self, node: usize) -> Verdict {
         let (this, height) = (&self.nodes[node], self.ledger.tip().height);
         let why = this.facts.close_reason.as_ref().and_then(|it| decode(it).ok());
-        let is_postponed = height < this.postponed_to
-            && self.rollbacks == 0
-            && this.facts.closing
-            && why == Some(CloseReason::Stalled);
+        if !this.facts.closing || why != Some(CloseReason::Stalled) {
+            return Ok(());
+        }
+        let is_postponed = height < this.postponed_to && self.rollbacks == 0;
         require!(
             P5,
             !is_postponed,
             "node {node} closed at {height}, within its group's postponement"
         );
+        // A node that only follows its group's close may be behind.
+        let has_saved = |&it: &usize| self.check_has_what_was_saved(it).is_ok();
+        require!(P1, self.machines(node).iter().any(has_saved), "node {node}'s group closed early");
         Ok(())
     }
 

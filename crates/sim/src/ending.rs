@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Answer, Entry, Phase};
 use headwater_guard::reserve_amount;
+use headwater_head::CloseHold::Unvouched;
 use headwater_head::{Condition, Request, Status};
 use headwater_ledger::Flood;
 
@@ -392,6 +393,7 @@ impl World {
         if limit < NO_STALL_LIMIT
             && self.setup.liars == 0
             && self.is_stalled_on_a_transfer(survivor)?
+            && !self.pages_its_operator(survivor)?
         {
             self.paths.reach("ending: one member closes after a stall");
             self.paths.reach_if(
@@ -424,7 +426,22 @@ impl World {
             .is_some_and(|status| status.open_transfers > 0 && status.halted.is_none()))
     }
 
-    /// Once the close is under way, as a restart begins the stall's count anew.
+    /// Whether the member says that only an order will close the head. One that has voted has heard
+    /// every peer, so it has no such excuse.
+    fn pages_its_operator(&mut self, node: usize) -> Verdict<bool> {
+        // A node that has just restarted gets some time to hear from its mates.
+        self.run_blocks(if self.group_of(node).is_some() { 3 } else { 0 })?;
+        let is_held = self.status(node)?.and_then(|it| it.close_held_by) == Some(Unvouched);
+        let this = &self.nodes[node];
+        let has_voted =
+            this.listed.is_none() && this.process.as_ref().is_some_and(|it| it.has_held);
+        let may_be_behind = self.heads[this.head].data_losses > 0;
+        require!(P5, !is_held || !has_voted || may_be_behind, "node {node} voted, and won't close");
+        self.paths.reach_if(is_held, "ending: a restarted member needs its operator's order");
+        Ok(is_held)
+    }
+
+    /// Once the close is under way, as a restart leaves that to the operator.
     fn restart_survivor(&mut self, node: usize) -> Verdict {
         if self.nodes[node].is_gone || self.phase(0) == Some(Phase::Open) {
             return Ok(());

@@ -362,7 +362,6 @@ impl World {
             _ => {
                 self.paths.reach("restart on an empty disk");
                 this.disk.wipe();
-                this.was_wiped = true;
             }
         }
     }
@@ -378,7 +377,7 @@ impl World {
     pub fn start_twin(&mut self, node: usize, has_copy: bool) -> Verdict {
         let Node { head, member, lies, .. } = self.nodes[node];
         let mut twin = Node::new(head, member, lies, &mut self.dice);
-        twin.has_lost_data = true;
+        (twin.has_lost_data, self.nodes[node].is_replaced) = (true, true);
         if has_copy {
             (twin.disk, twin.had_rot) = (self.nodes[node].disk.copy(), self.nodes[node].had_rot);
             twin.has_postponed = self.nodes[node].has_postponed;

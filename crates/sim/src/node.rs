@@ -58,6 +58,7 @@ pub(crate) struct Process {
     pub started_us: u64,
     /// The highest certificate that it has handed to its log.
     pub best_logged: u64,
+    pub has_held: bool,
     /// What fell due during a pause.
     backlog: Vec<Task>,
 }
@@ -113,7 +114,8 @@ pub struct Node {
     /// It must start no close below this height.
     pub(crate) postponed_to: u64,
     pub(crate) has_postponed: bool,
-    pub(crate) was_wiped: bool,
+    /// A second process with its key has been started.
+    pub(crate) is_replaced: bool,
     pub(crate) has_hung_disk: bool,
     /// Clients' questions to history wait too, if a script says.
     pub has_hung_history: bool,
@@ -158,7 +160,7 @@ impl Node {
             facts: Summary::default(),
             postponed_to: 0,
             has_postponed: false,
-            was_wiped: false,
+            is_replaced: false,
             has_hung_disk: false,
             has_hung_history: false,
             hung: Vec::new(),
@@ -294,6 +296,7 @@ impl World {
             announced: None,
             started_us: self.agenda.now_us(),
             best_logged: 0,
+            has_held: false,
             backlog: Vec::new(),
         });
         let beat = this.listed.map(|_| Task::Beat);

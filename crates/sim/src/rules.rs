@@ -98,6 +98,7 @@ impl World {
 
     fn on_hold(&mut self, node: usize, hold: Hold) -> Verdict {
         let number = hold.number;
+        self.nodes[node].process.iter_mut().for_each(|it| it.has_held = true);
         let this = &self.nodes[node];
         let head = &self.heads[this.head];
         let kept = this.durable_best;

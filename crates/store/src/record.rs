@@ -48,7 +48,7 @@ pub enum Record {
     Ended(Vec<Hash>),
     /// Replaces the last.
     Postponed(Postponement),
-    /// Replaces the last.
+    /// Only `Through(0)` is still written or heeded.
     Vouched(Vouched),
     /// How far the countdown to a close has got. None once the work that began it is done.
     Stall(Option<Stall>),
@@ -69,13 +69,6 @@ pub enum Record {
         replaces: bool,
         chunks: Vec<(Hash, Moment)>,
     },
-}
-
-impl Record {
-    /// What a folder that may be a copy logs first. Its original may have answered all that it has.
-    pub fn of_a_copy() -> [Self; 2] {
-        [Self::PendingSinceDoubt(Some(Vec::new())), Self::Vouched(Vouched::NotYet)]
-    }
 }
 
 /// A time, by the main ledger and by the member's clock.
@@ -100,17 +93,15 @@ impl Default for Postponement {
     }
 }
 
-/// Whether the member can be sure that it has its newest certificate.
+/// What releases up to 0.7 guessed about their disks.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Vouched {
-    /// Nothing has cast doubt on this log.
     #[default]
     Unasked,
-    /// It may have lost data, and nobody has told it since how far the head got.
     NotYet,
-    /// Those who would know have shown that its key had signed nothing above this round.
+    /// Every peer has shown that nothing above this round was certified. With 0, no earlier disk of
+    /// this member can have stored any history.
     Through(u64),
-    /// Another process has taken this one's place, perhaps with another watchtower.
     NotByPeers,
 }
 
@@ -154,8 +145,6 @@ pub struct Summary {
     pub close_reason: Option<Vec<u8>>,
     #[borsh(skip)]
     pub postponed: Postponement,
-    #[borsh(skip)]
-    pub vouched: Vouched,
     #[borsh(skip)]
     pub stall: Option<Stall>,
     #[borsh(skip)]
@@ -223,7 +212,6 @@ impl Summary {
                     }
                 }
             }
-            Record::Vouched(vouched) => self.vouched = *vouched,
             Record::Stall(stall) => self.stall.clone_from(stall),
             Record::Skipped { replaces: true, transfers } => self.skipped = transfers.clone(),
             Record::Skipped { transfers, .. } => self.skipped.add(transfers),
@@ -250,10 +238,6 @@ impl Summary {
             Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Postponed(postponed) => self.postponed = *postponed,
-            Record::Vouched(doubt @ (Vouched::NotYet | Vouched::NotByPeers)) => {
-                self.vouched = *doubt;
-                self.pending_since_doubt.get_or_insert_default();
-            }
             Record::PendingSinceDoubt(hashes) => self.pending_since_doubt.clone_from(hashes),
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,

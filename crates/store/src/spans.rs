@@ -7,9 +7,9 @@ use std::{io, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::HeadId;
 
-use crate::Summary;
 use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
+use crate::{Summary, Vouched};
 
 /// The first frame of a segment.
 pub struct Opening {
@@ -26,7 +26,7 @@ impl BorshSerialize for Opening {
         (self.version, self.head, &self.facts, &self.logged).serialize(writer)?;
         let Summary { group, least_to_publish, skipped, marks, close_reason, .. } = &self.facts;
         (group, least_to_publish, skipped, marks, close_reason).serialize(writer)?;
-        (self.facts.postponed, self.facts.vouched, &self.facts.stall).serialize(writer)?;
+        (self.facts.postponed, Vouched::default(), &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
         let Summary { word_ms, pending_after, successions, pending_since_doubt, .. } = &self.facts;
@@ -53,8 +53,8 @@ impl BorshDeserialize for Opening {
         let (skipped, marks) = (added_later(rest)?, added_later(rest)?);
         let close_reason = added_later(rest)?;
         let facts = Summary { group, least_to_publish, skipped, marks, close_reason, ..facts };
-        let (postponed, vouched, stall) = added_later(rest)?;
-        let facts = Summary { postponed, vouched, stall, retirements: added_later(rest)?, ..facts };
+        let (postponed, _, stall): (_, Vouched, _) = added_later(rest)?;
+        let facts = Summary { postponed, stall, retirements: added_later(rest)?, ..facts };
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
         let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };

@@ -593,22 +593,3 @@ async fn a_start_waits_for_its_log_whatever_the_error() -> Result<()> {
     assert_eq!(net.balance(HONEST).await?, PAYMENT);
     Ok(())
 }
-
-#[tokio::test]
-async fn errors_that_a_start_waits_out_do_not_make_its_folder_a_copy() -> Result<()> {
-    let (stage, away) = (Stage::start(Stage::plan()?).await?, tempfile::tempdir()?);
-    let (node, data) = (stage.devnet.member(HONEST), stage.devnet.data_folder(HONEST));
-    node.stop().await?;
-    stage.kill_nodes();
-    let mend = hide(&data.join("origin"), away.path())?;
-    // This one holds the start up for as long as the test needs.
-    let segment = data.join("log-000000009999-0000000000000000");
-    symlink(away.path().join("nowhere"), &segment)?;
-    node.start()?;
-    wait_for_log(node, "waits until it can read").await;
-    mend();
-    ensure!(data.join("origin").is_symlink(), "it has taken its folder for a copy");
-    std::fs::remove_file(segment)?;
-    stage.devnet.wait_for_status(HONEST, |it| it.close_held_by.is_none()).await;
-    Ok(())
-}

@@ -69,10 +69,6 @@ impl Replica {
             let (reach, best) = (content.reach(), content.facts().best.clone());
             let pending = &content.facts().pending;
             let has = self.copying.pieces.get_or_insert_with(|| Pieces::new(pending)).names();
-            self.count_losses();
-            if self.has_seen_two_lost {
-                self.mates.send(leader, Body::TwoLost, &mut self.out);
-            }
             self.mates.send(leader, Body::Join { term, reach, best, has }, &mut self.out);
         }
     }
@@ -200,7 +196,7 @@ impl Replica {
         }
         self.log_batch(batch);
         self.consensus.iter_mut().for_each(|it| it.take_image(seat, position, self.now.mono_us));
-        (self.copying.join_at_us, self.has_seen_two_lost) = (0, false);
+        self.copying.join_at_us = 0;
         let leader = self.mates.name(seat).unwrap_or_default().to_owned();
         self.out.notify(Notice::Follows { leader, term: position.term });
     }

@@ -9,7 +9,7 @@ use super::roles::Stage;
 use crate::consensus::Seat;
 use crate::health::Health;
 use crate::interface::Body;
-use crate::timing::{HUNG_DISK_US, UNCOUNTED_GAP_US};
+use crate::timing::HUNG_DISK_US;
 
 impl Replica {
     /// A node that gets no entries must still be able to contest. In a close, so must one that has
@@ -80,8 +80,7 @@ impl Replica {
     pub(super) fn close_if_long_leaderless(&mut self) {
         let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
         if self.knows_of_leader() || self.mates.is_retired() || self.has_left_the_count() {
-            self.leaderless.end();
-            return self.log.set_waited(None);
+            return self.leaderless.end();
         }
         if self.calls.has_transfers()
             || !self.log.content().facts().pending.is_empty()
@@ -90,14 +89,10 @@ impl Replica {
             self.leaderless.begin();
         }
         let mate = self.fellow_waiter();
-        let has_mate = mate.is_some() || mutant("close-with-no-mate");
+        let could_close = |it: Health| it.has_heard_peers && self.member.outlook().has_heard_peers;
+        let has_mate = mate.is_some_and(could_close) || mutant("close-with-no-mate");
         self.leaderless.count(has_mate, self.member.outlook().tip, self.now.mono_us);
-        // An election is not worth a write, nor is a count past its end.
-        let waited = self.leaderless.waited().filter(|it| it.time_us >= UNCOUNTED_GAP_US);
         let left = self.blocks_until_leaderless_close();
-        if waited.is_some() && left != Some(0) {
-            self.log.set_waited(waited);
-        }
         let best = self.member.outlook().best.map(|it| it.number());
         let has_best = best >= mate.and_then(|it| it.best);
         let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
@@ -115,22 +110,11 @@ impl Replica {
         outlook.is_closing && (outlook.sees_close || outlook.is_settled || hides_best)
     }
 
-    /// The linked node that has waited longest for a leader. If either has seen the other set back,
-    /// it counts as one that doubts its data.
+    /// The linked node that has waited longest for a leader.
     fn fellow_waiter(&self) -> Option<Health> {
-        let with_doubt = |seat| {
-            let health = self.mates.health(seat)?;
-            let is_set_back = self.log.setbacks().nodes().contains(&self.mates.id(seat))
-                || health.set_back.contains(&Some(self.mates.my_id()));
-            let doubt =
-                (is_set_back && !mutant("overlook-a-setback")).then_some(CloseHold::Unvouched);
-            Some(Health { close_hold: health.close_hold.or(doubt), ..health })
-        };
-        Seat::BOTH
-            .into_iter()
-            .filter_map(with_doubt)
-            .filter(|it| it.waited_us.is_some())
-            .max_by_key(|it| (it.close_hold.is_none(), it.waited_us))
+        let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
+        let waiters = healths.filter(|it| it.waited_us.is_some());
+        waiters.max_by_key(|it| (it.close_hold.is_none(), it.waited_us))
     }
 
     pub(super) fn blocks_until_leaderless_close(&self) -> Option<u64> {
@@ -139,7 +123,7 @@ impl Replica {
         self.leaderless.blocks_left(theirs_us, self.member.outlook().tip?)
     }
 
-    /// A third node's doubt does not count against two that have none. Its postponement does.
+    /// A third node that has not heard the peers holds nothing back. Its postponement does.
     pub(super) fn mates_close_hold(&self) -> Option<CloseHold> {
         let holds = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat)?.close_hold);
         let postponed = holds.into_iter().find(|it| *it == CloseHold::Postponed);

@@ -4,7 +4,7 @@ mod beating;
 mod clients;
 mod copying;
 mod exiting;
-mod losses;
+mod hearing;
 mod pairing;
 mod probes;
 mod report;
@@ -56,8 +56,8 @@ pub struct Replica {
     retiring: Vec<retiring::Order>,
     /// The leader's newest, and whose it is.
     leader_status: Option<(Seat, Box<Status>)>,
-    /// It has seen two nodes lack their data at once, and has joined no leader since.
-    has_seen_two_lost: bool,
+    /// Its partner, once both have heard the peers in their present pair.
+    sure_partner: Option<NodeId>,
     is_stopping: bool,
     has_log_failed: bool,
 }
@@ -87,7 +87,7 @@ impl Replica {
         Self {
             probes: probes::Probes::new(cards.filter(|(_, it)| it.keys.head != key).map(|it| it.0)),
             handover: Handover::new(&member.manifest),
-            leaderless: Leaderless::new(limit_blocks, trailer.waited),
+            leaderless: Leaderless::new(limit_blocks),
             mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
             log: Log::new(content, trailer),
             calls: Calls::new(member.tuning),
@@ -104,7 +104,7 @@ impl Replica {
             pairing: Default::default(),
             retiring: Vec::new(),
             leader_status: None,
-            has_seen_two_lost: false,
+            sure_partner: None,
             is_stopping: false,
             has_log_failed: false,
         }
@@ -146,6 +146,7 @@ impl Replica {
         self.note_deposed();
         self.feed_member();
         self.promote_if_ready();
+        self.share_hearing();
         self.close_if_long_uncommitted();
         self.step_down_if_blind();
         self.close_if_long_leaderless();
@@ -257,8 +258,6 @@ impl Replica {
             }
             Body::Health(health) => {
                 self.mates.on_health(seat, health);
-                self.note_setback(seat, &health);
-                self.count_losses();
                 self.share_certificate(seat, health);
             }
             Body::Status(status) => self.leader_status = Some((seat, status)),
@@ -274,7 +273,6 @@ impl Replica {
             }
             Body::Receiving => self.on_sign_of_life(seat),
             Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
-            Body::TwoLost => self.doubt_own_log(link),
             Body::Image { position, image } => self.on_image(seat, position, image),
             Body::Portion { term, records, pieces } => self.on_portion(term, records, pieces),
             Body::Behind { target, newest } => self.on_behind(seat, target, newest),

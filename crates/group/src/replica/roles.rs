@@ -1,6 +1,6 @@
 //! From starting to following to leading, and back.
 
-use headwater_head::{GroupLog, GroupNews, LinkId, NodeTrouble};
+use headwater_head::{GroupLog, GroupNews, NodeTrouble};
 use headwater_mutants::mutant;
 use headwater_store::Record;
 
@@ -24,8 +24,6 @@ pub(super) enum Stage {
         outranked: Option<(u64, u64)>,
         /// When it proposed a close, and the confirmation that it asked for then.
         proposed_close: Option<(u64, u64)>,
-        /// Those that it had to its mates when it began to lead.
-        first_links: [Option<LinkId>; 2],
     },
 }
 
@@ -144,12 +142,10 @@ impl Replica {
         self.out.push(Effect::Speak(incarnation));
         let rules = Rules::new(self.log.content().last_round());
         let (gate, outranked, proposed_close) = Default::default();
-        let first_links = Seat::BOTH.map(|seat| self.mates.link(seat));
-        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close, first_links };
+        self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close };
         self.callers.forget_all();
         self.calls.on_role_changed();
         self.copying.on_leading();
-        self.has_seen_two_lost = false;
         self.handover.reset(self.now.mono_us);
     }
 

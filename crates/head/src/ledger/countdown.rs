@@ -21,6 +21,8 @@ const SPARED_STARTS: u64 = 4;
 #[derive(Clone, Copy)]
 pub(crate) struct Work {
     pub oldest_us: Option<u64>,
+    /// False until it has heard every peer, or it would close just as the last of them came back.
+    pub is_counted: bool,
     /// None until it has caught up.
     pub executed: Option<u64>,
     pub is_loaded: bool,
@@ -55,8 +57,10 @@ pub(crate) struct Countdown {
     postponed: Postponement,
     count: Option<Count>,
     logged: Option<Stall>,
+    /// The best certificate of the log that the count came from.
+    logged_best: u64,
     last_tip: u64,
-    /// A process that takes over a count gets some time to reach its peers, who may be back.
+    /// A process that takes over a count gets some time, as its peers may have just come back.
     spared_until_us: u64,
     /// And some blocks, as it can save nothing before it has a lease.
     spared_blocks: u64,
@@ -77,14 +81,14 @@ struct Outage {
 
 impl Countdown {
     pub fn new(limit_blocks: u64, facts: &Summary, ledger: &LedgerView, now_us: u64) -> Self {
-        let spared_until_us = if facts.stall.is_some() { now_us + ABSENT_US } else { 0 };
-        let spared_blocks = if facts.stall.is_some() { LEASE_BLOCKS } else { 0 };
-        let (postponed, count, logged, last_tip, has_had_lease, outage) = Default::default();
+        let (postponed, count, logged, logged_best, last_tip) = Default::default();
+        let (spared_until_us, spared_blocks, has_had_lease, outage) = Default::default();
         let mut countdown = Self {
             limit_blocks,
             postponed,
             count,
             logged,
+            logged_best,
             last_tip,
             spared_until_us,
             spared_blocks,
@@ -100,6 +104,7 @@ impl Countdown {
         if !mutant("forget-a-postponement") {
             self.postponed = facts.postponed;
         }
+        self.logged_best = facts.best.as_ref().map_or(0, |best| best.number());
         if self.logged != facts.stall {
             facts.stall.iter().for_each(|stall| self.spare_a_jump_to(stall, ledger, now_us));
             self.logged.clone_from(&facts.stall);
@@ -111,6 +116,21 @@ impl Countdown {
                 is_counting_blocks: ledger.view().is_some(),
                 trial: Trial::Wanted,
             });
+        }
+    }
+
+    /// This process has just come to be able to close.
+    pub fn spare_a_start(&mut self, now_us: u64) {
+        if self.logged.is_some() {
+            self.spared_until_us = self.spared_until_us.max(now_us + ABSENT_US);
+            self.spared_blocks = LEASE_BLOCKS;
+        }
+    }
+
+    /// A restored log may count a stall that ended long ago.
+    pub fn end_if_outdated(&mut self, best: u64, out: &mut Outbox) {
+        if best > self.logged_best {
+            self.end(out);
         }
     }
 
@@ -224,7 +244,7 @@ impl Countdown {
             self.count.as_ref().and_then(|it| self.left_of(&it.stall, ledger)) == Some(0);
         let Some(count) = &mut self.count else { return };
         let before = count.stall.blocks;
-        count.advance(ledger, most_blocks, now_us);
+        count.advance(work.is_counted, ledger, most_blocks, now_us);
         let Stall { blocks, overdue_blocks, .. } = &mut count.stall;
         if is_postponed {
             *overdue_blocks = 0;
@@ -243,7 +263,7 @@ impl Countdown {
         }
     }
 
-    pub fn end(&mut self, out: &mut Outbox) {
+    fn end(&mut self, out: &mut Outbox) {
         self.count = None;
         self.log(out);
     }
@@ -309,11 +329,11 @@ impl Count {
         self.trial == Trial::None && work.oldest_us.is_none_or(|since_us| self.began_us < since_us)
     }
 
-    fn advance(&mut self, ledger: &LedgerView, most_blocks: u64, now_us: u64) {
+    fn advance(&mut self, is_counted: bool, ledger: &LedgerView, most_blocks: u64, now_us: u64) {
         let gap_us = now_us.saturating_sub(std::mem::replace(&mut self.counted_us, now_us));
         // A leader logs its count once a block, so the next may find it that old.
         let block_us = ledger.block_us().unwrap_or(0);
-        match gap_us <= block_us.saturating_mul(2).saturating_add(ABSENT_US) {
+        match is_counted && gap_us <= block_us.saturating_mul(2).saturating_add(ABSENT_US) {
             true => self.stall.time_us += gap_us,
             false => (self.tip, self.is_counting_blocks) = (ledger.tip(), false),
         }

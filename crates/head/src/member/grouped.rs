@@ -66,8 +66,10 @@ pub enum GroupNews {
     Retired(BTreeSet<String>),
     /// A look-up or a receipt that another node's history could not settle.
     Recall { ticket: Ticket, request: Request, bytes: Option<Bytes> },
-    /// Two nodes have lost data, so this one's log may lack what was saved.
-    TwoLost,
+    /// Its mates have heard every peer on its behalf, and have no better certificate.
+    PeersHeard,
+    /// Whether a mate has heard every peer too, and has no better certificate than this leader.
+    HasWitness(bool),
     /// Some peer may be waiting for this leader in vain.
     Knocked,
     /// While its node is, a leader neither seals nor starts a round.
@@ -99,7 +101,10 @@ pub struct Outlook<'a> {
     pub sees_close: bool,
     /// By bit.
     pub linked_peers: u16,
+    /// Since this process started, by itself or through its mates.
     pub has_heard_peers: bool,
+    /// Every peer has shown this leader all that it had at this time.
+    pub all_heard_us: Option<u64>,
     /// Its group's, with those that peers have handed back.
     pub retired: &'a BTreeSet<String>,
     /// Those on this node's disk. Each is of a certified round.
@@ -223,7 +228,10 @@ impl Member {
                 keeper.learn(certificate.clone());
                 keeper.votes.count_as_own(certificate);
             }
-            (GroupNews::TwoLost, _) => keeper.votes.doubt_newest(&mut keeper.out),
+            (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),
+            (GroupNews::HasWitness(has_witness), Role::Voter(voter)) => {
+                voter.term.iter_mut().for_each(|term| term.has_witness = has_witness);
+            }
             (GroupNews::Paths(paths), _) => keeper.set_paths(paths),
             (GroupNews::FromPeer { message: Message::Retired(all), .. }, _) => {
                 _ = keeper.retirements.on_welcome(all);
@@ -277,7 +285,8 @@ impl Member {
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             is_closing: life.is_closing(),
             sees_close: ledger.view().is_some_and(|view| view.shows_close()),
-            has_heard_peers: self.keeper.links.have_all_synced(),
+            has_heard_peers: life.has_heard_peers() && !life.is_fenced(),
+            all_heard_us: self.keeper.links.all_heard_us(),
             linked_peers: self.keeper.links.linked(),
             retired: self.keeper.retirements.own(),
             checkpoints: executor.checkpoints(),

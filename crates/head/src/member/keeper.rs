@@ -112,9 +112,6 @@ impl Keeper {
         }
         summary.repairs.into_iter().for_each(|it| keeper.out.notify(Notice::LogRepaired(it)));
         keeper.intake.promised().set_skipped(summary.skipped);
-        if summary.is_damaged || summary.best.is_none() {
-            keeper.votes.doubt_newest(&mut keeper.out);
-        }
         if summary.is_damaged {
             keeper.votes.on_data_lost(&mut keeper.out);
         }
@@ -140,6 +137,7 @@ impl Keeper {
             proposals: &self.proposals,
             closers: &self.closers,
             stalls: voter.map(|voter| &voter.stalls),
+            lacks_witness: voter.and_then(|it| it.term.as_ref()).is_some_and(|it| !it.has_witness),
             proposes_end: self.proposes_end,
         }
     }

@@ -48,13 +48,12 @@ impl Member {
 
     fn on_behind(&mut self) {
         if self.keeper.executor.is_loaded() {
-            if self.role.voter().is_some() {
-                self.keeper.votes.on_behind(&mut self.keeper.out);
-            }
             self.on_data_lost();
         }
         if self.keeper.life.is_caught_up() && self.keeper.ledger.final_certificate().is_none() {
             self.keeper.out.notify(Notice::FellBehind);
+            // Another process may have this one's key.
+            self.keeper.life.set_heard_peers(false);
             self.keeper.life.begin_catching_up();
             self.start_afresh();
         }

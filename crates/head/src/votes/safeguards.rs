@@ -6,7 +6,6 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Hash, HeadView};
 use headwater_marks::Reply as TowerReply;
-use headwater_mutants::mutant;
 use headwater_store::Summary;
 
 use super::{Tower, Votes};
@@ -32,10 +31,6 @@ impl Votes {
             out.notify(Notice::FalseTowerReply);
             self.tower.on_lost();
             return false;
-        }
-        // It cannot tell a member that was down from one that went on saving without it.
-        if certificate.is_some() && mutant("let-a-tower-vouch") {
-            self.vouching.end(self.certificates.best_number(), out);
         }
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
@@ -64,30 +59,6 @@ impl Votes {
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
         let headers = self.signing.headers().filter(|_| may_mark);
         self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
-    }
-
-    /// Whether a snapshot may have been saved whose certificate this member lacks.
-    pub fn may_lack_newest(&self) -> bool {
-        self.vouching.is_wanted()
-    }
-
-    pub fn doubt_newest(&mut self, out: &mut Outbox) {
-        self.vouching.doubt(out);
-    }
-
-    pub fn on_replaced(&mut self, out: &mut Outbox) {
-        self.vouching.on_replaced(out);
-    }
-
-    /// Its log does not reach the best certificate.
-    pub fn on_behind(&mut self, out: &mut Outbox) {
-        self.vouching.on_behind(self.certificates.best_number(), out);
-    }
-
-    pub fn end_doubt_if_vouched(&mut self, links: &Links, out: &mut Outbox) {
-        if links.have_all_synced() {
-            self.vouching.end(self.certificates.best_number(), out);
-        }
     }
 
     /// This member has signed, or may have signed, what its log lacks.

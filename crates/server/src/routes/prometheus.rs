@@ -79,6 +79,8 @@ impl Gauges {
         if let Some((_, blocks)) = status.soonest_close() {
             self.add("closes_in_blocks", "Until some member closes the stalled head", blocks);
         }
+        let needs_order = status.close_held_by == Some(headwater_api::CloseHold::Unvouched);
+        self.add("close_needs_order", "1 until it has heard every peer", needs_order);
         self.seconds("stall", "Age of the oldest work", status.stall_ms);
         self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);
         self.add("saved_snapshot", "The newest saved snapshot", status.saved);

@@ -5,9 +5,8 @@ use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
-use crate::groups::{
-    GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup, wait_us,
-};
+use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, roles, setup};
+use crate::hearing::PAIRING_US;
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
@@ -17,11 +16,14 @@ fn stays_open(world: &mut World) -> Verdict {
     Ok(())
 }
 
-/// The peers are gone, and the follower that is returned second cannot start without the third.
+/// The peers are gone. So is the partner of the node that is returned first, which formed a pair
+/// while the second was cut off.
 fn leaderless() -> Verdict<(World, [usize; 2])> {
     let (mut world, stays, [back, gone]) = grouped(impatient())?;
+    cut_off(&mut world, back, &[stays, gone])?;
+    world.run_us(PAIRING_US)?;
     [0, 1, gone].into_iter().for_each(|node| world.vanish(node));
-    world.restart(back)?;
+    world.heal_all()?;
     world.run_blocks(4)?;
     assert_eq!(world.leader_of(GROUP), None);
     Ok((world, [stays, back]))
@@ -62,23 +64,6 @@ fn an_order_to_close_at_the_one_with_no_ledger_does_not_stop_the_other() -> Verd
 }
 
 #[test]
-fn their_count_outlasts_restarts_and_leaves_out_the_time_that_they_were_down() -> Verdict {
-    let (mut world, nodes) = leaderless()?;
-    world.pay(nodes[0], 1)?;
-    let mut runs = 0;
-    while world.phase(0) == Some(Phase::Open) {
-        world.run_blocks(STALL_LIMIT_BLOCKS / 2)?;
-        nodes.into_iter().for_each(|node| world.crash(node, true));
-        world.run_blocks(2 * STALL_LIMIT_BLOCKS)?;
-        nodes.into_iter().try_for_each(|node| world.start(node))?;
-        runs += 1;
-        assert!(runs < 6);
-    }
-    assert!(runs >= 2);
-    Ok(())
-}
-
-#[test]
 fn one_node_alone_never_closes() {
     assert_script_catches("close-with-no-mate", || {
         let (mut world, leader, [lonely, other]) = grouped(impatient())?;
@@ -90,7 +75,7 @@ fn one_node_alone_never_closes() {
 }
 
 #[test]
-fn nor_do_two_if_either_knows_of_a_postponement_or_has_lost_its_disk() {
+fn nor_do_two_if_either_knows_of_a_postponement() {
     assert_script_catches("close-against-a-mate", || {
         let (mut world, [stays, back]) = leaderless()?;
         let reply = world.reply_to(back, Request::Postpone { blocks: 1_000 })?;
@@ -98,16 +83,6 @@ fn nor_do_two_if_either_knows_of_a_postponement_or_has_lost_its_disk() {
         world.pay(stays, 1)?;
         stays_open(&mut world)?;
         assert_eq!(world.status_of(stays)?.close_held_by, Some(CloseHold::Postponed));
-        Ok(())
-    });
-    assert_script_catches("close-against-a-mate", || {
-        let (mut world, [stays, back]) = leaderless()?;
-        let loss = Fault::LoseData { node: back, damage: Damage::Wipe };
-        world.inject(loss)?;
-        world.heal(loss)?;
-        world.pay(stays, 1)?;
-        stays_open(&mut world)?;
-        assert_eq!(world.status_of(stays)?.close_held_by, Some(CloseHold::Unvouched));
         Ok(())
     });
 }
@@ -222,22 +197,20 @@ fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
 }
 
 #[test]
-fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() {
-    assert_script_catches("let-a-tower-vouch", || {
-        let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
-        let tower = Fault::TowerDown { node: GROUP };
-        world.inject(tower)?;
-        world.crash(away, false);
-        world.trade(3)?;
-        [0, 1, down].into_iter().for_each(|node| world.crash(node, false));
-        let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
-        world.inject(loss)?;
-        [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
-        world.pay(wiped, 2)?;
-        assert_eq!(world.status_of(wiped)?.close_held_by, Some(CloseHold::Unvouched));
-        world.start(away)?;
-        stays_open(&mut world)
-    });
+fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() -> Verdict {
+    let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
+    let tower = Fault::TowerDown { node: GROUP };
+    world.inject(tower)?;
+    world.crash(away, false);
+    world.trade(3)?;
+    [0, 1, down].into_iter().for_each(|node| world.crash(node, false));
+    let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
+    world.inject(loss)?;
+    [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
+    world.pay(wiped, 2)?;
+    assert_eq!(world.status_of(wiped)?.close_held_by, Some(CloseHold::Unvouched));
+    world.start(away)?;
+    stays_open(&mut world)
 }
 
 #[test]
@@ -304,88 +277,57 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
 
 /// As when a lone member has yet to be restarted as the third node.
 #[test]
-fn a_watchtower_does_not_vouch_for_two_new_nodes() {
-    assert_script_catches("let-a-tower-vouch", || {
-        let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
-        world.crash(old, false);
-        new.into_iter().try_for_each(|node| world.wipe(node))?;
-        world.pay(new[0], 1)?;
-        stays_open(&mut world)
-    });
+fn a_watchtower_does_not_vouch_for_two_new_nodes() -> Verdict {
+    let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
+    world.crash(old, false);
+    new.into_iter().try_for_each(|node| world.wipe(node))?;
+    world.pay(new[0], 1)?;
+    stays_open(&mut world)
 }
 
 #[test]
-fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() {
-    assert_script_catches("let-one-node-vouch", || {
-        let (mut world, leader, [other, away]) = grouped(impatient())?;
-        world.crash(away, false);
-        world.trade(3)?;
-        (0..2).for_each(|peer| world.crash(peer, false));
-        [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
-        world.start(away)?;
-        world.pay(away, 1)?;
-        stays_open(&mut world)?;
-        world.restart(roles(&world).0)?;
-        stays_open(&mut world)?;
-        assert_eq!(world.status_of(away)?.close_held_by, Some(CloseHold::Unvouched));
+fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() -> Verdict {
+    let (mut world, leader, [other, away]) = grouped(impatient())?;
+    world.crash(away, false);
+    world.trade(3)?;
+    (0..2).for_each(|peer| world.crash(peer, false));
+    [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
+    world.start(away)?;
+    world.pay(away, 1)?;
+    stays_open(&mut world)?;
+    world.restart(roles(&world).0)?;
+    stays_open(&mut world)?;
+    assert_eq!(world.status_of(away)?.close_held_by, Some(CloseHold::Unvouched));
 
-        (0..2).try_for_each(|peer| world.start(peer))?;
-        world.run_blocks(10)?;
-        (0..2).for_each(|peer| world.vanish(peer));
-        world.pay(away, 1)?;
-        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
-        world.finish()
-    });
+    (0..2).try_for_each(|peer| world.start(peer))?;
+    world.run_blocks(10)?;
+    (0..2).for_each(|peer| world.vanish(peer));
+    world.pay(away, 1)?;
+    world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+    world.finish()
 }
 
 #[test]
-fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() {
-    assert_script_catches("count-no-free-seat", || {
-        let (mut world, gone, [wiped, away]) = grouped(impatient())?;
-        world.crash(away, false);
-        world.trade(3)?;
-        [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
-        world.wipe(wiped)?;
-        world.start(away)?;
-        world.run_blocks(2)?;
-        let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
-        assert_eq!(reply, Some(Reply::Accepted));
-        world.pay(away, 1)?;
-        assert_eq!(world.leader_of(GROUP), Some(away));
-        stays_open(&mut world)
-    });
-}
-
-#[test]
-fn nor_does_a_leader_that_was_paused_while_both_others_saved_and_lost_their_disks() {
-    assert_script_catches("lead-on-after-two-losses", || {
-        let (mut world, paused, others) = grouped(impatient())?;
-        let payment = world.payment();
-        cut_off(&mut world, paused, &[0, 1, others[0], others[1]])?;
-        world.inject(Fault::Pause { node: paused })?;
-        wait_us(&mut world, others[0])?;
-        [0, 1, others[0], others[1]].into_iter().for_each(|node| world.crash(node, true));
-        others.into_iter().try_for_each(|node| world.wipe(node))?;
-        // Their later term went with their disks.
-        world.group_mut(paused).expect("it is in one").led_since_us.pop_last();
-        // Each reset loses some of what they sent in their later term, and none of it must arrive.
-        others.repeat(20).into_iter().for_each(|node| world.reset_links(paused, node));
-        [0, 1].repeat(20).into_iter().for_each(|peer| world.reset_links(paused, peer));
-        world.heal_all()?;
-        world.send_transfer(paused, &payment);
-        stays_open(&mut world)
-    });
+fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() -> Verdict {
+    let (mut world, gone, [wiped, away]) = grouped(impatient())?;
+    world.crash(away, false);
+    world.trade(3)?;
+    [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
+    world.wipe(wiped)?;
+    world.start(away)?;
+    world.run_blocks(2)?;
+    let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
+    assert_eq!(reply, Some(Reply::Accepted));
+    world.pay(away, 1)?;
+    assert_eq!(world.leader_of(GROUP), Some(away));
+    stays_open(&mut world)
 }
 
 /// Two nodes are left: one that has missed payments, and one on a snapshot of its volume from before
-/// those. The first saw `later` payments that the snapshot lacks.
-fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {
+/// those.
+fn after_a_restore() -> Verdict<(World, [usize; 3])> {
     let (mut world, down, [restored, away]) = grouped(impatient())?;
     let snapshot = world.nodes[restored].disk.copy();
-    if later > 0 {
-        world.trade(later)?;
-        world.run_blocks(3)?;
-    }
     world.crash(away, false);
     world.trade(3)?;
     [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
@@ -397,43 +339,19 @@ fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {
 }
 
 #[test]
-fn two_nodes_start_no_close_while_one_has_seen_the_other_come_back_with_less() {
-    assert_script_catches("overlook-a-setback", || {
-        let (mut world, [down, restored, away]) = after_a_restore(1)?;
-        stays_open(&mut world)?;
-        // By now it has fetched all that the other had seen.
-        [away, restored].into_iter().try_for_each(|node| world.restart(node))?;
-        stays_open(&mut world)?;
-        for node in [restored, away] {
-            assert_eq!(world.status_of(node)?.close_held_by, Some(CloseHold::Unvouched));
-        }
+fn two_nodes_that_were_restarted_start_no_close_until_they_have_heard_the_peers() -> Verdict {
+    let (mut world, [down, restored, away]) = after_a_restore()?;
+    stays_open(&mut world)?;
+    [away, restored].into_iter().try_for_each(|node| world.restart(node))?;
+    stays_open(&mut world)?;
+    for node in [restored, away] {
+        assert_eq!(world.status_of(node)?.close_held_by, Some(CloseHold::Unvouched));
+    }
 
-        [0, 1, down].into_iter().try_for_each(|node| world.start(node))?;
-        world.require_level_groups(0)?;
-        world.run_blocks(2)?;
-        [0, 1, down].into_iter().for_each(|node| world.vanish(node));
-        world.restart(restored)?;
-        world.pay(away, 1)?;
-        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
-        world.finish()
-    });
-}
-
-#[test]
-fn a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_the_loss() -> Verdict
-{
-    let (mut world, leader, [wiped, away]) = grouped(impatient())?;
-    world.run_blocks(3)?;
-    cut_off(&mut world, wiped, &[leader])?;
-    world.wipe(wiped)?;
+    [0, 1, down].into_iter().try_for_each(|node| world.start(node))?;
+    world.require_level_groups(0)?;
     world.run_blocks(2)?;
-    world.crash(away, false);
-    world.heal_all()?;
-    world.trade(1)?;
-    world.run_blocks(10)?;
-    [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
-    world.restart(wiped)?;
-    world.start(away)?;
+    [0, 1, down].into_iter().for_each(|node| world.vanish(node));
     world.pay(away, 1)?;
     world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
     world.finish()
@@ -499,23 +417,4 @@ fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() {
         }
         Ok(())
     });
-}
-
-mod known_issues {
-    use super::*;
-
-    /// Whether the head is closed without a payment that only the node which is down still has.
-    fn closes_on_an_old_snapshot() -> Verdict<bool> {
-        let (mut world, _) = after_a_restore(0)?;
-        let is_closed =
-            world.run_until(3 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?;
-        Ok(is_closed && world.number_on_ledger(0) < world.saved())
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a volume that is put back")]
-    fn two_nodes_start_no_close_if_one_was_put_back_to_a_snapshot_of_its_volume() {
-        let is_too_old = closes_on_an_old_snapshot().expect("no other promise breaks");
-        assert!(!is_too_old, "known issue: a volume that is put back leaves no trace");
-    }
 }

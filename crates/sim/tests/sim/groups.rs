@@ -119,14 +119,15 @@ fn a_peer_that_nobody_can_reach_causes_no_election_and_its_stall_closes_the_head
 }
 
 #[test]
-fn two_nodes_that_restart_without_the_third_close_a_stalled_head_once_it_is_retired() -> Verdict {
+fn two_nodes_that_restart_without_the_third_hear_their_peers_once_it_is_retired() -> Verdict {
     let (mut world, leader, followers) = grouped(impatient())?;
-    [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
+    world.vanish(leader);
     followers.into_iter().try_for_each(|node| world.restart(node))?;
     for node in followers {
         world.reply_to(node, Request::Retire { node: name_of(leader) })?;
     }
-    world.run_blocks(1)?;
+    world.run_blocks(2)?;
+    (0..2).for_each(|peer| world.vanish(peer));
     let payment = world.payment();
     world.send_transfer(followers[0], &payment);
     world.await_payouts(STALL_LIMIT_BLOCKS + 2)?;

@@ -29,6 +29,14 @@ fn stall(world: &mut World, node: usize) -> Verdict {
     Ok(())
 }
 
+/// Node 0's peers lose the ledger, and a payment waits there. They still greet it at each start.
+fn stall_among_peers(world: &mut World) -> Verdict {
+    (1..3).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+    world.run_blocks(8)?;
+    assert_eq!(world.pay(0, 2)?, None);
+    Ok(())
+}
+
 fn stays_open_for(world: &mut World, blocks: u64) -> Verdict<bool> {
     Ok(!world.run_until(blocks, |world| world.phase(0) != Some(Phase::Open))?)
 }
@@ -53,9 +61,7 @@ fn a_node_on_a_new_disk_starts_no_close_before_every_peer_has_been_heard() -> Ve
     assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
     start_all(&mut world)?;
     world.trade(3)?;
-    // Having been vouched for outlasts a restart too.
     stall(&mut world, 0)?;
-    world.restart(0)?;
     assert!(!stays_open_for(&mut world, LIMIT_BLOCKS + 4)?);
     Ok(())
 }
@@ -166,7 +172,7 @@ fn a_stuck_url_at_a_start_shortens_no_postponement() -> Verdict {
 #[test]
 fn a_postponement_outlasts_a_power_cut_and_then_runs_out() -> Verdict {
     let mut world = traded(Setup::default())?;
-    stall(&mut world, 0)?;
+    stall_among_peers(&mut world)?;
     let order = Request::Postpone { blocks: 3 * LIMIT_BLOCKS };
     assert_eq!(world.reply_to(0, order)?, Some(Reply::Accepted));
     world.crash(0, true);
@@ -180,13 +186,13 @@ fn a_postponement_outlasts_a_power_cut_and_then_runs_out() -> Verdict {
 fn one_ordered_with_no_view_of_the_ledger_runs_from_the_next_view() -> Verdict {
     let mut world = traded(Setup::default())?;
     world.run_blocks(3 * LIMIT_BLOCKS)?;
-    stall(&mut world, 0)?;
+    stall_among_peers(&mut world)?;
     world.inject(Fault::LedgerCut { node: 0 })?;
     world.restart(0)?;
     let order = Request::Postpone { blocks: 2 * LIMIT_BLOCKS };
     assert_eq!(world.reply_to(0, order)?, Some(Reply::Accepted));
     world.run_blocks(2)?;
-    world.heal_all()?;
+    world.heal(Fault::LedgerCut { node: 0 })?;
     assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS - 2)?);
     assert!(!stays_open_for(&mut world, 10)?);
     Ok(())
@@ -195,7 +201,7 @@ fn one_ordered_with_no_view_of_the_ledger_runs_from_the_next_view() -> Verdict {
 #[test]
 fn a_restart_keeps_the_count_and_adds_nothing_for_the_time_between() -> Verdict {
     let mut world = traded(Setup::default())?;
-    stall(&mut world, 0)?;
+    stall_among_peers(&mut world)?;
     world.run_blocks(LIMIT_BLOCKS / 2)?;
     world.crash(0, true);
     world.run_blocks(3 * LIMIT_BLOCKS)?;
@@ -208,7 +214,7 @@ fn a_restart_keeps_the_count_and_adds_nothing_for_the_time_between() -> Verdict 
 #[test]
 fn a_node_that_is_restarted_every_few_blocks_still_closes() -> Verdict {
     let mut world = traded(Setup::default())?;
-    stall(&mut world, 0)?;
+    stall_among_peers(&mut world)?;
     world.run_blocks(LIMIT_BLOCKS - 5)?;
     for _ in 0..50 {
         world.restart(0)?;
@@ -299,26 +305,6 @@ fn an_erased_final_block_waits_for_no_postponement_and_is_not_forgotten() -> Ver
         assert_eq!(world.status_of(0)?.condition, expected);
     }
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_transfer_starts_no_close_from_a_backup_that_nothing_gives_away() {
-        let script = || {
-            let mut world = traded(Setup::default())?;
-            world.back_up(0);
-            world.trade(3)?;
-            [1, 2].into_iter().for_each(|peer| world.crash(peer, false));
-            world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1_000)?;
-            world.run_blocks(1)?;
-            world.pay(0, 2)?;
-            stays_open_for(&mut world, 2 * LIMIT_BLOCKS)
-        };
-        assert!(script().unwrap(), "known issue: it closes on the backup's snapshot");
-    }
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod group_history;
 mod group_paths;
 mod group_reads;
 mod groups;
+mod hearing;
 mod history;
 mod holding_back;
 mod horizons;

@@ -36,6 +36,15 @@ pub fn assert_script_catches(rule: &'static str, script: fn() -> Verdict) {
     assert!(!matches!(verdict, Some(Ok(()))), "the script does not notice the loss of {rule}");
 }
 
+/// For a script that needs the rule only if a race goes one way. It is given the world's seed.
+pub fn assert_race_catches(rule: &'static str, script: fn(u64) -> Verdict) {
+    let is_caught = |seed: u64| {
+        script(seed).expect("the script passes with the rule");
+        !matches!(with_mutant(rule, || script(seed)), Some(Ok(())))
+    };
+    assert!((1..=12).any(is_caught), "the script does not notice the loss of {rule}");
+}
+
 macro_rules! caught_by_seeds {
     ($($test:ident: $rule:literal,)+) => {
         $(#[test]

@@ -76,7 +76,8 @@ fn nor_does_a_backup_from_when_it_was_pending() -> Verdict {
 fn doubt(world: &World, disk: &FakeDisk) {
     let opened =
         headwater_store::open(Arc::new(disk.clone()), world.heads[0].id, world.setup.store);
-    opened.and_then(|(mut log, ..)| log.append(&Record::of_a_copy())).expect("it opens");
+    let doubt = Record::PendingSinceDoubt(Some(Vec::new()));
+    opened.and_then(|(mut log, ..)| log.append(&[doubt])).expect("it opens");
 }
 
 /// Returns the child and its ticket, once a round that is certified and not saved has skipped it.
@@ -462,13 +463,6 @@ mod known_issues {
     #[should_panic(expected = "known issue: ")]
     fn a_resend_of_what_a_volumes_snapshot_has_as_pending_outlasts_a_restart() {
         assert!(keeps_a_resend(false, false, 1).unwrap(), "known issue: it is dropped");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_volumes_snapshot_from_a_time_with_no_ledger_pays_no_refused_transfer() {
-        let is_paid = early_backup_pays_a_refused_transfer(false, false).unwrap();
-        assert!(!is_paid, "known issue: it is paid");
     }
 
     /// Nothing else shows a moved folder to be no copy.

@@ -7,7 +7,7 @@ use headwater_head::{Debt, Message, Owed, Slice};
 use headwater_mutants::with_mutant;
 use headwater_sim::{FIRST_RELAY_SEED, Fault, Lie, Setup, SliceLie, Verdict, World, simulate};
 
-use crate::mutants::assert_script_catches;
+use crate::mutants::{assert_race_catches, assert_script_catches};
 use crate::script::Script;
 use crate::seeds::assert_pass_and_reach;
 
@@ -111,8 +111,8 @@ fn an_author_that_withholds_announced_bytes_is_the_one_that_stalls_the_head() ->
 
 #[test]
 fn an_author_that_dies_owing_chunks_seals_their_round_anew() {
-    assert_script_catches("keep-seals-that-lack-chunks", || {
-        let mut world = relaying(4, 0)?;
+    assert_race_catches("keep-seals-that-lack-chunks", |seed| {
+        let mut world = World::funded(Setup { members: 4, ..Setup::default() }.relaying(), seed)?;
         // Node 1 is the author's first relay, so only it gets the bytes, and both forget them.
         let cuts = [2, 3].map(|to| Fault::Cut { from: 1, to });
         cuts.into_iter().try_for_each(|cut| world.inject(cut))?;

@@ -5,7 +5,7 @@ use headwater_sim::{Fault, GroupFault, Setup, Verdict, World};
 use headwater_store::StoreConfig;
 
 use crate::groups::{grouped, setup, wait_us};
-use crate::mutants::assert_script_catches;
+use crate::mutants::{assert_race_catches, assert_script_catches};
 use crate::script::Script;
 
 const SLOW_SYNC_US: u64 = 100_000;
@@ -64,8 +64,9 @@ fn a_follower_that_the_head_waits_for_gets_the_rest_at_once() {
 
 #[test]
 fn a_follower_that_gets_an_image_and_then_a_portion_joins_again() {
-    assert_script_catches("stay-joined-after-a-portion", || {
+    assert_race_catches("stay-joined-after-a-portion", |seed| {
         let (mut world, leader, [back, other]) = returned()?;
+        (1..seed).for_each(|_| _ = world.dice.any());
         let stuck = Fault::Group(GroupFault::Stuck { node: leader });
         world.nodes[back].sync_us = Some(SLOW_SYNC_US);
         for _ in 0..40 {

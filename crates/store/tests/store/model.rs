@@ -148,7 +148,7 @@ impl Model {
             Record::Marks(marks) => self.facts.marks = Some(marks),
             Record::CloseReason(why) => self.facts.close_reason = Some(why),
             Record::Postponed(postponed) => self.facts.postponed = postponed,
-            Record::Vouched(vouched) => self.facts.vouched = vouched,
+            Record::Vouched(_) => {}
             Record::Stall(stall) => self.facts.stall = stall,
             Record::Skipped { .. }
             | Record::Ended(_)
