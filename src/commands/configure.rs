@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, read_key, read_manifest, write_new};
 use headwater_format::Address;
 use headwater_guard::fuel_plan;
-use headwater_http::Token;
+use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_node::{GROUP_SIZE, check_peer_address, member_of};
 use serde_json::json;
@@ -30,8 +30,8 @@ pub struct Args {
     #[arg(long, default_value = ".")]
     folder: PathBuf,
     /// The main ledger's URL.
-    #[arg(long, value_name = "URL", env = "HEADWATER_LEDGER_URL")]
-    ledger: String,
+    #[arg(long, value_name = "URL", env = "HEADWATER_LEDGER_URL", hide_env_values = true)]
+    ledger: ServiceUrl,
     /// Trusted for an https ledger instead of the system's authorities.
     #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
     ledger_ca_file: Option<PathBuf>,
@@ -80,7 +80,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         .replace("$FINGERPRINT", &fingerprint)
         .replace("$PEERS", &peers.join("\n"))
         .replace("$LEDGER_CA", &ca_line(args.ledger_ca_file.as_deref())?)
-        .replace("$LEDGER_URL", &quoted(&args.ledger));
+        .replace("$LEDGER_URL", &quoted(args.ledger.expose_secret()));
     let mut files = Vec::new();
     for node in nodes(&addresses[&member], &args)? {
         let file = folder.join(format!("node{}.toml", node.suffix));
@@ -91,7 +91,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             .replace("$GROUP", &node.group_table)
             // Last, as a name may look like any of the others.
             .replace("$NAMES", &names.values().cloned().collect::<String>());
-        write_new(&file, text, Readers::Anyone)?;
+        write_new(
+            &file,
+            text,
+            if args.ledger.has_secret() { Readers::OwnerOnly } else { Readers::Anyone },
+        )?;
         files.push(file.display().to_string());
     }
     for path in TOKEN_FILES.map(|name| folder.join(name)).iter().filter(|path| !path.exists()) {

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use headwater_files::{fingerprint, read_manifest, write_manifest};
 use headwater_format::{Hash, LedgerId, Manifest, Terms, VERSION};
+use headwater_http::ServiceUrl;
 use headwater_ledger_net::LedgerClient;
 use headwater_node::check_keys_unused;
 use serde_json::json;
@@ -26,8 +27,8 @@ enum Step {
         #[arg(required = true)]
         cards: Vec<PathBuf>,
         /// The main ledger's URL, or its id.
-        #[arg(long, env = "HEADWATER_LEDGER_URL")]
-        ledger: String,
+        #[arg(long, env = "HEADWATER_LEDGER_URL", hide_env_values = true)]
+        ledger: ServiceUrl,
         /// Trusted for an https ledger instead of the system's authorities.
         #[arg(long, value_name = "FILE", env = "HEADWATER_LEDGER_CA_FILE")]
         ledger_ca_file: Option<PathBuf>,
@@ -100,10 +101,10 @@ pub fn refuse_reused_keys(ledger: &LedgerClient, manifest: &Manifest, out: Outpu
 }
 
 fn find_ledger(
-    id_or_url: &str,
+    id_or_url: &ServiceUrl,
     ca_file: Option<PathBuf>,
 ) -> Result<(LedgerId, Option<LedgerClient>)> {
-    if let Ok(id) = id_or_url.parse() {
+    if let Ok(id) = id_or_url.to_string().parse() {
         return Ok((id, None));
     }
     let connect = || LedgerClient::new(id_or_url, ca_file.as_deref());

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Draft, Readers, Replaces, read_manifest};
 use headwater_format::{HeadAddress, PublicKey};
+use headwater_http::ServiceUrl;
 use headwater_reconcile::{
     Archive, Bound, Format, Given, Holder, Sheet, Signed, Source, Statement, Totals, Written,
     is_statement,
@@ -51,7 +52,7 @@ pub struct Args {
     out: Option<PathBuf>,
     /// Have the wallet service at this URL name its payments, in the column payment_id.
     #[arg(long, value_name = "URL", requires = "wallet_token_file")]
-    wallet: Option<String>,
+    wallet: Option<ServiceUrl>,
     /// A file with one of that wallet's tokens.
     #[arg(long, value_name = "FILE", requires = "wallet")]
     wallet_token_file: Option<PathBuf>,

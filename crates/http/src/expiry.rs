@@ -9,6 +9,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use crate::ServiceUrl;
 use crate::shown_chain::shown_chain;
 
 const DAY_S: i64 = 86_400;
@@ -25,7 +26,7 @@ pub type Expiries = BTreeMap<String, Expiry>;
 
 /// A service that this one calls.
 pub struct Dependency {
-    pub url: String,
+    pub url: ServiceUrl,
     pub ca_file: Option<PathBuf>,
 }
 
@@ -134,7 +135,7 @@ impl Dependency {
         loop {
             match self.expiry().await {
                 Ok(expiry) => {
-                    note(&expiries, &self.url, expiry);
+                    note(&expiries, &self.url.to_string(), expiry);
                     tokio::time::sleep(PROBE_INTERVAL).await;
                 }
                 Err(_) => backoff.wait().await,

@@ -55,7 +55,7 @@ impl Server {
 
     /// Adds the certificates of those that use TLS to [`Self::expiries`].
     pub fn watch_certificates(&self, dependencies: impl IntoIterator<Item = Dependency>) {
-        for dependency in dependencies.into_iter().filter(|it| it.url.starts_with("https:")) {
+        for dependency in dependencies.into_iter().filter(|it| it.url.is_https()) {
             tokio::spawn(dependency.watch(self.listener.expiries.clone()));
         }
     }

@@ -9,7 +9,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 
-use crate::client_builder;
+use crate::{ServiceUrl, client_builder};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -18,7 +18,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 struct Onlooker(OnceLock<Vec<CertificateDer<'static>>>);
 
 /// The server's own comes first. They are not verified, so an expired one is read too.
-pub(crate) async fn shown_chain(url: &str) -> Result<Vec<CertificateDer<'static>>> {
+pub(crate) async fn shown_chain(url: &ServiceUrl) -> Result<Vec<CertificateDer<'static>>> {
     let onlooker = Arc::new(Onlooker::default());
     let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
@@ -26,7 +26,7 @@ pub(crate) async fn shown_chain(url: &str) -> Result<Vec<CertificateDer<'static>
         .with_custom_certificate_verifier(onlooker.clone())
         .with_no_client_auth();
     let client = client_builder(url, None)?.tls_backend_preconfigured(tls).build()?;
-    let _refused = client.head(url).timeout(PROBE_TIMEOUT).send().await;
+    let _refused = url.request(&client, reqwest::Method::HEAD).timeout(PROBE_TIMEOUT).send().await;
     onlooker.0.get().cloned().context("it showed no certificate")
 }
 

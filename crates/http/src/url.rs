@@ -29,7 +29,7 @@ impl ServiceUrl {
         for piece in self.0.split(',') {
             match all.last_mut() {
                 // A password may have a comma.
-                Some(last) if self.0.contains('@') && !piece.contains("://") => {
+                Some(last) if self.has_secret() && !piece.contains("://") => {
                     last.0 = format!("{},{piece}", last.0);
                 }
                 _ => all.push(Self(piece.trim_start().into())),
@@ -51,6 +51,14 @@ impl ServiceUrl {
     /// `path` begins with a slash.
     pub fn join(&self, path: &str) -> Self {
         Self(format!("{}{path}", self.0.trim_end().trim_end_matches('/')))
+    }
+
+    pub fn has_secret(&self) -> bool {
+        self.0.contains('@')
+    }
+
+    pub fn is_valid(&self) -> bool {
+        self.parsed().is_ok()
     }
 
     pub fn is_https(&self) -> bool {

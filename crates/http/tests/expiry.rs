@@ -60,7 +60,7 @@ async fn ends(issuer: &Authority, rest: &[String], root: &Authority) -> [Expiry;
 
     let server = Server::bind(&config).await.unwrap();
     let (url, mut expiries) = (server.url(), server.expiries());
-    server.watch_certificates([Dependency { url: url.clone(), ca_file }]);
+    server.watch_certificates([Dependency { url: (&url).into(), ca_file }]);
     tokio::spawn(server.serve(axum::Router::new(), std::future::pending()));
     let all = expiries.wait_for(|all| all.contains_key(&url)).await.unwrap().clone();
     [all["api"], all[&url]]

@@ -9,7 +9,9 @@ impl Config {
     pub(crate) fn dependencies(&self) -> impl Iterator<Item = Dependency> {
         let ledgers = self.ledger.iter().map(|url| (url, &self.ledger_ca_file));
         let all = ledgers.chain(self.tower.iter().map(|tower| (&tower.url, &tower.ca_file)));
-        all.map(|(url, ca_file)| Dependency { url: url.clone(), ca_file: ca_file.clone() })
+        all.flat_map(|(urls, ca_file)| {
+            urls.each().into_iter().map(|url| Dependency { url, ca_file: ca_file.clone() })
+        })
     }
 
     /// Fails if a certificate in its files has expired, and warns of those that soon will.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use headwater_files::{read_key, read_manifest, read_toml};
 use headwater_format::{Manifest, SecretKey};
-use headwater_http::ServerConfig;
+use headwater_http::{ServerConfig, ServiceUrl};
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 
@@ -30,7 +30,7 @@ pub struct Config {
     pub data: PathBuf,
     /// The main ledger's URL, or a list of several.
     #[serde_as(as = "OneOrMany<Same>")]
-    pub ledger: Vec<String>,
+    pub ledger: Vec<ServiceUrl>,
     pub ledger_ca_file: Option<PathBuf>,
     /// For links from peers.
     pub listen: SocketAddr,
@@ -54,7 +54,7 @@ pub struct Config {
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TowerConfig {
-    pub url: String,
+    pub url: ServiceUrl,
     pub token_file: PathBuf,
     pub ca_file: Option<PathBuf>,
 }

@@ -69,8 +69,11 @@ pub fn check(path: &Path) -> Result<Setup> {
 }
 
 fn ledger_client(config: &Config) -> Result<LedgerClient> {
-    LedgerClient::new(&config.ledger.join(","), config.ledger_ca_file.as_deref())
-        .context("`ledger`")
+    LedgerClient::new(
+        headwater_http::ServiceUrl::list(&config.ledger),
+        config.ledger_ca_file.as_deref(),
+    )
+    .context("`ledger`")
 }
 
 fn checked_tower(config: &Config) -> Result<Option<(TowerConfig, headwater_http::Endpoints)>> {

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use headwater_client::Client;
 use headwater_format::HeadId;
+use headwater_http::ServiceUrl;
 
 #[derive(Clone)]
 pub struct Node {
@@ -20,13 +21,13 @@ impl Node {
     /// `urls` has one, or a group's with commas between them.
     pub fn of_member(
         (head, member, is_own): (HeadId, usize, bool),
-        urls: &str,
+        urls: impl Into<ServiceUrl>,
         token: &str,
         ca_file: Option<&Path>,
     ) -> Result<Vec<Self>> {
-        let node = |url| {
+        let node = |url: ServiceUrl| {
             Ok(Self { client: Client::new(url, token, ca_file)?.for_head(head), member, is_own })
         };
-        urls.split(',').map(node).collect()
+        urls.into().each().into_iter().map(node).collect()
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{ErrorBody, HEAD_HEADER, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
-use headwater_http::{ReadError, Token, client_builder, read_reply};
+use headwater_http::{ReadError, ServiceUrl, Token, client_builder, read_reply};
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -20,7 +20,7 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub struct RemoteWallet {
     http: reqwest::Client,
-    url: String,
+    url: ServiceUrl,
     token: Token,
     head: Option<HeadId>,
 }
@@ -40,9 +40,14 @@ struct Listed {
 }
 
 impl RemoteWallet {
-    pub fn new(url: &str, token_file: &Path, ca_file: Option<&Path>) -> Result<Self> {
-        let (http, token) = (client_builder(url, ca_file)?.build()?, Token::read(token_file)?);
-        Ok(Self { http, url: url.trim_end_matches('/').into(), token, head: None })
+    pub fn new(
+        url: impl Into<ServiceUrl>,
+        token_file: &Path,
+        ca_file: Option<&Path>,
+    ) -> Result<Self> {
+        let url = url.into();
+        let (http, token) = (client_builder(&url, ca_file)?.build()?, Token::read(token_file)?);
+        Ok(Self { http, url, token, head: None })
     }
 
     /// Has each request name this head.
@@ -85,7 +90,7 @@ impl RemoteWallet {
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        let mut request = self.url.join(path).request(&self.http, method);
         if let Some(head) = self.head {
             request = request.header(HEAD_HEADER, head.to_string());
         }

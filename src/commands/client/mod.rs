@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_format::HeadId;
-use headwater_http::Token;
+use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Verifier};
 
@@ -23,8 +23,13 @@ pub use stall::{naming_stalls, within};
 #[command(next_help_heading = "Connection")]
 pub struct NodeArgs {
     /// The member's client API. For several nodes, put commas between their URLs.
-    #[arg(long, env = "HEADWATER_URL", default_value = "http://127.0.0.1:7400")]
-    url: String,
+    #[arg(
+        long,
+        env = "HEADWATER_URL",
+        hide_env_values = true,
+        default_value = "http://127.0.0.1:7400"
+    )]
+    url: ServiceUrl,
     /// A file with one of the node's API tokens.
     #[arg(long, env = "HEADWATER_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -37,8 +42,8 @@ pub struct NodeArgs {
 #[command(next_help_heading = "Connection")]
 pub struct LedgerArgs {
     /// The main ledger. Several URLs of it may be given, with commas between them.
-    #[arg(long, env = "HEADWATER_LEDGER_URL", value_name = "URL")]
-    ledger: Option<String>,
+    #[arg(long, env = "HEADWATER_LEDGER_URL", hide_env_values = true, value_name = "URL")]
+    ledger: Option<ServiceUrl>,
     /// For an https ledger: the PEM certificate to trust, instead of the system's.
     #[arg(long, env = "HEADWATER_LEDGER_CA_FILE", value_name = "FILE")]
     ledger_ca_file: Option<PathBuf>,

@@ -1,8 +1,7 @@
 //! Finding the newest certificate: in files, and at nodes and watchtowers.
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
-use std::str::FromStr;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use futures_util::future::join_all;
 use headwater_client::Client;
 use headwater_format::{Certificate, Manifest};
 use headwater_guard::supersedes;
-use headwater_http::Token;
+use headwater_http::{ServiceUrl, Token};
 use headwater_tower::{Best, TowerClient};
 use tokio::sync::watch;
 
@@ -19,26 +18,25 @@ use super::files::Found;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A URL, a token file and perhaps a CA file, with commas between them.
 #[derive(Clone)]
-pub struct Contact {
-    url: String,
-    token_file: PathBuf,
-    ca_file: Option<PathBuf>,
+pub struct Contact(String);
+
+impl From<String> for Contact {
+    /// It takes any text, as a refusal here would quote the URL's password.
+    fn from(text: String) -> Self {
+        Self(text)
+    }
 }
 
-impl FromStr for Contact {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (url, files) =
-            text.split_once(',').ok_or("put a comma and the token file after the URL")?;
-        let (token_file, ca_file) =
-            files.split_once(',').map_or((files, None), |(token, ca)| (token, Some(ca)));
-        Ok(Self {
-            url: url.into(),
-            token_file: token_file.into(),
-            ca_file: ca_file.map(PathBuf::from),
-        })
+impl Contact {
+    fn parts(&self) -> Result<(ServiceUrl, &Path, Option<&Path>)> {
+        let mut parts = self.0.splitn(3, ',');
+        let url = parts.next().map(ServiceUrl::from).filter(ServiceUrl::is_valid);
+        let url =
+            url.context("begin with a URL like http://127.0.0.1:7400, with no comma in it")?;
+        let token_file = parts.next().context("put a comma and the token file after the URL")?;
+        Ok((url, Path::new(token_file), parts.next().map(Path::new)))
     }
 }
 
@@ -48,7 +46,7 @@ enum Service {
 }
 
 struct Source {
-    url: String,
+    url: ServiceUrl,
     service: Service,
     /// How often it has raised the best certificate since the exit began.
     raises: Cell<u8>,
@@ -57,13 +55,14 @@ struct Source {
 }
 
 impl Source {
-    fn new(Contact { url, token_file, ca_file }: &Contact, is_tower: bool) -> Result<Self> {
-        let (token, ca_file) = (Token::read(token_file)?, ca_file.as_deref());
+    fn new(contact: &Contact, is_tower: bool) -> Result<Self> {
+        let (url, token_file, ca_file) = contact.parts()?;
+        let token = Token::read(token_file)?;
         let service = match is_tower {
-            true => Service::Tower(TowerClient::new(url, token.secret(), ca_file)?),
-            false => Service::Node(Client::new(url, token.secret(), ca_file)?),
+            true => Service::Tower(TowerClient::new(&url, token.secret(), ca_file)?),
+            false => Service::Node(Client::new(&url, token.secret(), ca_file)?),
         };
-        Ok(Self { url: url.clone(), service, raises: Cell::new(0), shown: RefCell::default() })
+        Ok(Self { url, service, raises: Cell::new(0), shown: RefCell::default() })
     }
 
     async fn best(&self) -> Result<Certificate> {

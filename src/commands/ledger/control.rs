@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use headwater_format::{Entry, HeadAddress};
-use headwater_http::Token;
+use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::{Erased, Flood, Info, LedgerAdmin, LedgerClient, Rollback};
 use serde_json::json;
 
@@ -65,8 +65,13 @@ pub(super) enum Control {
 
 #[derive(clap::Args)]
 pub(super) struct Target {
-    #[arg(long, env = "HEADWATER_LEDGER_URL", default_value = "http://127.0.0.1:7300")]
-    url: String,
+    #[arg(
+        long,
+        env = "HEADWATER_LEDGER_URL",
+        hide_env_values = true,
+        default_value = "http://127.0.0.1:7300"
+    )]
+    url: ServiceUrl,
     /// The certificate to trust for an https URL.
     #[arg(long, value_name = "PEM", env = "HEADWATER_LEDGER_CA_FILE")]
     ca_file: Option<PathBuf>,

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::api::{ApiError, ErrorCode, NodeStatus};
 use headwater_client::{Client, Error};
 use headwater_files::read_toml;
-use headwater_http::{ServerConfig, Token};
+use headwater_http::{ServerConfig, ServiceUrl, Token};
 use headwater_node::check_name;
 use serde::Deserialize;
 
@@ -25,7 +25,7 @@ struct File {
 #[serde(deny_unknown_fields)]
 struct Listed {
     name: String,
-    url: String,
+    url: ServiceUrl,
     token_file: PathBuf,
     ca_file: Option<PathBuf>,
 }

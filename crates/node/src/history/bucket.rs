@@ -71,7 +71,7 @@ fn s3(config: &S3Config) -> Result<Kind> {
     ensure!(is_name(&config.bucket), "`history.s3.bucket` is not a bucket's name");
     ensure!(is_name(&config.region) && is_name(id), "`history.s3` has a bad region or key id");
     let store = AmazonS3Builder::new()
-        .with_endpoint(&config.endpoint)
+        .with_endpoint(config.endpoint.to_string())
         .with_allow_http(true)
         .with_bucket_name(&config.bucket)
         .with_region(&config.region)

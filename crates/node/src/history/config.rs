@@ -4,6 +4,7 @@ use std::path::{Component, Path, PathBuf};
 use std::{sync::mpsc, thread, time::Duration};
 
 use anyhow::{Result, ensure};
+use headwater_http::ServiceUrl;
 use serde::Deserialize;
 
 const MOST_LINKS: u32 = 8;
@@ -22,7 +23,7 @@ pub struct HistoryConfig {
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct S3Config {
-    pub endpoint: String,
+    pub endpoint: ServiceUrl,
     pub bucket: String,
     #[serde(default = "default_region")]
     pub region: String,
