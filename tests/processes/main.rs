@@ -17,6 +17,7 @@ mod links;
 mod main_ledger;
 mod other_heads;
 mod own_money;
+mod passwords;
 mod payment_files;
 mod periods;
 mod reconcile;

@@ -53,10 +53,11 @@ impl<A: Copy + PartialEq> Roster<A> {
         self.rested.extend(self.followed.extract_if(.., is_over).map(|seat| seat.address));
         self.rested.retain(|address| self.listed.contains(address));
 
-        let room = if mutant("one-address-a-name") { 1 } else { FOLLOWED_ADDRESSES };
         let untried = self.listed.iter().filter(|address| !self.rested.contains(address));
         for &address in untried.chain(&self.rested) {
-            if self.followed.len() < room && self.followed.iter().all(|it| it.address != address) {
+            if self.followed.len() < FOLLOWED_ADDRESSES
+                && self.followed.iter().all(|it| it.address != address)
+            {
                 self.followed.push(Seat { address, since_ms: now_ms });
             }
         }

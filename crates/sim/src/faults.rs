@@ -5,7 +5,7 @@ use headwater_ledger::Flood;
 use crate::node::{Node, uncertified_headers};
 use crate::tower::Tower;
 use crate::world::{Action, World};
-use crate::{BadEndpoint, GroupFault, Lie, NO_STALL_LIMIT, Verdict};
+use crate::{BadEndpoint, GroupFault, Lie, Listing, NO_STALL_LIMIT, Verdict};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Damage {
@@ -85,6 +85,13 @@ pub enum Fault {
         node: usize,
         is: BadEndpoint,
     },
+    /// One gateway of the node's ledger URL gives errors, or `is` bad, while another works. That is
+    /// no excuse for the node, so it is not healed for a window.
+    Gateway {
+        node: usize,
+        listing: Listing,
+        is: Option<BadEndpoint>,
+    },
     /// A pause of the whole machine, which its boot clock misses.
     Freeze {
         node: usize,
@@ -110,7 +117,7 @@ impl Fault {
     /// The machine that it strikes.
     pub(crate) fn node(self) -> Option<usize> {
         match self {
-            Self::Cut { .. } | Self::Lie { .. } => None,
+            Self::Cut { .. } | Self::Lie { .. } | Self::Gateway { .. } => None,
             Self::Group(fault) => Some(fault.node()),
             Self::Pause { node }
             | Self::ClockJump { node, .. }
@@ -205,6 +212,7 @@ impl World {
             Fault::FailedSync { node } => self.nodes[node].disk.fail_next_sync(),
             Fault::Twin { node, has_copy } => return self.start_twin(node, has_copy),
             Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
+            Fault::Gateway { node, listing, is } => self.spoil_gateway(node, listing, is),
             Fault::Endpoint { node, is } => self.spoil_endpoint(node, is),
             Fault::Freeze { node } => {
                 let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
@@ -268,6 +276,10 @@ impl World {
             Fault::Twin { node, .. } => return self.end_twin(node),
             Fault::LedgerCut { node } => {
                 self.nodes[node].ledger_cut = false;
+                self.serve_follower(node);
+            }
+            Fault::Gateway { node, .. } => {
+                self.nodes[node].outage = None;
                 self.serve_follower(node);
             }
             Fault::Endpoint { node, .. } => {

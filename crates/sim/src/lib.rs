@@ -50,7 +50,7 @@ mod world;
 
 pub use chain::Fork;
 pub use ending::EXIT_SLACK_BLOCKS;
-pub use endpoint::BadEndpoint;
+pub use endpoint::{BadEndpoint, Listing};
 pub use faults::{Damage, Fault};
 pub use findings::{Paths, Promise, Verdict, Violation};
 pub use group::{GroupFault, name_of};

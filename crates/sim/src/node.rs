@@ -47,6 +47,7 @@ pub(crate) struct Process {
     /// The long poll that waits at the ledger, and when it was sent.
     pub poll: Option<(ViewQuery, Now)>,
     pub last_tip: Option<BlockRef>,
+    pub gateways: headwater_lookout::Roster<u8>,
     pub for_tower: Arc<Contact>,
     pub unwritten: Vec<Record>,
     written: u64,
@@ -84,6 +85,7 @@ pub struct Node {
     pub(crate) ledger_cut: bool,
     /// What its ledger endpoint answers in place of the truth.
     pub(crate) false_view: Option<HeadView>,
+    pub(crate) outage: Option<crate::endpoint::Outage>,
     pub(crate) has_slow_disk: bool,
     /// How long its syncs take, if a script says.
     pub sync_us: Option<u64>,
@@ -141,6 +143,7 @@ impl Node {
             paused: false,
             ledger_cut: false,
             false_view: None,
+            outage: None,
             has_slow_disk: false,
             sync_us: None,
             longest_to_mate: 0,
@@ -177,10 +180,6 @@ impl Node {
 
     pub fn db(&self) -> Option<&Database> {
         self.process.as_ref().map(|process| &process.db)
-    }
-
-    pub(crate) fn is_cut_from_ledger(&self) -> bool {
-        self.ledger_cut || self.false_view.is_some()
     }
 
     /// Who it is to its peers. Without that it neither dials nor accepts them.
@@ -286,6 +285,7 @@ impl World {
             beats: Beats::default(),
             poll: None,
             last_tip: None,
+            gateways: Default::default(),
             for_tower: Arc::default(),
             unwritten: Vec::new(),
             written: 0,

@@ -7,7 +7,9 @@ use headwater_ledger::Flood;
 use crate::dice::Dice;
 use crate::schemes::Scheme;
 use crate::setup::NO_STALL_LIMIT;
-use crate::{BadEndpoint, Damage, Fault, Fork, Lie, Paths, Setup, SliceLie, Verdict, World};
+use crate::{
+    BadEndpoint, Damage, Fault, Fork, Lie, Listing, Paths, Setup, SliceLie, Verdict, World,
+};
 
 pub struct Outcome {
     pub verdict: Verdict,
@@ -210,6 +212,12 @@ impl World {
             Trouble::LedgerCuts => {
                 let is = self.dice.one_of(&BadEndpoint::ALL);
                 let endpoint = Fault::Endpoint { node, is };
+                if self.dice.percent(30) {
+                    let listing = self.dice.one_of(&[Listing::Moved, Listing::Rotating]);
+                    let is = self.dice.percent(50).then_some(is);
+                    // It lasts through any window.
+                    return self.inject_for(Fault::Gateway { node, listing, is }, 20 * lasts_us);
+                }
                 self.dice.one_of(&[
                     Fault::LedgerCut { node },
                     Fault::Freeze { node },

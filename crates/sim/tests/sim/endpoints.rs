@@ -2,7 +2,7 @@
 
 use headwater_format::{Operation, Phase};
 use headwater_head::Request;
-use headwater_sim::{BadEndpoint, Fault, Lie, Setup, Verdict, World};
+use headwater_sim::{BadEndpoint, Fault, Lie, Listing, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded};
@@ -130,4 +130,34 @@ fn an_endpoint_that_is_behind_is_waited_out() {
 #[test]
 fn an_endpoint_of_another_ledger_is_waited_out() {
     assert_script_catches("trust-any-ledger", || is_waited_out(BadEndpoint::Foreign));
+}
+
+/// The head goes on saving, and a stale close is contested.
+fn outlasts_a_bad_gateway(listing: Listing) -> Verdict {
+    for is in BadEndpoint::ALL.map(Some).into_iter().chain([None]) {
+        let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
+        world.run_blocks(15)?;
+        world.inject(Fault::Gateway { node: 0, listing, is })?;
+        world.run_blocks(30)?;
+        world.trade(3)?;
+        let saved = world.saved();
+        close_long_ago(&mut world)?;
+        assert!(world.number_on_ledger(0) >= saved);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_name_that_moves_to_a_standby_is_followed() {
+    assert_script_catches("name-resolved-once", || outlasts_a_bad_gateway(Listing::Moved));
+}
+
+#[test]
+fn a_name_that_rotates_hides_no_gateway() {
+    outlasts_a_bad_gateway(Listing::Rotating).unwrap();
+}
+
+#[test]
+fn a_good_gateway_is_found_behind_many_bad_ones() {
+    assert_script_catches("address-keeps-its-place", || outlasts_a_bad_gateway(Listing::Crowded));
 }

@@ -59,6 +59,7 @@ caught_by_seeds! {
     forget_pending: "forget-pending",
     hold_before_sync: "hold-before-sync",
     hold_before_tower: "hold-before-tower",
+    name_resolved_once: "name-resolved-once",
     no_contest: "no-contest",
     no_log_sync: "no-log-sync",
     no_read_barrier: "no-read-barrier",
