@@ -32,9 +32,6 @@ pub struct Args {
     /// Pay nobody. Read that file, and with a key and a token, see that the account can pay all of it.
     #[arg(long, requires = "csv", conflicts_with_all = ["to", "amount"])]
     check: bool,
-    /// Also pay rows with the payee, amount and reference of an earlier payment that had another id.
-    #[arg(long, requires = "csv", conflicts_with = "to")]
-    allow_repeats: bool,
     #[command(flatten)]
     reading: sheet::Reading,
     #[command(flatten)]
@@ -44,7 +41,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let Args { to, amount, reference, csv, check, allow_repeats, reading, payer, node } = args;
+    let Args { to, amount, reference, csv, check, reading, payer, node } = args;
     if let Some(path) = csv {
         let rows = batch::read(&path, &reading)?;
         if check && !(payer.has_key() && node.is_given()) {
@@ -57,7 +54,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             payer.require_head()?;
             let member = payer.member(&node, &client).await?;
             let batch = batch::Batch::new(&rows, &payer, &member)?;
-            let due = batch.review(allow_repeats, out).await?;
+            let due = batch.review(reading.allow_repeats, out).await?;
             if check {
                 batch::show(&rows, Some(due), out);
                 return Ok(());

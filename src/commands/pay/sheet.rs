@@ -43,6 +43,9 @@ pub struct Reading {
     /// Take ids that a spreadsheet would rewrite, such as 0041. Only for a file that none ever saves.
     #[arg(long, requires = "csv", conflicts_with = "to")]
     literal_ids: bool,
+    /// Also pay rows with the payee, amount and reference of an earlier payment that had another id.
+    #[arg(long, requires = "csv", conflicts_with = "to")]
+    pub allow_repeats: bool,
 }
 
 pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
@@ -105,37 +108,26 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
     let mut records = records.peekable();
     while let Some(record) = records.next() {
         let record = record?;
-        if record.iter().all(str::is_empty) || record == names {
-            continue;
-        }
         // A record's position is where the one before it ended, which may be before empty lines.
         let position = record.position().context("a record has no position")?;
         let empty_lines =
             text[position.byte() as usize..].bytes().take_while(|it| *it == b'\n').count();
         let line = above + position.line() as usize + empty_lines;
+        let next = records.peek().and_then(|it| it.as_ref().ok()?.position());
+        let written = &text[position.byte() as usize..next.map_or(text.len(), |it| it.byte() as _)];
+        ensure!(
+            next.is_some() || !ends_in_quote(written, separator),
+            "line {line}: a quote is not closed. The file may have been cut short: get it again"
+        );
+        if record.iter().all(str::is_empty) || record == names {
+            continue;
+        }
         let row = header.row(line, &record).with_context(|| format!("line {line}"))?;
         if let Some((_, cell)) =
             names.iter().zip(&record).find(|it| it.0.is_empty() && !it.1.is_empty())
         {
             bail!("line {line}: {cell:?} is in a column with no name: name it, or remove it");
         }
-        ensure!(
-            reading.literal_ids || !spreadsheet::would_rewrite(&row.id),
-            "line {line}: a spreadsheet would save the id {:?} as another, or has made it from \
-             another, and the row would be paid again. If a spreadsheet has saved this file since it \
-             was run, go back to the file as it was. In a new file, use ids such as pay-0041. Add \
-             --literal-ids only if no spreadsheet has ever saved it",
-            row.id
-        );
-        ensure!(
-            reading.literal_ids
-                || !["#", "//", "\"", "Err:"].iter().any(|it| row.id.starts_with(it)),
-            "line {line}: the id {:?} looks like a comment, a spreadsheet's error or a stray quote. \
-             Remove the row or mend it. If it is meant, add --literal-ids",
-            row.id
-        );
-        let next = records.peek().and_then(|it| it.as_ref().ok()?.position());
-        let written = &text[position.byte() as usize..next.map_or(text.len(), |it| it.byte() as _)];
         ensure!(
             !header.may_split_amount(&record, written),
             "line {line}: this could be one amount with a comma in it. If so, write it with digits \
@@ -152,7 +144,23 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "it has no payments under its header");
+    if !reading.literal_ids
+        && let Some(Row { line, id, .. }) =
+            spreadsheet::first_doubtful(&rows, reading.allow_repeats)
+    {
+        bail!(
+            "line {line}: a spreadsheet would save the id {id:?} as another, or may have made it from \
+             another, and the row would be paid again. If a spreadsheet has saved this file since it \
+             was run, go back to the file as it was. Remove a row that is a comment. In a new file, \
+             use ids such as pay-0041. Add --literal-ids only if no spreadsheet has ever saved it"
+        );
+    }
     Ok(rows)
+}
+
+/// The reader closes such a quote without a word. It shows by swallowing a line that is added.
+fn ends_in_quote(record: &str, separator: u8) -> bool {
+    records(&format!("{record}\nend"), separator).count() == 1
 }
 
 struct Header {
@@ -170,22 +178,26 @@ impl Header {
         Some(Self { cells: names.len(), id: id?, to: to?, amount: amount?, reference })
     }
 
-    /// Such as `1,500` in a row that leaves out a reference or an ignored cell, and so has the right
-    /// number of cells.
+    /// Whether the comma on either side of the amount could be part of it, as in `1,500 dollars` or
+    /// `250,17`. A row that leaves out a reference or an ignored cell then has the right number of cells.
     fn may_split_amount(&self, cells: &StringRecord, written: &str) -> bool {
         let at = self.amount;
         // An id moves into a cell that was left out beyond it, which an address would show.
-        let room = |side: &mut dyn Iterator<Item = usize>| {
-            side.take_while(|it| *it != self.to).filter(|it| *it != self.id).take(2).count()
+        let has_room = |side: &mut dyn Iterator<Item = usize>| {
+            side.take_while(|it| *it != self.to).any(|it| it != self.id)
         };
-        let (before, after) = (room(&mut (0..at).rev()), room(&mut (at + 1..self.cells)));
-        let is_one = |(first, last)| {
-            let joined = (first..=last).map(|it| &cells[it]).collect::<Vec<_>>().join(",");
-            has_thousands_commas(&joined) && written.contains(&joined)
+        // Thousands and decimals have up to three digits. Quotes or another separator part two cells.
+        let continues = |next: usize| {
+            let tight = |text: &str| text.split_whitespace().collect::<String>();
+            (1..=3).contains(&cells[next].bytes().take_while(u8::is_ascii_digit).count())
+                && tight(written).contains(&tight(&format!(
+                    "{},{}",
+                    &cells[next - 1],
+                    &cells[next]
+                )))
         };
-        let spans =
-            (at - before..=at).flat_map(|first| (at..=at + after).map(move |it| (first, it)));
-        spans.filter(|(first, last)| first < last).any(is_one)
+        (has_room(&mut (at + 1..self.cells)) && continues(at + 1))
+            || (has_room(&mut (0..at).rev()) && starts_amount(&cells[at - 1]) && continues(at))
     }
 
     fn row(&self, line: usize, cells: &StringRecord) -> Result<Row> {
@@ -224,21 +236,12 @@ impl Header {
     }
 }
 
-/// Such as `1,500`, `1,50,000` or `-$1,500.00`.
-fn has_thousands_commas(text: &str) -> bool {
-    // Any three letters would also be a reference such as `INV 7`.
-    const CURRENCIES: &str = "USD EUR GBP CHF JPY CNY INR CAD AUD BRL US$ CA$ AU$ A$ C$ R$ RS. RS";
-    let text =
-        CURRENCIES.split(' ').fold(text.to_ascii_uppercase(), |text, it| text.replace(it, ""));
-    let number = text.trim_matches(|it: char| it.is_whitespace() || "+-/()$€£¥₹".contains(it));
-    let (whole, decimals) = number.split_once('.').unwrap_or((number, ""));
-    let groups: Vec<_> = whole.split(',').collect();
-    let [first, middle @ .., last] = &groups[..] else { return false };
-    groups.iter().chain([&decimals]).all(|it| it.bytes().all(|it| it.is_ascii_digit()))
-        && (1..=3).contains(&first.len())
-        && !first.starts_with('0')
-        && middle.iter().all(|it| (2..=3).contains(&it.len()))
-        && last.len() == 3
+/// Digits, after at most a sign and a currency of three letters: `-$1` or `USD 1`, but not `inv-1`.
+fn starts_amount(text: &str) -> bool {
+    let currency = text.trim_end_matches(|it: char| it.is_ascii_digit() || " .'".contains(it));
+    let letters = currency.chars().filter(|it| it.is_alphanumeric()).count();
+    text.ends_with(|it: char| it.is_ascii_digit())
+        && (letters == 0 || (letters <= 3 && !currency.ends_with(['-', '_', '/', '#'])))
 }
 
 /// Takes digits in groups of three only where the mark between them cannot be a decimal one.
@@ -272,7 +275,7 @@ mod tests {
     /// `@` stands for an address.
     fn read_with_address(text: &str) -> Result<Vec<(usize, String, u64, String)>> {
         let address = Address::owner_only(SecretKey::from_seed([1; 32]).public());
-        let reading = Reading { ignore_columns: vec!["name".into()], literal_ids: false };
+        let reading = Reading { ignore_columns: vec!["name".into()], ..Reading::default() };
         let rows = read(&text.replace('@', &address.to_string()), &reading)?;
         Ok(rows.into_iter().map(|row| (row.line, row.id, row.amount, row.reference)).collect())
     }
@@ -317,6 +320,12 @@ mod tests {
             ("id,to,amount,reference", "a,@,1,500 eur"),
             ("to,reference,id,amount", "@,a,1,500"),
             ("id,to,amount,name", "a,@,1,500"),
+            ("id,to,amount,reference", "a,@,1,500 dollars"),
+            ("id,to,amount,reference", "a, @, 1, 500"),
+            ("id,to,amount,reference", "a,@,250,17"),
+            ("id,to,amount,reference", "a,@,1250,5 zł"),
+            ("id,to,reference,amount", "a,@,kr 1 250,17"),
+            ("id,to,reference,amount", "a,@,1042,50"),
             ("id,to,amount,name,reference", "a,@,1,50,000"),
             ("to,amount,id,reference", "@,1,500,a"),
             ("name,id,to,amount,reference", "\"A\nB\",a,@,1,500"),
@@ -326,15 +335,13 @@ mod tests {
         }
         for (columns, row) in [
             ("id,to,reference,amount", "a,@,\"1\",500"),
-            ("id,to,reference,amount", "a,@,1042,500"),
-            ("id,to,reference,amount", "a,@,007,500"),
             ("id,to,reference,amount", "a,@,invoice 7,500"),
-            ("id,to,reference,amount", "a,@,INV 7,500"),
+            ("id,to,reference,amount", "a,@,INV-7,500"),
             ("id,to,reference,amount", "a,@,,500"),
-            ("id,to,amount,reference", "a,@,500,17"),
+            ("id,to,amount,reference", "a,@,\"500\",17"),
             ("id,to,amount,reference", "a,@,500,2027"),
             ("id,to,amount,name", "a,@,500,\"100\""),
-            ("id,to,amount,name", "a,@,500,100 Main St"),
+            ("id,to,amount,name", "a,@,500,2027-03 rent"),
             ("to,id,amount,reference", "@,1,500,rent"),
             ("amount,id,to,reference", "500,101,@,rent"),
             ("to,amount,id", "@,500,101"),
@@ -371,6 +378,10 @@ mod tests {
             ("b,@,1,500", "a comma in it"),
             ("b,@,5,\"rent\nc,HW1Q,5,", "not closed"),
             ("b,@,5,\"rent\nc,@,5,", "not closed"),
+            ("b,@,5,\"rent\nc,@,5,\"", "not closed"),
+            ("b,@,5,\"re", "cut short"),
+            ("b,@,5,\"a \"\"b\"\"", "cut short"),
+            ("\"", "cut short"),
         ] {
             let error = read_with_address(&format!("id,to,amount,reference\na,@,5,\n\n{row}\n"))
                 .unwrap_err();
@@ -379,6 +390,7 @@ mod tests {
         }
         for (text, complaint) in [
             ("a,@,5\n", "header row"),
+            ("id,to,amount\na,@,\"25", "line 2: a quote is not closed"),
             ("a,@,5\nid,to,amount\nb,@,5", "line 1 looks"),
             ("a;@;5\nid,to,amount\nb,@,5", "line 1 looks"),
             (

@@ -1,71 +1,108 @@
 //! Which texts a spreadsheet takes for a value, and so saves in its own spelling.
+//!
+//! Only shapes count here, never words, so that it holds in every language.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use regex::bytes::RegexSet;
+use regex::RegexSet;
 
-const MONTH: &str = "(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?\
-                     |sep(t|tember)?|oct(ober)?|nov(ember)?|dec(ember)?)";
-/// As German, Dutch, Nordic, French, Italian, Spanish and Portuguese spreadsheets shorten them.
-const OTHER_MONTH: &str = "(mrz|mrt|mai|mei|maj|okt|dez|des|janv|mars|avr|juin|juil|gen|mag|giu|lug\
-                           |ago|set|ott|dic|ene|abr|fev|out)";
-/// A day, a short year or a year that a spreadsheet's calendar has.
-const DATE_PART: &str = r"(\d\d?|19\d\d|[2-9]\d\d\d)";
+use super::sheet::Row;
+
 /// Longer numbers are shown, and saved, with an exponent.
 const MOST_DIGITS: usize = 11;
 
 static VALUES: LazyLock<RegexSet> = LazyLock::new(|| {
-    let (month, part, gap) = (MONTH, DATE_PART, "[-/., ]*");
-    let forms: [&str; 9] = [
-        // A formula, or the sign that text follows.
-        "[-+=@'].*",
-        // A number, a sum of money, a date or a time, as any country writes it.
-        r"[$(.,]*\d[-\d .,:/%$()]*",
-        r"[\d.,]+e[-+]?\d+",
-        r"[-\d/.: ]*\d [ap]m?",
-        r"\d+-\d+-\d+t[\d:.]+",
-        &format!("({part}{gap})?{month}{gap}{part}([-/., ]+{part})?"),
-        &format!("{part}{gap}{month}"),
-        // Only as they save a date, which stops a file that has been rewritten.
-        &format!(r"\d\d?[-/. ]+{OTHER_MONTH}\.?([-/ ]{part})?|{OTHER_MONTH}\.? {part}"),
-        "true|false",
-    ];
-    RegexSet::new(forms.map(|form| format!("(?i-u)^({form})$"))).expect("the forms are valid")
+    shapes(&[
+        // A formula, an error, a comment or a stray quote.
+        "[^LD].*|Err:D+",
+        // A number, a sum of money, a date or a time, also as 1e5, 1 pm or 2027-01-31T10:00.
+        "[^L]+",
+        "[D.,]+[eE][-+]?D+|[^L]*D [apAP][mM]?|D+-D+-D+T[^L]+",
+        // 1-Mar, 01. Okt
+        "DD?G+L{3}(G+D{0,4})?",
+    ])
 });
 
-/// It errs towards yes, as spreadsheets differ by make and by country.
-pub fn would_rewrite(text: &str) -> bool {
-    let is_plain_number = text.len() <= MOST_DIGITS
-        && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
-    !is_plain_number && !is_numbered_month(text) && VALUES.is_match(text.as_bytes())
+/// How dates are saved with a month's name. Some names have these shapes too, such as `inv-27`.
+static DATES: LazyLock<RegexSet> =
+    LazyLock::new(|| shapes(&["L{1,6}G+DD", "L+G+DD?G+D{2,4}", "D{1,4}G+L+(G+D{1,4})?G*"]));
+
+/// `L` is a letter, `D` a digit, and `G` the gap between the parts of a date.
+fn shapes(all: &[&str]) -> RegexSet {
+    let spell = |shape: &&str| {
+        let shape = shape.replace('L', r"[A-Za-z\x80-\x{10ffff}]").replace('D', "[0-9]");
+        format!("(?s)^({})$", shape.replace('G', "[-/., ]"))
+    };
+    RegexSet::new(all.iter().map(spell)).expect("the shapes are valid")
 }
 
-/// Such as `march-1`. No spreadsheet writes a date so, and each way in which one does is refused.
-/// So a file in which this has been rewritten pays nothing.
-fn is_numbered_month(text: &str) -> bool {
-    const MONTHS: &str =
-        "january february march april may june july august september october november december";
-    text.split_once('-').is_some_and(|(name, number)| {
-        MONTHS.split(' ').any(|month| month == name) && number.parse::<u8>().is_ok()
+/// It errs towards yes, as spreadsheets differ by make and by country.
+fn is_value(text: &str) -> bool {
+    let is_plain_number = text.len() <= MOST_DIGITS
+        && text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
+    !is_plain_number && VALUES.is_match(text)
+}
+
+/// The first row that could be paid twice because a spreadsheet has rewritten its id, or will.
+///
+/// Nothing tells the date `okt-27` from the name `inv-27`. Such an id is left to the check for
+/// repeats, unless that is off, or would miss it because the reference may be rewritten too.
+pub fn first_doubtful(rows: &[Row], allows_repeats: bool) -> Option<&Row> {
+    let stem = |row: &Row| row.id.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned();
+    // `wage-1` shows that `wage-27` counts on, as a saved date would have two digits.
+    let counters: HashSet<_> =
+        rows.iter().filter(|row| stem(row).len() + 1 == row.id.len()).map(stem).collect();
+    rows.iter().find(|row| {
+        let may_be_saved = |text| VALUES.is_match(text) || DATES.is_match(text);
+        let may_be_date = DATES.is_match(&row.id) && !counters.contains(&stem(row));
+        is_value(&row.id) || (may_be_date && (allows_repeats || may_be_saved(&row.reference)))
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use headwater_format::{Address, SecretKey};
+
     use super::*;
 
+    fn is_refused(ids: &[&str], reference: &str, allows_repeats: bool) -> bool {
+        let to = Address::owner_only(SecretKey::from_seed([1; 32]).public()).into();
+        let row = |id: &&str| Row {
+            line: 2,
+            id: id.to_string(),
+            to,
+            amount: 1,
+            reference: reference.into(),
+        };
+        first_doubtful(&ids.iter().map(row).collect::<Vec<_>>(), allows_repeats).is_some()
+    }
+
     #[test]
-    fn numbers_dates_and_formulas_are_rewritten_and_names_are_not() {
-        let rewritten = "0041|+41|-41|41.0|1.10|1,000|123456789012|12e345|1E5|50%|$5|(5)|2027-01|1-2\
-                         |3/4/27|2027-01-31T10:00|10:30|1 pm|Mar-45|MAR1|1-Mar|1-mar-27|Sept 2027\
-                         |March 1, 2027|true|=A1|'0041|@a";
-        for text in rewritten.split('|') {
-            assert!(would_rewrite(text), "{text}");
+    fn numbers_dates_and_formulas_are_refused_and_names_are_not() {
+        let values = "0041|+41|-41|41.0|1.10|1,000|123456789012|12e345|1E5|50%|$5|(5)|2027-01|1-2\
+                      |3/4/27|2027-01-31T10:00|10:30|1 pm|1-Mar|1-mar-27|01. Okt|01.sty|1 Eki 2027\
+                      |=A1|'0041|@a|# a|#REF!|Err:502";
+        for id in values.split('|') {
+            assert!(is_refused(&[id], "", false), "{id}");
         }
-        let kept = "0|41|12345678901|pay-0041|march-1|march-0001|march|marchetti-1|E001|a-1|1a|INV/2027/1\
-                    |wage 7|2027-03-alice|550e8400-e29b-41d4-a716-446655440000";
-        for text in kept.split('|') {
-            assert!(!would_rewrite(text), "{text}");
+        let names = "0|41|12345678901|pay-0041|march-1|march-0001|march-1900|march|E001|E01|a-1|1a\
+                     |INV/2027/1|wage 7|2027-03-alice|550e8400-e29b-41d4-a716-446655440000";
+        for id in names.split('|') {
+            assert!(!is_refused(&[id], "2027-03", true), "{id}");
         }
+    }
+
+    #[test]
+    fn what_may_be_a_date_is_refused_where_the_check_for_repeats_would_miss_it() {
+        for id in "Mar-45|Mrz 01|sty.27|oct.-27|1.maalis|1.X|2027. okt. 1.|March 1, 2027".split('|')
+        {
+            for reference in ["42", "01.10.2027", "paź.27", "1 März"] {
+                assert!(is_refused(&[id], reference, false), "{id}, {reference}");
+            }
+            assert!(is_refused(&[id], "rent", true), "{id}");
+            assert!(!is_refused(&[id], "rent", false) && !is_refused(&[id], "", false), "{id}");
+        }
+        assert!(!is_refused(&["wage-9", "wage-10"], "wage 10", true));
     }
 }
