@@ -18,10 +18,10 @@ pub struct Args {
     /// A public key that can spend from this address too.
     account: Option<PublicKey>,
     /// Name this head, and ask no member.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// Name no head: for the main ledger.
-    #[arg(long, conflicts_with = "manifest")]
+    #[arg(long)]
     plain: bool,
     #[command(flatten)]
     node: NodeArgs,
@@ -31,23 +31,19 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let Args { owner, account, .. } = args;
     let address = Address::new(owner, account);
     ensure!(!address.has_small_order_key(), "anyone could sign for that key: use one from keygen");
-    let named = head(&args, out)?.map(|head| address.named(head));
+    let named = head(&args)?.map(|head| address.named(head));
     let report =
         json!({ "address": address, "head_address": named, "owner": owner, "account": account });
     out.result(&report, named.unwrap_or(address.into()));
     Ok(())
 }
 
-fn head(args: &Args, out: Output) -> Result<Option<HeadId>> {
+fn head(args: &Args) -> Result<Option<HeadId>> {
     if args.plain {
         return Ok(None);
     }
     if let Some(file) = &args.manifest {
         return Ok(Some(read_manifest(file)?.head_id()));
-    }
-    if !args.node.is_given() {
-        out.progress("this address names no head: give --manifest before you hand it to a payer");
-        return Ok(None);
     }
     let asking = async { Ok(Some(args.node.client()?.manifest().await?.head_id())) };
     super::block_on(asking).context("cannot learn the head: give --manifest, or --plain")

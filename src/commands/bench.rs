@@ -1,4 +1,3 @@
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -6,6 +5,7 @@ use headwater_bench::report::Report;
 use headwater_bench::run::{Cluster, Host, Options, Spread};
 use headwater_bench::workload::Workload;
 use headwater_bench::{audit, files};
+use headwater_files::{Draft, Readers, Replaces};
 
 use crate::output::Output;
 
@@ -66,9 +66,8 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     Workload::parse(&text, args.scale).with_context(|| name.to_string())?;
     // Before the run, so that a bad path wastes none.
     let create = |path: &Option<PathBuf>| {
-        let create = |path: &PathBuf| {
-            File::create(path).with_context(|| format!("cannot write {}", path.display()))
-        };
+        let create =
+            |path: &PathBuf| Draft::new(path, Readers::Anyone, Replaces::Earlier(files::is_output));
         path.as_ref().map(create).transpose()
     };
     let (history_file, findings_file) = (create(&args.history)?, create(&args.findings)?);
@@ -90,8 +89,10 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     out.progress("auditing");
     let findings = audit::audit(&history)?;
     let written = history_file
-        .map_or(Ok(()), |file| files::write_history(file, &history))
-        .and(findings_file.map_or(Ok(()), |file| files::write_findings(file, &findings)));
+        .map_or(Ok(()), |it| files::write_history(it.file(), &history).and_then(|()| it.finish()))
+        .and(findings_file.map_or(Ok(()), |it| {
+            files::write_findings(it.file(), &findings).and_then(|()| it.finish())
+        }));
     let report = Report::new(vec![findings], options.cluster.is_none())?;
     super::audit::conclude(&report, out)?;
     written.context("cannot write the history or the findings")

@@ -30,3 +30,14 @@ async fn a_statement_replaces_only_a_statement() {
     assert!(!write("pipe"));
     assert!(at.join("pipe").metadata().unwrap().file_type().is_fifo());
 }
+
+#[test]
+fn a_benchmark_leaves_other_files_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    run(folder.path(), "keygen desk.key");
+    let workload = concat!(env!("CARGO_MANIFEST_DIR"), "/workloads/smoke.toml");
+    for option in ["--history", "--findings"] {
+        assert_fails(folder.path(), &format!("bench {workload} {option} desk.key"), "exists");
+        run(folder.path(), "keygen desk.key --show");
+    }
+}

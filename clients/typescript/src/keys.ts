@@ -34,7 +34,7 @@ export class SecretKey {
 
   /** Reads a file made by `headwater keygen`. Errors never quote it. */
   static async fromFile(path: string): Promise<SecretKey> {
-    const isPrivate = process.platform === "win32" || ((await stat(path)).mode & 0o077) === 0;
+    const isPrivate = process.platform === "win32" || ((await stat(path)).mode & 0o037) === 0;
     ensure(isPrivate, "Key", `others can read ${path}: run \`chmod 600\` on it`);
     const [, seed, publicKey] = KEY_FILE.exec(await readFile(path, "utf8")) ?? [];
     const key = seed === undefined ? undefined : new SecretKey(hex.decode(seed));

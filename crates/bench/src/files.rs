@@ -5,23 +5,30 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use headwater_files::first_bytes;
 
 use crate::audit::{Findings, audit};
 use crate::history::History;
 
 const HISTORY_MAGIC: &[u8] = b"headwater history 1\n";
 
-pub fn write_history(file: File, history: &History) -> Result<()> {
+pub fn write_history(file: impl Write, history: &History) -> Result<()> {
     let mut writer = BufWriter::new(file);
     writer.write_all(HISTORY_MAGIC)?;
     borsh::to_writer(&mut writer, history)?;
     Ok(writer.flush()?)
 }
 
-pub fn write_findings(file: File, findings: &Findings) -> Result<()> {
+pub fn write_findings(file: impl Write, findings: &Findings) -> Result<()> {
     let mut writer = BufWriter::new(file);
     serde_json::to_writer(&mut writer, findings)?;
     Ok(writer.flush()?)
+}
+
+/// Whether one of the two functions above wrote this file.
+pub fn is_output(file: File) -> bool {
+    let start = first_bytes(file);
+    start.starts_with(HISTORY_MAGIC) || start.starts_with(br#"{"run":{"#)
 }
 
 pub fn read_history(path: &Path) -> Result<Option<History>> {

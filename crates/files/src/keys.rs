@@ -61,7 +61,12 @@ mod tests {
         assert!(complaint().contains("damaged"));
         fs::write(&path, key_text(&key).replace("v1", "v2")).unwrap();
         assert!(complaint().contains("newer version"));
-        fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
-        assert!(complaint().contains("chmod 600"));
+        fs::write(&path, key_text(&key)).unwrap();
+        for mode in [0o644, 0o660, 0o602] {
+            fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            assert!(complaint().contains("chmod 600"));
+        }
+        fs::set_permissions(&path, Permissions::from_mode(0o440)).unwrap();
+        assert_eq!(read_key(&path).unwrap().public(), key.public());
     }
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_format::{Entry, EntryId};
 use serde::Serialize;
 
-use crate::{Readers, replace};
+use crate::{Readers, Replaces, first_bytes, write};
 
 /// Its name in a node's data folder.
 pub const PAYOUT_FILE: &str = "payout.csv";
@@ -33,7 +33,8 @@ impl Payout {
         }
         let entry = self.ledger_entry.map(|entry| entry.to_string()).unwrap_or_default();
         writeln!(text, "total,{snapshot},{},{},{entry}", self.total.address, self.total.amount)?;
-        replace(path, text, Readers::OwnerOnly)
+        let is_payout = |file| first_bytes(file).starts_with(HEADING.as_bytes());
+        write(path, text, Readers::OwnerOnly, Replaces::Earlier(is_payout))
     }
 
     pub fn read(path: &Path) -> Result<Self> {

@@ -28,13 +28,14 @@ pub fn read_text_up_to(path: &Path, max_bytes: u64) -> Result<String> {
     Ok(text.into_owned())
 }
 
-/// Refuses a file that other users can read or change.
+/// Refuses a file that strangers can read, or that any but its owner can change. Its group may read
+/// it, as that is how systemd and Kubernetes hand a secret to a service.
 pub fn read_secret(path: &Path) -> Result<String> {
     let text = read_text(path)?;
     let name = path.display();
     let mode = path.metadata().with_context(|| format!("cannot read {name}"))?.permissions().mode();
     ensure!(
-        mode & 0o077 == 0,
+        mode & 0o037 == 0,
         "{name} holds a secret, but is open to other users: run `chmod 600 {name}`"
     );
     Ok(text)

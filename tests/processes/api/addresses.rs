@@ -20,6 +20,8 @@ async fn the_commands_print_named_addresses_and_refuse_another_heads() {
         let printed = run(format!("address {} {source}", payee.owner));
         assert_eq!((&printed["head_address"], &printed["address"]), (&json!(named), &json!(payee)));
     }
+    assert_fails(&folder, &format!("address {}", payee.owner), "give --manifest, or --plain");
+    assert_eq!(run(format!("address {} --plain", payee.owner))["address"], json!(payee));
     for command in [
         format!("pay {foreign} 5 {payer}"),
         format!("pay {payee} 5 --from {} {payer}", own.named(ELSEWHERE)),

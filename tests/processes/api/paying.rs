@@ -22,7 +22,7 @@ async fn money_goes_in_round_and_out_by_the_commands() {
     let fails = |command: String, with| assert_fails(&folder, &command, with);
     let (own, payee) = (net.address(member(0)), net.address(member(1)));
     let desk_key = run("keygen desk.key".into());
-    let desk = run(format!("address {} {}", own.owner, text(&desk_key["public_key"])));
+    let desk = run(format!("address {} {} {node}", own.owner, text(&desk_key["public_key"])));
     let desk = text(&desk["address"]);
     let as_desk = format!("{node} --key desk.key --from {desk}");
     assert_eq!(run(format!("status {node}"))["exit_amount"], DEPOSIT.to_string());

@@ -31,7 +31,7 @@ class SecretKey:
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a file made by `headwater keygen`. Errors never quote it."""
         path = Path(path)
-        is_private = os.name != "posix" or path.stat().st_mode & 0o077 == 0
+        is_private = os.name != "posix" or path.stat().st_mode & 0o037 == 0
         require(is_private, "Key", f"others can read {path}: run `chmod 600` on it")
         match path.read_text("utf-8-sig", errors="replace").split():
             case ["headwater-secret-key", "v1", seed, public] if _is_hex_32(seed):

@@ -1,0 +1,25 @@
+# No command replaces a file that it did not write
+
+## The problem
+
+`statement --out desk.key` destroyed the key and exited 0. Reading every other write showed that `bench --history` and `--findings` did the same, before the run had even begun,
+and that a node wrote `payout.csv` over any file of that name in its data folder. The first two had their own code to write a file, and so had missed the check that `keygen` and `receipt get` shared.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never replace anything | The simplest, but a job that writes `today.csv` each hour would start to fail. |
+| Refuse files that look like keys or tokens | It leaves out the payroll, the manifest and whatever comes next. |
+| A `--force` option | Scripts would all pass it, and be as unsafe as before. |
+| **Replace only what is recognised as the same kind of output** | Chosen. |
+
+Every write now goes through `Draft`, and must say what it may replace: nothing, an earlier output, or anything. The last is only for names that the program chooses, and for a file that it has just read and parsed.
+The check runs before the work, and again before the rename. A link or a pipe is never replaced.
+
+A statement is known by its first bytes, which have been the same in every release. A workbook is a zip file, so its first sheet is opened. Ours has its headings inline, and spreadsheets move them to a table of
+shared strings when they save, so a workbook that somebody has worked in is kept. That is from the formats' descriptions; no spreadsheet was run. A CSV statement that somebody has added notes to cannot be told from ours.
+
+## Tests
+
+Both tests in `written_files.rs` failed against 0.7.0.
