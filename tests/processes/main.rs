@@ -4,6 +4,7 @@ mod api;
 mod bench;
 mod broken_disks;
 mod commands;
+mod deposits;
 mod endpoints;
 mod exit;
 mod group;

@@ -143,13 +143,17 @@ impl Order {
         };
         let report =
             json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": address });
-        if stage == DepositStage::Credited {
+        if let DepositStage::Credited | DepositStage::Absorbed = stage {
             let address = address.named(self.manifest.head_id());
-            return out.payment(
-                &report,
-                format_args!("{amount} is spendable at {address}"),
-                journal,
-            );
+            let text = match stage {
+                DepositStage::Credited => format!("{amount} is spendable at {address}"),
+                _ => format!(
+                    "the head has taken {amount} for {address}. The member says that it is \
+                     spendable, but shows this token no proof. What the head does not credit is \
+                     refunded when it ends, so do not deposit it again"
+                ),
+            };
+            return out.payment(&report, text, journal);
         }
         // This transfer has failed, but its order need not have.
         if let Some(rival) = in_time(deadline, self.purse.rival_of(transfer)).await? {
@@ -173,38 +177,45 @@ async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -
 
 async fn deposit(args: &Args, out: Output) -> Result<()> {
     let (key, from) = args.payer.signer()?;
-    let order = Order::new(args, Some(key), from).await?;
+    let mut order = Order::new(args, Some(key), from).await?;
     let (transfer, journal) =
-        in_time(args.payer.ledger_deadline(), begin(args, &order, out)).await?;
+        in_time(args.payer.ledger_deadline(), begin(args, &mut order, out)).await?;
     order.finish(&transfer, Some(journal), args.payer.ledger_deadline(), out).await
 }
 
-async fn begin(args: &Args, order: &Order, out: Output) -> Result<(Transfer, Journal)> {
-    let (purse, view) = (&order.purse, order.purse.look().await?);
-    let journal = order.journal(&args.payer)?;
-    if let Some(transfer) = order.earlier(&args.payer, &journal, &view).await? {
-        out.progress("an earlier run signed this deposit: following that one");
-        // That run may have only prepared it.
-        return Ok((purse.signed(transfer), journal));
-    }
-    let tip = view.tip.height;
-    let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
-    let locking = async {
-        let draft =
-            purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await?;
-        purse.lock(purse.signed(draft), journal).await
-    };
-    match locking.await {
-        // Another journal's run may have come between this one's look and its offer, and have taken
-        // the id or the money.
-        Err(error) if args.payer.has_id() => {
-            let journal = order.journal(&args.payer)?;
-            let made = order.earlier(&args.payer, &journal, &purse.look().await?).await?;
-            let made = made.ok_or(error).context("nothing was deposited")?;
-            out.progress("another run has just made this deposit: following that one");
-            Ok((made, journal))
+async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer, Journal)> {
+    let (mut view, journal) = (order.purse.look().await?, order.journal(&args.payer)?);
+    let (mut failure, mut lost) = (None::<anyhow::Error>, None::<Transfer>);
+    loop {
+        // Also after a failure: another journal's run may have just taken the id, or the money.
+        if let Some(transfer) = order.earlier(&args.payer, &journal, &view).await? {
+            out.progress(match failure.is_some() || lost.is_some() {
+                true => "another run has just made this deposit: following that one",
+                false => "an earlier run signed this deposit: following that one",
+            });
+            // That run may have only prepared it.
+            return Ok((order.purse.signed(transfer), journal));
         }
-        locked => locked.context("nothing was deposited"),
+        if let Some(error) = failure {
+            return Err(error).context("nothing was deposited");
+        }
+        let Order { manifest, purse, entry, .. } = order;
+        if let Some(lost) = lost.take() {
+            view =
+                purse.view_for_retry(u128::from(entry.amount) + u128::from(lost.body.fee)).await?;
+        }
+        let tip = view.tip.height;
+        let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
+        let locking = async {
+            let draft = purse.draft(manifest, *entry, heights, args.payer.id(), &view).await?;
+            let transfer = purse.signed(draft);
+            anyhow::Ok((purse.lock(&transfer, &journal).await?, transfer))
+        };
+        match locking.await {
+            Ok((true, transfer)) => return Ok((transfer, journal)),
+            Ok((false, transfer)) => lost = Some(transfer),
+            Err(error) => (failure, view) = (Some(error), purse.look().await?),
+        }
     }
 }
 

@@ -5,11 +5,12 @@ use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
-    Address, Body, Certificate, Deposit, DepositId, Entry, HeadId, HeadView, Manifest, Operation,
-    PublicKey, SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
+    Address, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId, HeadView, Invalid,
+    Manifest, Operation, PublicKey, SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
 };
+use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
-    DepositState, DepositStatus, LedgerClient, LedgerError, Offered, Views,
+    DepositState, DepositStatus, LedgerClient, LedgerError, OfferError, Offered, Views,
 };
 use tokio::time::{Duration, sleep};
 
@@ -41,11 +42,13 @@ pub struct Purse {
     pub former_tags: Vec<(Address, PublicKey)>,
     /// Its tag at this address, which a former address's deposit does not show.
     own_tag: Option<PublicKey>,
+    /// Entries that other transactions have been found to spend, since the last block.
+    taken: Vec<EntryId>,
 }
 
 impl Purse {
     pub fn new(views: Views, key: Option<SecretKey>, address: Address, fee: Option<u64>) -> Self {
-        Self { views, key, address, fee, former_tags: Vec::new(), own_tag: None }
+        Self { views, key, address, fee, former_tags: Vec::new(), own_tag: None, taken: Vec::new() }
     }
 
     pub fn note_id(&mut self, head: HeadId, formers: &[Address], id: &str) {
@@ -175,21 +178,44 @@ impl Purse {
         self.ledger().offer_unless_tagged(deposit, &others).await
     }
 
-    /// Journals and offers a new deposit.
-    pub async fn lock(&self, transfer: Transfer, journal: Journal) -> Result<(Transfer, Journal)> {
+    /// Journals and offers a new deposit. False if another transaction took one of its inputs first:
+    /// draft it again.
+    pub async fn lock(&mut self, transfer: &Transfer, journal: &Journal) -> Result<bool> {
         journal.record(&transfer.clone().into())?;
-        let refusal = match self.offer(&transfer).await {
-            Err(refusal @ LedgerError::Refused(_)) => refusal.into(),
+        let refused = match self.offer(transfer).await {
+            Err(Refused(
+                OfferError::Outbid { .. }
+                | OfferError::InputInDispute
+                | OfferError::Invalid(Invalid::InputMissing),
+            )) => Ok(false),
+            Err(refusal @ Refused(_)) => Err(refusal.into()),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
-                if may_share_id(&transfer) =>
+                if may_share_id(transfer) =>
             {
-                lost_to_like_deposit(transfer.id())
+                Err(lost_to_like_deposit(transfer.id()))
             }
             // Any other error leaves open whether the ledger has it.
-            _ => return Ok((transfer, journal)),
+            _ => return Ok(true),
         };
-        journal.discard()?;
-        Err(refusal)
+        journal.forget()?;
+        self.taken.extend(&transfer.body.inputs);
+        refused
+    }
+
+    /// The view for a new try: at once while untried entries remain, or else after the next block,
+    /// which brings the others' change.
+    pub async fn view_for_retry(&mut self, needs: u128) -> Result<HeadView> {
+        if total(&self.coins().await?) >= needs {
+            return self.look().await;
+        }
+        self.taken.clear();
+        Ok(self.views.next().await)
+    }
+
+    async fn coins(&self) -> Result<Vec<Unspent>> {
+        let entries = self.ledger().all_entries(&self.address).await?.into_iter();
+        let free = entries.filter(|it| !self.taken.contains(&it.id));
+        Ok(free.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect())
     }
 
     /// Whether the ledger has this deposit, in whatever state.
@@ -238,9 +264,7 @@ impl Purse {
         view: &HeadView,
     ) -> Result<Body> {
         let needs = operation.locked_value() + u128::from(fee);
-        let entries = self.ledger().all_entries(&self.address).await?.into_iter();
-        let coins: Vec<_> =
-            entries.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect();
+        let coins = self.coins().await?;
         let (address, has) = (self.address, total(&coins));
         let coins = select_coins(coins, needs).with_context(|| {
             format!("{address} has {has} on the main ledger, and needs {needs} with the fee")
@@ -284,7 +308,7 @@ impl Purse {
         let body = self.body(Operation::Recover { deposit }, fee, valid_until, view).await?;
         match self.ledger().offer(&body.sign([key])).await {
             // A member, or this command a block ago, was first.
-            Err(LedgerError::Refused(why)) if why.is_competition() => Ok(fee),
+            Err(Refused(why)) if why.is_competition() => Ok(fee),
             offered => Ok(offered.map(|_| fee)?),
         }
     }
@@ -328,10 +352,8 @@ impl Purse {
             return Ok(Step::Waits(DepositStage::NotOnLedger));
         };
         Ok(match (found.state, own) {
-            (DepositState::Absorbed { number }, Some(own))
-                if found.is_final && is_credited(id, number, own, view).await? =>
-            {
-                Step::Ends(DepositStage::Credited)
+            (DepositState::Absorbed { number }, Some(own)) if found.is_final => {
+                once_absorbed(id, number, own, view).await?
             }
             (DepositState::Absorbed { .. }, _) => Step::Waits(DepositStage::Absorbed),
             (DepositState::Open | DepositState::Dropped, Some(_))
@@ -356,22 +378,26 @@ enum Step {
     Recovers { fee: u64 },
 }
 
-/// The member may lie. So its word counts only for this, and only with a certificate to match.
-async fn is_credited(id: DepositId, number: u64, own: Own<'_>, view: &HeadView) -> Result<bool> {
+/// The member may lie, so only a certificate shows that the deposit is credited.
+async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView) -> Result<Step> {
     let credits = |certificate: &Certificate| number < certificate.header.deposits.count;
+    let (credited, waits) =
+        (Step::Ends(DepositStage::Credited), Step::Waits(DepositStage::Absorbed));
     if view.final_certificate().is_some_and(credits) {
-        return Ok(true);
+        return Ok(credited);
     }
     if own.client.deposit(id).await?.stage != DepositStage::Credited {
-        return Ok(false);
+        return Ok(waits);
     }
     let certificate = match own.client.latest_snapshot().await {
-        // A token for some accounts sees no certificate. The money is then credited or refunded.
-        Err(Error::Api(ApiError { code: ErrorCode::Forbidden, .. })) => return Ok(true),
+        // A token for some accounts sees no certificate, so this is all that it can ever prove.
+        Err(Error::Api(ApiError { code: ErrorCode::Forbidden, .. })) => {
+            return Ok(Step::Ends(DepositStage::Absorbed));
+        }
         certificate => certificate?,
     };
     certificate.verify(own.manifest)?;
-    Ok(credits(&certificate))
+    Ok(if credits(&certificate) { credited } else { waits })
 }
 
 /// For a deposit that has the id of the order for `entry`.

@@ -1,0 +1,23 @@
+# Deposits at once, and deposits without a proof
+
+## Eight of nine deposits failed
+
+Deposits from one address that started together all chose the same entry, and the ledger refused all but one.
+
+| Option | Verdict |
+|---|---|
+| Choose an entry at random | It still collides, and always does if there is one entry. |
+| A lock beside the key | It does nothing across machines or journals. |
+| **Let the ledger decide, and draft again** | Chosen. The loser tries the entries that it has not lost yet, and then waits a block for the winner's change. |
+
+A refused transaction is in no queue, so a new draft cannot deposit twice. The first version waited for the block before it looked whether the winner had its own id, and an existing test with blocks by hand hung. It looks first now.
+
+## `credited` on a member's word
+
+A token with `accounts` sees no certificate, and the command then said `credited` because the member did. Any member could get that by answering `forbidden`.
+The first plan was to send the public part of the header as a proof. But the count of deposits is in its hidden part, and opening that would show other firms' withdrawals.
+Failing would tell the user to try again for money that the head has. So the command succeeds with `absorbed`, which the ledger proves, and says what the member claims.
+
+## Tests
+
+Neither test in `deposits.rs` passes against 0.7.0.

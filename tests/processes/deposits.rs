@@ -1,0 +1,65 @@
+//! Deposits that are made side by side, and what `deposit` says without a proof.
+
+use axum::extract::Request;
+use axum::http::StatusCode;
+use headwater_format::Entry;
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// With three entries on the main ledger for member 0's firm.
+async fn with_money() -> Net {
+    let net = Net::funded(spec(2)).await;
+    let entries = [1, 2, 3].map(|it| Entry::new(it * 10_000_000, net.address(member(0))));
+    net.ledger_admin().unwrap().faucet(&entries).await.unwrap();
+    net
+}
+
+fn deposit(net: &Net, amount_and_more: &str, url: &str) -> impl Future<Output = Value> + use<> {
+    let (folder, ledger) = (net.folder(member(0)), net.plan().ledger_url());
+    let command = format!(
+        "deposit {amount_and_more} --key funds.key --manifest manifest.json --url {url} \
+         --token-file token --ledger {ledger}"
+    );
+    let running = tokio::task::spawn_blocking(move || run(&folder, &command));
+    async { running.await.unwrap() }
+}
+
+#[tokio::test]
+async fn more_deposits_at_once_than_the_payer_has_entries_are_each_made_once() {
+    let net = with_money().await;
+    let url = net.plan().member(member(0)).api_url();
+    let start = |n: u64| match n % 2 {
+        0 => deposit(&net, &format!("{}", 5000 + n), &url),
+        _ => deposit(&net, &format!("{} --id top-up-{n}", 5000 + n), &url),
+    };
+    for running in (0..9).map(start).collect::<Vec<_>>() {
+        assert_eq!(running.await["stage"], "credited");
+    }
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 9 * 5000 + 36);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposit_is_not_called_credited_on_a_members_word() {
+    let net = with_money().await;
+    let url = net.plan().member(member(0)).api_url();
+    let http = headwater_http::client_builder(&url, None).unwrap().build().unwrap();
+    // It shows no certificate, as to a token with `accounts`.
+    let limited = move |request: Request| async move {
+        if request.uri().path().starts_with("/v1/snapshots") {
+            let error =
+                json!({ "error": { "code": "forbidden", "message": "not for this token" } });
+            return (StatusCode::FORBIDDEN, error.to_string().into());
+        }
+        let asked = http.get(format!("{url}{}", request.uri())).headers(request.headers().clone());
+        let reply = asked.send().await.unwrap();
+        (reply.status(), reply.bytes().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(limited)).into_future());
+    for _ in 0..2 {
+        assert_eq!(deposit(&net, "5000 --id once", &url).await["stage"], "absorbed");
+    }
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 5000);
+}
