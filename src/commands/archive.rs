@@ -54,14 +54,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn save(folder: PathBuf, follow: bool, node: NodeArgs, out: Output) -> Result<()> {
-    let stop = super::stop_signal()?;
     let mut archiver = Archiver::open(node.client()?, &folder).await?;
     if follow {
         out.start_logging();
     }
     let taken = tokio::select! {
         taken = async { if follow { archiver.follow().await } else { archiver.catch_up().await } } => taken,
-        () = stop => if follow { Ok(()) } else { Err(anyhow::anyhow!("stopped: run this again to go on")) },
+        () = super::stop_signal()? => if follow { Ok(()) } else { Err(anyhow::anyhow!("stopped: run this again to go on")) },
     };
     let saved = archiver.finish()?;
     taken?;

@@ -32,7 +32,11 @@ mod status;
 mod sweep;
 mod wallet;
 mod watch;
+mod watch_token;
 mod withdraw;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use crate::output::Output;
 
@@ -98,11 +102,20 @@ fn block_on_runtime<T>(runtime: tokio::runtime::Runtime, work: impl Future<Outpu
 }
 
 /// Completes at SIGTERM or Ctrl-C. Call it inside the runtime, before any slow start-up.
+///
+/// Until it is first awaited, those end the process at once. A start can hang anywhere, and has
+/// promised nothing yet.
 pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
+    use signal_hook::consts::{SIGINT, SIGTERM};
     use tokio::signal::unix::{SignalKind, signal};
+    let is_starting = Arc::new(AtomicBool::new(true));
+    for number in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_shutdown(number, 0, is_starting.clone())?;
+    }
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     Ok(async move {
+        is_starting.store(false, SeqCst);
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     })
 }

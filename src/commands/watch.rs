@@ -1,16 +1,16 @@
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use headwater_files::{Readers, read_key, read_manifest, write_new};
-use headwater_format::{HeadId, SecretKey, hash_of};
+use headwater_files::{read_key, read_manifest};
 use headwater_http::{TlsFiles, Token, listen_for_hangups, on_hangup};
 use headwater_tower::{Tower, TowerConfig, guard_early};
 use serde_json::json;
 use tokio::sync::watch;
 
 use super::client::LedgerArgs;
+use super::watch_token::DefaultToken;
 use crate::output::Output;
 
 const TOKEN_RETRY: Duration = Duration::from_secs(1);
@@ -32,8 +32,7 @@ pub struct Args {
     /// Any address but loopback needs TLS.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7402")]
     listen: SocketAddr,
-    /// The token that the member must send. [default: `token` in the data folder, made from the fuel
-    /// key if missing]
+    /// The token that the member must send. [default: `token` in the data folder, made if missing]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// In PEM.
@@ -49,14 +48,20 @@ pub struct Args {
 pub fn run(args: Args, out: Output) -> Result<()> {
     listen_for_hangups()?;
     out.start_logging();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let shutdown = runtime.block_on(async { super::stop_signal() })?;
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
     let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
-    let is_default = args.token_file.is_none();
+    let default = args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key));
     let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
-    let (current, token) = watch::channel(match is_default {
-        true => default_token(&token_file, &fuel_key, manifest.head_id()),
-        false => Some(Token::read(&token_file)?),
+    // A contest needs no token, so damage in the data folder must not end the process.
+    let complain = |error: &anyhow::Error| {
+        tracing::error!("the watchtower guards, but lets nobody in until it has a token: {error:#}")
+    };
+    let (current, token) = watch::channel(match &default {
+        Some(default) => default.open().inspect_err(complain).ok(),
+        None => Some(Token::read(&token_file)?),
     });
     let tls = args
         .tls_certificate
@@ -72,11 +77,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         tls,
         token,
     };
-    super::block_on(async {
-        let shutdown = super::stop_signal()?;
+    super::block_on_runtime(runtime, async {
         let (file, has_token) = (token_file.clone(), current.borrow().is_some());
         let reload = move || {
-            let new = Token::read(&file)?;
+            let new = default.as_ref().map_or_else(|| Token::read(&file), DefaultToken::open)?;
             let id = Some(new.id());
             current.send_if_modified(|old| old.replace(new).map(|old| old.id()) != id);
             Ok(())
@@ -100,32 +104,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         );
         tower.run(shutdown).await
     })
-}
-
-/// A contest needs no token, so damage in the data folder must not end the process. The fuel key's
-/// token is no stand-in for one that cannot be read: it may have been revoked.
-fn default_token(path: &Path, fuel_key: &SecretKey, head: HeadId) -> Option<Token> {
-    let token = match path.try_exists() {
-        Ok(false) => make_token(path, fuel_key, head),
-        _ => Token::read(path),
-    };
-    let complain = |error: &anyhow::Error| {
-        tracing::error!("the watchtower guards, but lets nobody in until it has a token: {error:#}")
-    };
-    token.inspect_err(complain).ok()
-}
-
-/// The fuel key outlives the data folder. So a watchtower that returns on an empty disk has the
-/// token that its member knows.
-fn make_token(path: &Path, fuel_key: &SecretKey, head: HeadId) -> Result<Token> {
-    let secret = hash_of("watchtower token", &(fuel_key.seed(), head)).to_string();
-    match write_new(path, format!("{secret}\n"), Readers::OwnerOnly) {
-        Ok(()) => tracing::warn!(
-            "made {} from the fuel key: copy it to the member, unless that has this token from \
-             before a lost disk. To revoke it, write another there",
-            path.display()
-        ),
-        Err(error) => tracing::error!("using the token that the fuel key gives: {error:#}"),
-    }
-    secret.parse()
 }

@@ -18,7 +18,7 @@ use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::info;
 
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
@@ -34,7 +34,8 @@ use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tow
 const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Runs the member that the file at `path` configures, until the future that `stop` makes
-/// completes. `stop` is called inside the runtime.
+/// completes. `stop` is called inside the runtime, and its future is first polled once the
+/// member runs.
 pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<()>
 where
     F: Future + Send + 'static,
@@ -43,18 +44,7 @@ where
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
     let path = path.to_owned();
-    threads.run(async move {
-        let (stop, (asked, stopping)) = (stop()?, watch::channel(false));
-        tokio::spawn(async move {
-            stop.await;
-            asked.send_replace(true);
-        });
-        let running = start(path, setup, pools, stopping).await?;
-        Ok(async move {
-            let Some(running) = running else { return Ok(()) };
-            running.await
-        })
-    })
+    threads.run(async move { start(path, setup, pools, stop()?).await })
 }
 
 /// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
@@ -80,28 +70,13 @@ fn checked_tower(config: &Config) -> Result<Option<(TowerConfig, headwater_http:
     config.tower.as_ref().map(|it| Ok((it.clone(), tower::endpoints(it)?))).transpose()
 }
 
-/// For `work` on a disk that may hang.
-async fn unless_stopped<T: Send + 'static>(
-    stopping: &mut watch::Receiver<bool>,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<Option<T>> {
-    tokio::select! {
-        done = spawn_blocking(work) => Ok(Some(done?)),
-        () = async { _ = stopping.wait_for(|it| *it).await; sleep(STOP_STEP_PATIENCE).await } => {
-            info!("stopped");
-            Ok(None)
-        }
-    }
-}
-
-/// Returns the future that drives the member until it is `stopping`. None if that comes while it
-/// waits for its disk.
+/// Returns the future that drives the member until `stop` completes.
 async fn start(
     path: PathBuf,
     setup: Setup,
     pools: Pools,
-    mut stopping: watch::Receiver<bool>,
-) -> Result<Option<impl Future<Output = Result<()>>>> {
+    stop: impl Future,
+) -> Result<impl Future<Output = Result<()>>> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
     let config = Arc::new(config);
     let (new_addresses, addresses) = watch::channel(addresses);
@@ -123,9 +98,7 @@ async fn start(
     let mut _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     let tower = checked_tower(&config)?;
     let kit = config.data.join(headwater_files::KIT_FILE);
-    let Some(has_kit) = unless_stopped(&mut stopping, move || kit.exists()).await? else {
-        return Ok(None);
-    };
+    let has_kit = spawn_blocking(move || kit.exists()).await?;
     // A member with an exit kit has signed already, and its restart must not wait for the ledger.
     if !has_kit {
         // It would blame the disk for a slow ledger.
@@ -148,7 +121,7 @@ async fn start(
     let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
-    let opening = unless_stopped(&mut stopping, {
+    let opening = spawn_blocking({
         let (config, manifest, inputs) = (config.clone(), manifest.clone(), inputs.clone());
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
@@ -156,7 +129,7 @@ async fn start(
             anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
         }
     });
-    let Some((kit_file, stored)) = opening.await?.transpose()? else { return Ok(None) };
+    let (kit_file, stored) = opening.await??;
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
@@ -254,10 +227,10 @@ async fn start(
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
-    Ok(Some(async move {
+    Ok(async move {
         let _links_in_group = links_in_group;
         let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
-        driver.run_while(async { _ = stopping.wait_for(|it| *it).await }).await?;
+        driver.run_while(stop).await?;
 
         info!("stopping");
         driver.begin_stopping();
@@ -270,7 +243,7 @@ async fn start(
         let _ = timeout(STOP_STEP_PATIENCE, last_parts).await;
         info!("stopped");
         Ok(())
-    }))
+    })
 }
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {

@@ -16,6 +16,7 @@ use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch_fuel_key};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::follow::{Role, keep_guard};
 use crate::routes;
@@ -25,6 +26,7 @@ use crate::vault::Folder;
 const MAX_CONNECTIONS: u16 = 256;
 /// The kit is a convenience for people, and stays off the path of a hold.
 const KIT_INTERVAL: Duration = Duration::from_secs(1);
+const LAST_KIT_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct TowerConfig {
     pub manifest: Manifest,
@@ -88,7 +90,8 @@ impl Tower {
             } => {}
             () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
-        write_kit(&sentry, &kit).await
+        // The vault has all that the kit does, so a file that hangs must not hold up a stop.
+        timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await.unwrap_or(Ok(()))
     }
 }
 

@@ -150,7 +150,8 @@ async fn a_node_whose_token_hangs_at_its_start_contests() -> Result<()> {
     ensure!(std::process::Command::new("mkfifo").arg(&token).status()?.success());
     stage.devnet.member(HONEST).start()?;
     stage.devnet.close_with(CHEAT, stale).await?;
-    stage.see_dispute_through(saved).await
+    stage.see_dispute_through(saved).await?;
+    stage.devnet.member(HONEST).stop().await
 }
 
 async fn contests_although_a_file_hangs(name: &str) -> Result<()> {
@@ -162,7 +163,8 @@ async fn contests_although_a_file_hangs(name: &str) -> Result<()> {
     std::fs::remove_file(data.join(name))?;
     ensure!(std::process::Command::new("mkfifo").arg(data.join(name)).status()?.success());
     tower.process.start()?;
-    stage.see_the_tower_alone_win(stale, saved).await
+    stage.see_the_tower_alone_win(stale, saved).await?;
+    tower.process.stop().await
 }
 
 #[tokio::test]
@@ -248,6 +250,32 @@ async fn a_watchtower_on_an_empty_disk_has_its_token_again() -> Result<()> {
     let made = wait_for(None, || async { read_secret(&tower.folder.path().join("data/token")) });
     assert_eq!(made.await?, *token);
     stage.pay(stage.devnet.address(HONEST)).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_watchtower_on_an_empty_disk_never_has_a_token_that_was_replaced() -> Result<()> {
+    let (_stage, tower) = Stage::with_watchtower().await?;
+    let (data, new) = (tower.folder.path().join("data"), "0123456789abcdef".repeat(3) + "\n");
+    let file = data.join("token");
+    let old = read_secret(&file)?;
+    let token_on_empty_disk = async || {
+        tower.process.kill();
+        std::fs::remove_dir_all(&data)?;
+        tower.process.start()?;
+        wait_for(None, || async { read_secret(&file) }).await
+    };
+    tower.process.kill();
+    std::fs::write(&file, &new)?;
+    std::fs::write(tower.process.log(), "")?;
+    tower.process.start()?;
+    wait_for_log(&tower.process, "token_file").await;
+    assert_eq!(token_on_empty_disk().await?, new);
+
+    // As where the fuel key's folder cannot be written.
+    std::fs::remove_file(tower.folder.path().join("fuel.key.last-token"))?;
+    assert!(![old, new].contains(&token_on_empty_disk().await?));
+    wait_for_log(&tower.process, "made a new token").await;
+    Ok(())
 }
 
 #[tokio::test]

@@ -31,7 +31,5 @@ async fn a_node_contests_although_it_cannot_tell_whether_it_has_a_kit() -> Resul
     wait_for_log(&node, "the data folder is slow to open").await;
     stage.devnet.close_with(CHEAT, stale).await?;
     stage.see_dispute_through(saved).await?;
-    node.stop().await?;
-    wait_for_log(&node, "stopped").await;
-    Ok(())
+    node.stop().await
 }
