@@ -29,7 +29,8 @@ async fn certified(net: &Net, node: &Process) -> Option<u64> {
 }
 
 #[tokio::test]
-async fn a_node_that_cannot_write_its_folder_has_the_certificate_of_its_log() {
+async fn a_node_that_cannot_write_its_folder_has_the_certificate_of_its_log_and_goes_on_once_it_can()
+ {
     let (net, saved) = stopped_pair().await;
     let set_mode = |mode| {
         let done =
@@ -48,45 +49,30 @@ async fn a_node_that_cannot_write_its_folder_has_the_certificate_of_its_log() {
     wait_for_log(&node, "the disk cannot be written").await;
     set_mode("u+w");
     assert!(found >= Some(saved), "{found:?}");
-}
 
-#[tokio::test]
-async fn a_node_whose_folder_does_not_open_has_the_certificate_of_its_log() {
-    let (net, saved) = stopped_pair().await;
-    let skipped = net.data_folder(member(0)).join("skipped");
-    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
-    net.member(member(0)).start().unwrap();
-    assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+    net.member(member(1)).start().unwrap();
+    net.wait_for_status(member(0), |it| it.condition == Condition::Saving).await;
+    assert!(net.send(0, 1, 2).await > saved);
 }
 
 /// The folder may have an open round that the peer has lost, and would seal anew.
 #[tokio::test]
-async fn a_peer_goes_on_waiting_for_a_node_whose_folder_does_not_open() {
-    let (net, _) = stopped_pair().await;
-    let skipped = net.data_folder(member(0)).join("skipped");
-    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
-    net.start_members().unwrap();
-    certified(&net, net.member(member(0))).await;
-    net.wait_for_status(member(1), |it| it.unreachable.is_empty()).await;
-    let balance = net.balance(member(1)).await;
-    assert!(balance.is_err(), "{balance:?}");
+async fn a_peer_waits_for_a_node_whose_folder_does_not_open_and_both_go_on_once_it_does() {
+    for testing in ["", "\n[testing]\nsync_delay_file = \"delay\"\n"] {
+        let (net, saved) = stopped_pair().await;
+        let skipped = net.data_folder(member(0)).join("skipped");
+        std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
+        let file = net.folder(member(0)).join("node.toml");
+        fs::write(&file, fs::read_to_string(&file).unwrap() + testing).unwrap();
+        net.start_members().unwrap();
+        wait_for_log(net.member(member(0)), "this node waits until it can read").await;
+        let balance = net.balance(member(1)).await;
+        assert!(balance.is_err(), "{balance:?}");
 
-    net.member(member(0)).stop().await.unwrap();
-    fs::remove_file(skipped).unwrap();
-    net.member(member(0)).start().unwrap();
-    net.wait_until_all_saving().await.unwrap();
-}
-
-#[tokio::test]
-async fn a_node_with_a_sync_delay_file_does_not_meet_its_own_lock() {
-    let (net, saved) = stopped_pair().await;
-    let skipped = net.data_folder(member(0)).join("skipped");
-    std::os::unix::fs::symlink(&skipped, &skipped).unwrap();
-    let file = net.folder(member(0)).join("node.toml");
-    let testing = "\n[testing]\nsync_delay_file = \"delay\"\n";
-    fs::write(&file, fs::read_to_string(&file).unwrap() + testing).unwrap();
-    net.member(member(0)).start().unwrap();
-    assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+        fs::remove_file(skipped).unwrap();
+        net.wait_until_all_saving().await.unwrap();
+        assert!(certified(&net, net.member(member(0))).await >= Some(saved));
+    }
 }
 
 /// The newest segment that has these bytes, all of its own, and where they are.

@@ -109,7 +109,7 @@ async fn a_member_that_cannot_open_its_store_still_contests_and_settles() {
         }
     }
     net.member(member(0)).start().unwrap();
-    net.wait_for_status(member(0), |status| status.halted.is_some()).await;
+    wait_for_log(net.member(member(0)), "only contests and settles").await;
 
     let payout = headwater_format::EntryId::of_member_payout(stale.header.head, 0);
     net.close_with(member(1), stale).await.unwrap();

@@ -1,14 +1,13 @@
 //! Rebuilds the final snapshot's pages from a data folder, an archive, or one and then the other.
 
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::{AppliedRound, Header, Manifest};
 use headwater_head::load_state;
 use headwater_reconcile::Archive;
 use headwater_state::{Pages, State};
-use headwater_store::{ReadOnlyDisk, StoreConfig};
+use headwater_store::{ReadOnlyDisk, open_what_reads};
 
 /// The pages of `last`, the header that the head settled on.
 pub fn rebuild(
@@ -37,14 +36,13 @@ pub fn rebuild(
 
 /// Gets as near to `last` as the folder allows.
 fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages> {
-    let disk = Arc::new(ReadOnlyDisk::new(folder));
-    let (_, store, _) = headwater_store::open(disk, manifest.head_id(), StoreConfig::default())?;
+    let store = open_what_reads(ReadOnlyDisk::new(folder), manifest.head_id())?;
     let load = |through| load_state(&store, manifest, rand::random(), through);
-    let (mut state, certified) = (load(last.number)?, store.certified().unwrap_or(0));
+    let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
     // A round with no certificate here may be a version that the head gave up.
     if state.header() != last && state.header().number > certified {
         drop(state);
-        state = load(certified)?;
+        state = load(certified);
     }
     // If the checkpoints are damaged, or later than a stale close that won, history still leads there.
     let mut pages = Pages::from(state);

@@ -203,7 +203,6 @@ impl Content {
             pending_at,
             group: _,
             is_damaged: _,
-            is_unread: _,
             repairs: _,
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));

@@ -48,7 +48,9 @@ pub enum Event {
     Durable {
         records: u64,
     },
+    /// The log keeps every `Append`, and the shell tries again until it can say `LogMended`.
     LogFailed(String),
+    LogMended,
     /// The best certificate in the data folder, which errors may have hidden at the start.
     FoundOnDisk(Arc<Certificate>),
     Done(Done),

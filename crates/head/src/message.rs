@@ -6,9 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Standing;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{
-    Certificate, Chunk, Hash, Header, Hold, Parcel, RoundInputs, Seal, Signature,
-};
+use headwater_format::{Certificate, Chunk, Hash, Header, Hold, Parcel, Seal, Signature};
+pub use headwater_store::FetchedRound;
 use headwater_store::{Offer, SkippedTransfer};
 
 use crate::incarnation::{Incarnation, Succession};
@@ -187,13 +186,6 @@ pub enum Found {
     /// Rounds whose certificate is too far on for one reply to have all up to it.
     RoundsBefore(Vec<FetchedRound>, Onward),
     Held(Vec<Range<u64>>),
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FetchedRound {
-    pub header: Header,
-    pub inputs: RoundInputs,
-    pub certificate: Option<Arc<Certificate>>,
 }
 
 /// The headers that lead from a round to a later certificate.

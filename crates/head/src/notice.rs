@@ -34,8 +34,10 @@ pub enum Notice {
     Undone { snapshot: u64 },
     #[error("the log was repaired: {0}")]
     LogRepaired(String),
-    #[error("damage has cut the log off from its checkpoint")]
-    LogCutOff,
+    #[error("the disk cannot give the rounds from {first} on, so others are asked for a copy")]
+    LogCutOff { first: u64 },
+    #[error("a copy of rounds that the disk cannot give cannot be kept: {0}")]
+    CannotMend(String),
     #[error("rounds above {after} will be fetched from peers: {why}")]
     RoundsLost { after: u64, why: String },
     #[error("checkpoint {number} cannot be used, and is set aside: {why}")]
@@ -89,7 +91,7 @@ impl Notice {
     }
 }
 
-/// Why a member signs and holds nothing. Errors of checkpoints and upkeep are retried, and may pass.
+/// Why a member signs and holds nothing. Errors of the disk are retried, and may pass.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum Halt {
     #[error("its log cannot be written: {0}")]

@@ -91,13 +91,10 @@ impl Outbox {
         is_reached
     }
 
-    /// After the log has failed, the place that this returns never becomes durable.
     pub fn append(&mut self, record: Record) -> LogPosition {
         self.appended.0 += 1;
         self.rules.on_append(self.appended, &record);
-        if !self.has_log_failed {
-            self.effects.push(Effect::Append(record));
-        }
+        self.effects.push(Effect::Append(record));
         self.appended
     }
 
@@ -108,8 +105,8 @@ impl Outbox {
         self.rules.on_durable(self.durable);
     }
 
-    pub fn on_log_failed(&mut self) {
-        self.has_log_failed = true;
+    pub fn set_log_failed(&mut self, has_failed: bool) {
+        self.has_log_failed = has_failed;
     }
 
     pub fn appended(&self) -> LogPosition {
@@ -128,7 +125,7 @@ impl Outbox {
         self.is_durable(self.appended)
     }
 
-    /// No record is on its way to the disk.
+    /// No record is on its way to the disk, but for those that wait for a failed log.
     pub fn is_done_writing(&self) -> bool {
         self.is_all_durable() || self.has_log_failed
     }

@@ -104,6 +104,10 @@ impl Lifecycle {
         self.halts.retain(|halt| *halt != Halt::FinalStateLost);
     }
 
+    pub fn on_log_mended(&mut self, out: &mut Outbox) {
+        self.resume(|halt| matches!(halt, Halt::LogFailed(_)), out);
+    }
+
     pub fn on_upkeep_done(&mut self, out: &mut Outbox) {
         self.resume(|halt| matches!(halt, Halt::UpkeepFailed(_)), out);
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use headwater_files::fingerprint;
 use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
-use headwater_head::{Event, Incarnation, Member, Tuning};
+use headwater_head::{Incarnation, Member, Tuning};
 use headwater_http::{Server, on_hangup};
 use headwater_ledger_net::{
     LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread, watch_fuel_key,
@@ -133,8 +133,7 @@ async fn start(
     bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
     fill_from_aside(&stored.db, manifest.clone())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
-    let had_errors = config.group.is_none()
-        && (kit_file.is_unread() || stored.failure.is_some() || stored.summary.is_damaged);
+    let had_errors = config.group.is_none() && (kit_file.is_unread() || stored.summary.is_damaged);
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
     let least = Stamp::known_from(&manifest, stored.summary.best.as_deref());
     let ledger = ledger.expecting(least);
@@ -157,7 +156,7 @@ async fn start(
     let cursor_key = hash_of("cursor-key", &(head_key.seed(), head)).0;
     let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
     let mut beats = None;
-    let (mut core, links_in_group) = match group {
+    let (core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
@@ -173,9 +172,6 @@ async fn start(
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
-    if let Some(why) = stored.failure {
-        core.handle(now, headwater_group::Event::Member(Event::LogFailed(why)));
-    }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
     let outlets = Outlets {

@@ -3,8 +3,9 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
-use std::{thread::Thread, time::Duration};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use headwater_files::{Readers, read_json, replace};
@@ -14,40 +15,37 @@ use headwater_store::{Database, Log, ReadOnlyDisk, Record, Summary, read_log_alo
 use tokio::sync::oneshot;
 
 use crate::driver::Inputs;
-use crate::opening::{Start, is_a_mistake};
+use crate::opening::{is_a_mistake, open_store};
 use crate::{Config, history};
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
 const GROUP_BYTES: usize = 4 << 20;
 /// The log notes its end durably after this long with no append, so few appends wait behind that.
 const CLOSING_PAUSE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const UPGRADE_FILE: &str = "upgraded-at";
 
 pub struct Stored {
     pub log: LogWriter,
     pub db: Database,
     pub summary: Summary,
-    /// Why the store is an empty stand-in.
-    pub failure: Option<String>,
 }
 
-/// A broken disk is no error: the member must still guard its money, with the best certificate of
-/// its log, its exit kit, its peers and its watchtower.
+/// Waits for a disk that cannot be read. One that cannot be written is no error: the member must still
+/// guard its money.
 pub fn open(
     config: &Config,
     head: HeadId,
     kit_certificate: Option<Certificate>,
     inputs: Inputs,
 ) -> Result<Stored> {
-    let mut start = Start::new(config, head);
-    let (opened, failure) = start.open_or_stand_in();
-    let (log, db, mut summary) = opened.context("`data`")?;
+    let (log, db, mut summary) = open_store(config, head).context("`data`")?;
     let logged = summary.best.as_ref().map(|best| best.number());
     if let Some(certificate) = kit_certificate.filter(|kit| Some(kit.number()) > logged) {
         summary.best = Some(Arc::new(certificate));
     }
     let history = history::spawn(&db, &config.history)?;
-    Ok(Stored { log: LogWriter::spawn(log, history, inputs)?, db, summary, failure })
+    Ok(Stored { log: LogWriter::spawn(log, history, inputs)?, db, summary })
 }
 
 /// Whether the log of a lone node may lack a certificate that its kit has. Changes nothing.
@@ -64,15 +62,14 @@ pub fn first_round_since_upgrade(data: &Path, stored: &Stored) -> u64 {
     let path = data.join(UPGRADE_FILE);
     read_json(&path).unwrap_or_else(|_| {
         let first = stored.db.rounds().end;
-        if stored.failure.is_none() {
-            // If this fails, the next start tries again.
-            let _ = replace(&path, format!("{first}\n"), Readers::OwnerOnly);
-        }
+        // If this fails, the next start tries again.
+        let _ = replace(&path, format!("{first}\n"), Readers::OwnerOnly);
         first
     })
 }
 
-/// The core bounds this queue: it runs only so many rounds ahead of what is durable.
+/// The core bounds this queue: it runs only so many rounds ahead of what is durable, and none while
+/// the log has failed.
 pub struct LogWriter {
     batches: std::sync::mpsc::Sender<Vec<Record>>,
     ended: oneshot::Receiver<()>,
@@ -84,14 +81,11 @@ impl LogWriter {
         let (running, ended) = oneshot::channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
             let _running = running;
-            if let Err(error) = keep_writing(&mut log, &queue, &history, &inputs) {
-                let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
-            }
+            keep_writing(&mut log, &queue, &history, &inputs);
         })?;
         Ok(Self { batches, ended })
     }
 
-    /// After a failure, records are dropped, and never reported durable.
     pub fn append(&self, records: Vec<Record>) {
         let _ = self.batches.send(records);
     }
@@ -102,13 +96,8 @@ impl LogWriter {
     }
 }
 
-fn keep_writing(
-    log: &mut Log,
-    queue: &Receiver<Vec<Record>>,
-    history: &Thread,
-    inputs: &Inputs,
-) -> io::Result<()> {
-    let (mut records, mut next) = (0, rest(log, queue)?);
+fn keep_writing(log: &mut Log, queue: &Receiver<Vec<Record>>, history: &Thread, inputs: &Inputs) {
+    let (mut records, mut next) = (0, rest(log, queue));
     while let Some(mut group) = next {
         // What arrived during the last sync shares the next.
         let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
@@ -119,24 +108,51 @@ fn keep_writing(
             bytes += size(&more);
             group.extend(more);
         }
-        log.append(&group)?;
         records += group.len() as u64;
+        let failure = log.append(&group).err();
+        if let Some(error) = &failure {
+            let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
+            let Some(more) = append_again(log, queue) else { return };
+            records += more;
+        }
         let _ = inputs.blocking_send(Event::Durable { records }.into());
+        if failure.is_some() {
+            let _ = inputs.blocking_send(Event::LogMended.into());
+        }
         history.unpark();
-        next = queue.try_recv().ok().map_or_else(|| rest(log, queue), |it| Ok(Some(it)))?;
+        next = queue.try_recv().ok().or_else(|| rest(log, queue));
     }
-    Ok(())
+}
+
+/// Tries until the log has written all that it keeps. Returns how many records came meanwhile, or
+/// None at a stop.
+fn append_again(log: &mut Log, queue: &Receiver<Vec<Record>>) -> Option<u64> {
+    let mut count = 0;
+    loop {
+        let (until, mut records) = (Instant::now() + RETRY_PAUSE, Vec::new());
+        let end = loop {
+            match queue.recv_timeout(until.saturating_duration_since(Instant::now())) {
+                Ok(more) => records.extend(more),
+                Err(end) => break end,
+            }
+        };
+        count += records.len() as u64;
+        match log.append(&records) {
+            Ok(()) => return Some(count),
+            Err(_) if end == RecvTimeoutError::Disconnected => return None,
+            Err(_) => {}
+        }
+    }
 }
 
 /// Closes the last append, and waits for the next records. None at a stop.
-fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> io::Result<Option<Vec<Record>>> {
-    log.write_closing_frame()?;
-    if let Ok(records) = queue.recv_timeout(CLOSING_PAUSE) {
-        return Ok(Some(records));
-    }
+fn rest(log: &mut Log, queue: &Receiver<Vec<Record>>) -> Option<Vec<Record>> {
     // The log itself is sound, and an error that lasts fails its next append too.
-    if let Err(error) = log.note_rest() {
-        tracing::warn!(%error, "cannot note where the log ends");
+    let warn = |error: io::Error| tracing::warn!(%error, "cannot note where the log ends");
+    log.write_closing_frame().unwrap_or_else(warn);
+    if let Ok(records) = queue.recv_timeout(CLOSING_PAUSE) {
+        return Some(records);
     }
-    Ok(queue.recv().ok())
+    log.note_rest().unwrap_or_else(warn);
+    queue.recv().ok()
 }

@@ -1,6 +1,7 @@
 //! Faults that last a while: how each begins, and how it is healed.
 
 use headwater_ledger::Flood;
+use headwater_store::Disk;
 
 use crate::node::{Node, uncertified_headers};
 use crate::tower::Tower;
@@ -60,7 +61,6 @@ pub enum Fault {
     HungDisk {
         node: usize,
     },
-    /// Healed by making room and restarting.
     FullDisk {
         node: usize,
     },
@@ -68,8 +68,20 @@ pub enum Fault {
     ReadOnlyDisk {
         node: usize,
     },
-    /// Healed by restarting.
+    /// One sync fails.
     FailedSync {
+        node: usize,
+    },
+    /// Every sync fails.
+    WriteErrors {
+        node: usize,
+    },
+    /// Every read fails, and a start waits.
+    ReadErrors {
+        node: usize,
+    },
+    /// The reads of one file fail.
+    UnreadableFile {
         node: usize,
     },
     /// A second process takes the member's key and address. Healed by ending the first.
@@ -131,6 +143,9 @@ impl Fault {
             | Self::FullDisk { node }
             | Self::ReadOnlyDisk { node }
             | Self::FailedSync { node }
+            | Self::WriteErrors { node }
+            | Self::ReadErrors { node }
+            | Self::UnreadableFile { node }
             | Self::Twin { node, .. }
             | Self::LedgerCut { node }
             | Self::Endpoint { node, .. }
@@ -210,6 +225,13 @@ impl World {
             }
             Fault::ReadOnlyDisk { node } => self.nodes[node].disk.set_read_only(true),
             Fault::FailedSync { node } => self.nodes[node].disk.fail_next_sync(),
+            Fault::WriteErrors { node } => self.nodes[node].disk.set_syncs_failing(true),
+            Fault::ReadErrors { node } => self.nodes[node].disk.set_reads_failing(true),
+            Fault::UnreadableFile { node } => {
+                let disk = &self.nodes[node].disk;
+                let names = disk.list().expect("it always lists");
+                disk.fail_to_read(self.dice.pick(&names).map(String::as_str));
+            }
             Fault::Twin { node, has_copy } => return self.start_twin(node, has_copy),
             Fault::LedgerCut { node } => self.nodes[node].ledger_cut = true,
             Fault::Gateway { node, listing, is } => self.spoil_gateway(node, listing, is),
@@ -254,18 +276,20 @@ impl World {
             Fault::CrashInWrite { node, .. } if self.nodes[node].last_write.is_none() => {
                 return self.start(node);
             }
-            Fault::CrashInWrite { node, .. }
-            | Fault::SilentRot { node }
-            | Fault::FailedSync { node } => {
+            Fault::CrashInWrite { node, .. } | Fault::SilentRot { node } => {
                 return self.restart(node);
             }
-            Fault::FullDisk { node } => {
-                self.nodes[node].disk.set_capacity(None);
-                return self.restart(node);
+            Fault::FailedSync { .. } => {}
+            Fault::FullDisk { node } => self.nodes[node].disk.set_capacity(None),
+            Fault::ReadOnlyDisk { node } => self.nodes[node].disk.set_read_only(false),
+            Fault::WriteErrors { node } => self.nodes[node].disk.set_syncs_failing(false),
+            Fault::ReadErrors { node } => {
+                self.nodes[node].disk.set_reads_failing(false);
+                return self.start_if_waiting(node);
             }
-            Fault::ReadOnlyDisk { node } => {
-                self.nodes[node].disk.set_read_only(false);
-                return self.restart(node);
+            Fault::UnreadableFile { node } => {
+                self.nodes[node].disk.fail_to_read(None);
+                return self.start_if_waiting(node);
             }
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = false,
             Fault::HungDisk { node } => {
@@ -294,6 +318,10 @@ impl World {
             Fault::Lie { head, lie, victims } => self.end_lie(head, lie, victims),
         }
         Ok(())
+    }
+
+    fn start_if_waiting(&mut self, node: usize) -> Verdict {
+        if std::mem::take(&mut self.nodes[node].awaits_disk) { self.start(node) } else { Ok(()) }
     }
 
     /// Something has happened that can stall a head for longer than a short limit.

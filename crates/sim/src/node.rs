@@ -9,16 +9,18 @@ use headwater_head::{Config, Event, Incarnation, Job, JobKind, LinkId, Member, N
 use headwater_marks::Contact;
 use headwater_store::{Database, FakeDisk, Log, Record, Summary};
 
-use crate::Verdict;
 use crate::dice::Dice;
 use crate::group::Beats;
 use crate::network::{Packet, Socket};
 use crate::world::World;
+use crate::{Fault, Verdict};
 
 const EPOCH_MS: i64 = 1_800_000_000_000;
 pub(crate) const JOB_US: u64 = 200;
 /// A core that asks to be woken at once this often in a row is spinning.
 const MAX_IDLE_WAKES: u32 = 10_000;
+/// After a failed append.
+const RETRY_US: u64 = 1_000_000;
 
 pub(crate) enum Task {
     Event(Event),
@@ -50,6 +52,8 @@ pub(crate) struct Process {
     pub gateways: headwater_lookout::Roster<u8>,
     pub for_tower: Arc<Contact>,
     pub unwritten: Vec<Record>,
+    /// The log keeps these since an append failed.
+    pub failed: Vec<Record>,
     written: u64,
     pub will_keep_history: bool,
     will_poll: bool,
@@ -119,6 +123,8 @@ pub struct Node {
     /// A second process with its key has been started.
     pub(crate) is_replaced: bool,
     pub(crate) has_hung_disk: bool,
+    /// Its start waits for read errors to end.
+    pub(crate) awaits_disk: bool,
     /// Clients' questions to history wait too, if a script says.
     pub has_hung_history: bool,
     /// What waits for that disk.
@@ -165,6 +171,7 @@ impl Node {
             has_postponed: false,
             is_replaced: false,
             has_hung_disk: false,
+            awaits_disk: false,
             has_hung_history: false,
             hung: Vec::new(),
         }
@@ -228,11 +235,17 @@ impl World {
             return Ok(());
         }
         trace!(self, "node {node}: starts");
+        let errors = [Fault::ReadErrors { node }, Fault::UnreadableFile { node }];
+        let has_read_errors = errors.iter().any(|fault| self.faults.contains(fault));
         let this = &mut self.nodes[node];
         let head = &self.heads[this.head];
         let opened = headwater_store::open(Arc::new(this.disk.clone()), head.id, self.setup.store);
         let (log, db, summary) = match opened {
             Ok(opened) => opened,
+            Err(_) if has_read_errors => {
+                this.awaits_disk = true;
+                return Ok(());
+            }
             Err(error) => {
                 broken!(P5, "node {node} cannot open its store, so has no guard: {error}")
             }
@@ -288,6 +301,7 @@ impl World {
             gateways: Default::default(),
             for_tower: Arc::default(),
             unwritten: Vec::new(),
+            failed: Vec::new(),
             written: 0,
             will_keep_history: false,
             will_poll: true,
@@ -313,7 +327,7 @@ impl World {
         trace!(self, "node {node}: dies, losing power: {loses_power}");
         let this = &mut self.nodes[node];
         (this.paused, this.fuse, this.last_write) = (false, None, None);
-        this.frozen_since_us = None;
+        (this.frozen_since_us, this.awaits_disk) = (None, false);
         this.hung.clear();
         let links = this.process.take().map(|process| process.links);
         if loses_power {
@@ -424,18 +438,25 @@ impl World {
         let Some(process) = &mut self.nodes[node].process else { return };
         let records = std::mem::take(&mut process.unwritten);
         process.written += records.len() as u64;
-        let event = match process.log.append(&records) {
+        let (appended, had_failed) = (process.log.append(&records), !process.failed.is_empty());
+        process.failed.extend(records);
+        let mut events = Vec::new();
+        match appended {
             Ok(()) => {
                 // An error shows at the next append.
                 let _ = process.log.write_closing_frame();
-                let durable = Event::Durable { records: process.written };
+                events.push(Event::Durable { records: process.written });
+                events.extend(had_failed.then_some(Event::LogMended));
+                let records = std::mem::take(&mut process.failed);
                 records.iter().for_each(|record| self.nodes[node].note_durable(record));
-                durable
             }
-            Err(error) => Event::LogFailed(error.to_string()),
-        };
+            Err(error) => {
+                events.extend((!had_failed).then(|| Event::LogFailed(error.to_string())));
+                self.schedule(node, RETRY_US, Task::Sync);
+            }
+        }
         if !self.crash_if_disk_died(node) {
-            self.schedule(node, JOB_US / 4, Task::Event(event));
+            events.into_iter().for_each(|it| self.schedule(node, JOB_US / 4, Task::Event(it)));
         }
     }
 }

@@ -192,12 +192,24 @@ impl World {
                 }
                 Fault::LoseData { node, damage }
             }
+            Trouble::BadDisks if self.dice.percent(20) => {
+                let (are_reads, lasts_us) = (self.dice.percent(60), self.dice.up_to(60) * block_us);
+                for node in self.all_machines(head) {
+                    let (reads, writes) = (Fault::ReadErrors { node }, Fault::WriteErrors { node });
+                    self.inject_for(if are_reads { reads } else { writes }, lasts_us)?;
+                }
+                self.paths.reach("every disk gave errors at once");
+                return Ok(());
+            }
             Trouble::BadDisks => self.dice.one_of(&[
                 Fault::SlowDisk { node },
                 Fault::HungDisk { node },
                 Fault::FullDisk { node },
                 Fault::ReadOnlyDisk { node },
                 Fault::FailedSync { node },
+                Fault::WriteErrors { node },
+                Fault::ReadErrors { node },
+                Fault::UnreadableFile { node },
                 Fault::SilentRot { node },
             ]),
             Trouble::Twins => Fault::Twin { node, has_copy: self.dice.percent(50) },

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::files::{SCRATCH, SegmentId, ignore_missing, write_in_steps};
+use crate::files::{SegmentId, ignore_missing};
 use crate::frame::Kind;
 use crate::spans::Span;
 use crate::{Database, Disk};
@@ -12,16 +12,6 @@ const ASIDE_PREFIX: &str = "aside-";
 const KEEP_PREFIX: &str = "keep-";
 
 impl Database {
-    /// The log then lacks that segment's rounds, as after damage.
-    pub fn set_round_aside(&self, number: u64) -> io::Result<()> {
-        let id = self.catalog().logged.span_of(Kind::Round, number).map(|span| span.id);
-        let Some(id) = id else { return Ok(()) };
-        self.put_aside(&id.index_name())?;
-        self.put_aside(&id.log_name())?;
-        self.forget_through(id, self.span(id).map_or(number, |span| span.rounds.end - 1));
-        Ok(())
-    }
-
     /// For a round that does not replay. The log may go on needing its segment for a while.
     pub fn keep_round(&self, number: u64) {
         let id = self.catalog().logged.span_of(Kind::Round, number).map(|span| span.id);
@@ -36,11 +26,21 @@ impl Database {
     }
 
     fn keep_segment(&self, id: SegmentId) {
-        if self.catalog().stock.kept.insert(id) {
-            // If this fails, it is kept at least in this run.
-            let disk = &self.shared.disk;
-            let _ = disk.create(&keep_name(id)).and_then(|_| disk.sync_directory());
+        let stock = &mut self.catalog().stock;
+        if stock.kept.insert(id) {
+            stock.unmarked.push(id);
         }
+    }
+
+    /// Call it before an opening that no longer lists the kept segments, or a start would free them.
+    pub(crate) fn mark_kept(&self) -> io::Result<()> {
+        let (disk, unmarked) = (&self.shared.disk, self.catalog().stock.unmarked.clone());
+        if !unmarked.is_empty() {
+            unmarked.iter().try_for_each(|id| disk.create(&keep_name(*id)).map(drop))?;
+            disk.sync_directory()?;
+            self.catalog().stock.unmarked.retain(|id| !unmarked.contains(id));
+        }
+        Ok(())
     }
 
     /// For a kept segment that the log has done with.
@@ -56,14 +56,6 @@ impl Database {
         ignore_missing(disk.rename(name, &format!("{ASIDE_PREFIX}{name}")))?;
         disk.sync_directory()
     }
-}
-
-/// Keeps a segment that cannot all be read just now, and puts what was read in its place.
-pub fn replace_segment(disk: &dyn Disk, id: SegmentId, readable: &[u8]) -> io::Result<()> {
-    let name = id.log_name();
-    write_in_steps(&*disk.create(SCRATCH)?, 0, readable)?;
-    set_first_aside(disk, &name)?;
-    disk.rename(SCRATCH, &name)
 }
 
 /// The first of a name that was set aside is the whole one, so a later one stays where it is.

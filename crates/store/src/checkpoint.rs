@@ -115,25 +115,49 @@ fn read_piece(file: &dyn DiskFile, offset: u64, hash: &Hash) -> io::Result<Vec<u
 pub(crate) struct Checkpoints {
     /// Never held while the disk is touched.
     complete: Mutex<BTreeMap<u64, Arc<Complete>>>,
+    /// Complete files that give errors, each with the piece that failed.
+    unread: Mutex<BTreeMap<u64, usize>>,
     /// Held by whoever changes a checkpoint file.
     partial: Mutex<BTreeMap<u64, Partial>>,
 }
 
 impl Checkpoints {
-    pub fn load(disk: &dyn Disk, names: &[String], repairs: &mut Vec<String>) -> io::Result<Self> {
+    pub fn load(disk: &dyn Disk, names: &[String], repairs: &mut Vec<String>) -> Self {
         let checkpoints = Self::default();
         for number in numbers(COMPLETE, names) {
-            let opened = disk.open(&file_name(COMPLETE, number));
-            match opened.and_then(|file| Complete::read(&*file, number)) {
-                Ok(complete) => _ = checkpoints.complete.lock().insert(number, complete),
-                Err(error) if is_damage(&error) => {
-                    repairs.push(format!("set checkpoint {number} aside: {error}"));
-                    checkpoints.set_aside(disk, number);
-                }
-                Err(error) => return Err(error),
+            if let Err(error) = checkpoints.take_in(disk, number, None) {
+                repairs.push(format!("checkpoint {number} cannot be used: {error}"));
             }
         }
-        Ok(checkpoints)
+        checkpoints
+    }
+
+    /// Lists the file as complete, if its list of pieces and that `piece` can be read.
+    fn take_in(&self, disk: &dyn Disk, number: u64, piece: Option<usize>) -> io::Result<()> {
+        let read = disk.open(&file_name(COMPLETE, number)).and_then(|file| {
+            let complete = Complete::read(&*file, number)?;
+            let Pieces { hashes, offsets } = &complete.pieces;
+            if let Some((hash, offset)) = piece.and_then(|it| hashes.get(it).zip(offsets.get(it))) {
+                read_piece(&*file, *offset, hash)?;
+            }
+            Ok(complete)
+        });
+        match &read {
+            Ok(complete) => self.list(number, complete.clone()),
+            Err(error) if is_damage(error) => self.set_aside(disk, number),
+            Err(_) => _ = self.unread.lock().insert(number, piece.unwrap_or(0)),
+        }
+        read.map(drop)
+    }
+
+    fn list(&self, number: u64, complete: Arc<Complete>) {
+        self.complete.lock().insert(number, complete);
+        self.unread.lock().remove(&number);
+    }
+
+    fn forget(&self, number: u64) {
+        self.complete.lock().remove(&number);
+        self.unread.lock().remove(&number);
     }
 
     pub fn complete(&self) -> Vec<CheckpointRef> {
@@ -147,7 +171,7 @@ impl Checkpoints {
 
     /// Makes a damaged checkpoint a partial one, so that only the rest need be fetched again.
     fn set_aside(&self, disk: &dyn Disk, number: u64) {
-        self.complete.lock().remove(&number);
+        self.forget(number);
         // If this fails, the next start finds the same damage.
         let _ = disk.rename(&file_name(COMPLETE, number), &file_name(PARTIAL, number));
     }
@@ -157,6 +181,24 @@ impl Database {
     /// The complete ones, rising.
     pub fn checkpoints(&self) -> Vec<CheckpointRef> {
         self.shared.checkpoints.complete()
+    }
+
+    /// Those that are left out of [`Self::checkpoints`] for as long as they give errors.
+    pub fn unread_checkpoints(&self) -> Vec<u64> {
+        self.shared.checkpoints.unread.lock().keys().copied().collect()
+    }
+
+    pub(crate) fn read_checkpoints_again(&self) {
+        let checkpoints = &self.shared.checkpoints;
+        let mut partials = checkpoints.partial.lock();
+        let unread = checkpoints.unread.lock().clone();
+        for (number, piece) in unread {
+            let read = checkpoints.take_in(&*self.shared.disk, number, Some(piece));
+            if read.is_err_and(|error| is_damage(&error)) {
+                // It has taken the place of any that was being written.
+                partials.remove(&number);
+            }
+        }
     }
 
     /// Starts or resumes checkpoint `number`. Keeps the longest prefix of pieces already written
@@ -172,9 +214,9 @@ impl Database {
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
         for hash in keep {
             match read_piece(&*partial.file, partial.end, hash) {
-                Err(error) if is_damage(&error) => break,
                 // A sync of it may have failed, and no later one would write it.
-                other => partial.put(&[other?])?,
+                Ok(piece) => partial.put(&[piece])?,
+                Err(_) => break,
             }
         }
         let kept = partial.pieces.hashes.len();
@@ -206,12 +248,12 @@ impl Database {
         disk.sync_directory()?;
         let complete = Complete::new(pieces);
         let digest = complete.digest;
-        checkpoints.complete.lock().insert(number, complete);
+        checkpoints.list(number, complete);
         self.ask_for_upkeep();
         Ok(CheckpointRef { number, digest })
     }
 
-    /// Takes back those that were made partial for read errors that have passed.
+    /// Takes back those that a crash left partial, or an earlier release after a read error.
     pub(crate) fn complete_sound_checkpoints(&self, names: &[String]) {
         let complete = |number| {
             let file = self.shared.disk.open(&file_name(PARTIAL, number))?;
@@ -234,7 +276,7 @@ impl Database {
         Ok(self.shared.checkpoints.get(number).map(|complete| complete.pieces.hashes.clone()))
     }
 
-    /// A damaged piece is an error, and its checkpoint is then no longer complete.
+    /// After any error the checkpoint is no longer listed, and after damage it is partial.
     pub fn piece(&self, number: u64, index: usize) -> io::Result<Option<Vec<u8>>> {
         let (disk, checkpoints) = (&*self.shared.disk, &self.shared.checkpoints);
         let Some(complete) = checkpoints.get(number) else { return Ok(None) };
@@ -243,27 +285,28 @@ impl Database {
             return Ok(None);
         };
         let opened = disk.open(&file_name(COMPLETE, number));
-        match opened.and_then(|file| read_piece(&*file, offset, hash)) {
-            Err(error) if is_damage(&error) => {
-                let partials = checkpoints.partial.lock();
-                if !checkpoints.get(number).is_some_and(|now| Arc::ptr_eq(&now, &complete)) {
-                    return Ok(None);
-                }
-                if partials.contains_key(&number) {
-                    checkpoints.complete.lock().remove(&number);
-                } else {
-                    checkpoints.set_aside(disk, number);
-                }
-                Err(damaged(format!("piece {index} of checkpoint {number} is damaged: {error}")))
-            }
-            other => other.map(Some),
+        let error = match opened.and_then(|file| read_piece(&*file, offset, hash)) {
+            Ok(piece) => return Ok(Some(piece)),
+            Err(error) => error,
+        };
+        let partials = checkpoints.partial.lock();
+        if !checkpoints.get(number).is_some_and(|now| Arc::ptr_eq(&now, &complete)) {
+            return Ok(None);
         }
+        if !is_damage(&error) {
+            checkpoints.unread.lock().insert(number, index);
+        } else if !partials.contains_key(&number) {
+            checkpoints.set_aside(disk, number);
+        }
+        checkpoints.complete.lock().remove(&number);
+        let text = format!("piece {index} of checkpoint {number} cannot be used: {error}");
+        Err(io::Error::new(error.kind(), text))
     }
 
-    /// For a complete one that cannot be read or restored.
+    /// For a complete one that is damaged, or does not restore.
     pub fn set_checkpoint_aside(&self, number: u64) -> io::Result<()> {
         let _changing = self.shared.checkpoints.partial.lock();
-        self.shared.checkpoints.complete.lock().remove(&number);
+        self.shared.checkpoints.forget(number);
         self.put_aside(&file_name(COMPLETE, number))
     }
 
@@ -277,7 +320,7 @@ impl Database {
     fn trash_checkpoint(&self, number: u64) -> io::Result<()> {
         let mut partials = self.shared.checkpoints.partial.lock();
         partials.remove(&number);
-        self.shared.checkpoints.complete.lock().remove(&number);
+        self.shared.checkpoints.forget(number);
         files::trash(&*self.shared.disk, &file_name(COMPLETE, number))?;
         files::trash(&*self.shared.disk, &file_name(PARTIAL, number))
     }
@@ -297,7 +340,7 @@ impl Database {
             && !names.iter().any(|name| name == REUSABLE)
         {
             let _changing = self.shared.checkpoints.partial.lock();
-            self.shared.checkpoints.complete.lock().remove(&number);
+            self.shared.checkpoints.forget(number);
             files::ignore_missing(self.shared.disk.rename(&file_name(COMPLETE, number), REUSABLE))?;
         }
         numbers(COMPLETE, &names)

@@ -17,6 +17,7 @@ use crate::history::History;
 use crate::segment::{OpenFiles, Reader, Segment};
 use crate::skipped::Filed;
 use crate::spans::{Span, Spans};
+use crate::stand_ins::StandIns;
 use crate::upkeep::Stock;
 use crate::{Disk, Record, StoreConfig, is_damage};
 
@@ -25,7 +26,8 @@ const CACHED_CERTIFICATE_BYTES: u64 = 256 << 10;
 
 /// Reads block, but never hold up the [`crate::Log`] while they touch the disk.
 ///
-/// A read that meets damage fails, and the log then starts after the damage.
+/// A read that meets damage fails, and the log then starts after the damage. One that meets any
+/// other error fails too, and the log keeps all that it has.
 #[derive(Clone)]
 pub struct Database {
     pub(crate) shared: Arc<Shared>,
@@ -38,6 +40,7 @@ pub(crate) struct Shared {
     pub checkpoints: Checkpoints,
     pub history: History,
     pub skipped: Filed,
+    pub stand_ins: StandIns,
     pub open_logs: OpenFiles,
     pub open_indexes: OpenFiles,
     pub upkeep_due: AtomicBool,
@@ -52,6 +55,8 @@ pub(crate) struct Catalog {
     pub logged: Spans,
     pub stock: Stock,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
+    /// Segments that give errors, each with the last round that it has failed to give.
+    pub unread: BTreeMap<SegmentId, u64>,
     first: Option<Arc<Certificate>>,
     /// Whoever pages through a large old round should not decode it for each page.
     pub last_read: Option<(SegmentId, Arc<Round>)>,
@@ -93,6 +98,7 @@ impl Database {
         history: History,
     ) -> io::Result<Self> {
         let skipped = Filed::open(&*disk)?;
+        let stand_ins = StandIns::from_names(&disk.list()?);
         // In step with the segments, so that a small store is small in memory too.
         let budget = |most: u64| most.min(config.largest_segment_bytes()) as usize;
         let rounds = Recent::new(budget(CACHED_ROUND_BYTES));
@@ -102,6 +108,7 @@ impl Database {
             logged,
             stock,
             segments,
+            unread: BTreeMap::new(),
             first,
             last_read,
             uncopied,
@@ -117,6 +124,7 @@ impl Database {
             checkpoints,
             history,
             skipped,
+            stand_ins,
             open_logs: OpenFiles::default(),
             open_indexes: OpenFiles::default(),
             upkeep_due: AtomicBool::new(true),
@@ -148,9 +156,11 @@ impl Database {
 
     /// The highest certificate that is still part of the log.
     pub fn certified(&self) -> Option<u64> {
-        let Catalog { logged, first, .. } = &*self.catalog();
-        let at_start = logged.rounds.start == 1 && first.is_some();
-        (at_start || logged.rounds.contains(&logged.certified)).then_some(logged.certified)
+        let catalog = self.catalog();
+        let (certified, has_first) = (catalog.logged.certified, catalog.first.is_some());
+        drop(catalog);
+        let rounds = self.replayable_rounds();
+        ((rounds.start == 1 && has_first) || rounds.contains(&certified)).then_some(certified)
     }
 
     pub fn round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
@@ -170,17 +180,18 @@ impl Database {
         if number == 0 {
             return Ok(self.catalog().first.clone());
         }
-        Ok(match self.record(Kind::Certified, number)? {
+        let logged = self.record(Kind::Certified, number).map(|record| match record {
             Some(Record::Certified(certificate)) => Some(certificate),
             _ => None,
-        })
+        });
+        self.or_stand_in(number, logged, |round| round.certificate)
     }
 
     /// From the certificate if there is one, which is far smaller than the round.
     pub fn header(&self, number: u64) -> io::Result<Option<Header>> {
         Ok(match self.certificate(number)? {
             Some(certificate) => Some(certificate.header.clone()),
-            None => self.round(number)?.map(|round| round.header.clone()),
+            None => self.replayable(number)?.map(|round| round.header),
         })
     }
 

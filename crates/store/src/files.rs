@@ -77,14 +77,12 @@ fn with_checksum(text: &str) -> String {
     format!("{text}check {:016x}\n", checksum(0, 0, text.as_bytes()))
 }
 
-/// The folder's version, or None if the identity file is missing or damaged. An error if it names
+/// The folder's version, or None if the identity file cannot be used. An error if it names
 /// another head, or an unknown version.
 pub fn check_identity(disk: &dyn Disk, head: HeadId) -> io::Result<Option<u32>> {
     let read = disk.open(IDENTITY).and_then(|file| file.read_vec(0, file.size()?.min(4096) as _));
-    let bytes = match read {
-        Err(error) if crate::is_damage(&error) => return Ok(None),
-        other => other?,
-    };
+    // Each segment names its head and version too, so this file is not worth waiting for.
+    let Ok(bytes) = read else { return Ok(None) };
     let whole = String::from_utf8_lossy(&bytes);
     let text = whole.rfind("check ").map_or("", |end| &whole[..end]);
     let field = |name| text.lines().find_map(|line| line.strip_prefix(name));

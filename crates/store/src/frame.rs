@@ -10,7 +10,7 @@ use headwater_format::decode;
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{DiskFile, damaged, is_damage};
+use crate::{DiskFile, damaged};
 
 pub const HEADER_BYTES: usize = 41;
 const CHECKED_BYTES: usize = HEADER_BYTES - 8;
@@ -138,12 +138,9 @@ fn read_all(file: &dyn DiskFile) -> io::Result<(Vec<u8>, Option<io::Error>)> {
     let mut bytes = vec![0; file.size()?.min(u32::MAX.into()) as usize];
     if file.read_at(0, &mut bytes).is_err() {
         for (block, offset) in bytes.chunks_mut(BLOCK_BYTES).zip((0..).step_by(BLOCK_BYTES)) {
-            match file.read_at(offset, block) {
-                Err(error) if is_damage(&error) => {
-                    block.fill(0);
-                    unreadable = Some(error);
-                }
-                other => other?,
+            if let Err(error) = file.read_at(offset, block) {
+                block.fill(0);
+                unreadable = Some(error);
             }
         }
     }

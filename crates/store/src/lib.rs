@@ -26,6 +26,8 @@ mod segment;
 mod skipped;
 mod sorting;
 mod spans;
+mod stand_ins;
+mod unread;
 mod unsure;
 mod upkeep;
 mod verdict;
@@ -33,7 +35,7 @@ mod verdict;
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use database::Database;
-pub use disk::{Disk, DiskFile, FakeDisk, PatientDisk, ReadOnlyDisk, RealDisk, SlowDisk};
+pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
     Thinning, check_rounds, decode_part, encode_part,
@@ -43,8 +45,9 @@ pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
 pub use record::{Moment, Postponement, Record, Stall, Summary, Vouched};
-pub use recover::{open, open_patiently, read_log_alone, read_log_in_steps};
+pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
+pub use stand_ins::FetchedRound;
 pub use upkeep::Usage;
 pub use verdict::Horizon;
 
@@ -78,10 +81,8 @@ impl StoreConfig {
         if free_bytes >= self.reserved_bytes() {
             return Ok(());
         }
-        let text = format!(
-            "the disk is nearly full, with {} MiB left: make room, and start the node again",
-            free_bytes >> 20
-        );
+        let text =
+            format!("the disk is nearly full, with {} MiB left: make room", free_bytes >> 20);
         Err(std::io::Error::new(std::io::ErrorKind::StorageFull, text))
     }
 
@@ -95,20 +96,15 @@ fn damaged(what: impl Into<String>) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, what.into())
 }
 
-const EIO: i32 = 5;
-/// With these two, Linux's file systems report a bad checksum or a broken structure of their own.
-const EBADMSG: i32 = 74;
-const EUCLEAN: i32 = 117;
-
-/// Whether data is lost, as against a passing trouble such as too many open files.
-fn is_damage(error: &std::io::Error) -> bool {
+/// Whether the disk has answered, and the bytes are wrong or gone. Any other error may pass.
+pub fn is_damage(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) || is_read_error(error)
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
-/// The system cannot give the bytes, which may yet be whole.
-fn is_read_error(error: &std::io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(EIO | EBADMSG | EUCLEAN))
+/// None after damage.
+fn if_sound<T>(read: std::io::Result<T>) -> std::io::Result<Option<T>> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }
 
 fn misuse(what: impl Into<String>) -> std::io::Error {

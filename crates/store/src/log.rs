@@ -9,6 +9,7 @@ use headwater_mutants::mutant;
 
 use crate::files::{FORMAT_VERSION, SegmentId};
 use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
+use crate::recover::Groundwork;
 use crate::skipped::Carried;
 use crate::spans::Opening;
 use crate::{Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
@@ -24,16 +25,21 @@ const CARRIED_SHARE: u64 = 16;
 pub struct Log {
     db: Database,
     head: HeadId,
+    /// As of the durable records.
     facts: Summary,
+    /// As of the staged ones, like the next two.
+    skipped: Skipped,
     carried: Option<Carried>,
     next_round: u64,
     certified: u64,
-    /// None until the first append: no run writes after another's tail, where torn frames may lie.
+    /// None at first and after an error: nothing is written after a tail where torn frames may lie.
     writer: Option<Writer>,
     /// The newest full segments, while traffic is heavy.
     cached: VecDeque<Arc<dyn DiskFile>>,
-    /// After a failed write or sync, nobody knows what the disk holds.
-    failure: Option<(io::ErrorKind, String)>,
+    /// What the start could not write.
+    groundwork: Option<Groundwork>,
+    /// The records of appends that have failed.
+    unwritten: Vec<Record>,
 }
 
 struct Writer {
@@ -54,50 +60,78 @@ impl Log {
         head: HeadId,
         facts: Summary,
         carried: Option<Carried>,
-        failure: Option<io::Error>,
+        groundwork: Option<Groundwork>,
     ) -> Self {
-        let (next_round, certified) = {
-            let logged = &db.catalog().logged;
-            (logged.rounds.end, logged.certified)
-        };
-        let failure = failure.map(|error| (error.kind(), error.to_string()));
-        let (writer, cached) = Default::default();
+        let (writer, cached, unwritten, skipped) = Default::default();
         facts.settled.iter().for_each(|last| _ = db.shared.last.set(last.clone()));
-        Self { db, head, facts, carried, next_round, certified, writer, cached, failure }
+        let (next_round, certified) = (0, 0);
+        let mut log = Self {
+            db,
+            head,
+            facts,
+            skipped,
+            carried,
+            next_round,
+            certified,
+            writer,
+            cached,
+            groundwork,
+            unwritten,
+        };
+        log.go_back_to_durable();
+        log
     }
 
     /// On success the records are durable, and visible in the [`Database`]. A crash keeps a prefix
-    /// of them. After one error, every call fails until the store is opened again.
+    /// of them. After an error the log keeps them, and the next call writes them before its own.
+    ///
+    /// They then go to a fresh segment, as nobody knows what a failed write or sync has left.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
-        self.unless_failed(|log| {
-            records.iter().try_for_each(|record| log.stage(record))?;
-            log.flush()
+        let earlier = std::mem::take(&mut self.unwritten);
+        let mut unstaged = earlier.iter().chain(records).peekable();
+        let mut write = || {
+            if let Some(groundwork) = &self.groundwork {
+                groundwork.lay(&self.db, self.head)?;
+                self.groundwork = None;
+            }
+            while let Some(record) = unstaged.peek() {
+                self.stage(record)?;
+                unstaged.next();
+            }
+            self.flush()
+        };
+        write().inspect_err(|_| {
+            let staged = self.writer.take().into_iter().flat_map(|writer| writer.staged);
+            self.unwritten = staged.filter_map(|it| it.1).chain(unstaged.cloned()).collect();
+            self.go_back_to_durable();
         })
     }
 
+    fn go_back_to_durable(&mut self) {
+        let logged = &self.db.catalog().logged;
+        (self.next_round, self.certified) = (logged.rounds.end, logged.certified);
+        self.skipped = self.facts.skipped.clone();
+    }
+
     /// Writes a closing frame, without which damage in the last append would pass for a crash. It
-    /// waits for no disk, so the next append is not held up.
+    /// waits for no disk, so the next append is not held up. An error costs no record.
     pub fn write_closing_frame(&mut self) -> io::Result<()> {
-        self.unless_failed(|log| log.writer.as_mut().map_or(Ok(()), Writer::write_closing_frame))
+        let written = self.writer.as_mut().map_or(Ok(()), Writer::write_closing_frame);
+        written.inspect_err(|_| self.writer = None)
     }
 
     /// Says the same durably, and in another file. Call it when no append is expected soon.
     pub fn note_rest(&mut self) -> io::Result<()> {
-        let Some(writer) = self.writer.as_ref().filter(|_| self.failure.is_none()) else {
-            return Ok(());
-        };
-        rest::note(&*self.db.shared.disk, (writer.id, writer.synced))
+        let place = self.writer.as_ref().map(|writer| (writer.id, writer.synced));
+        place.map_or(Ok(()), |place| rest::note(&*self.db.shared.disk, place))
     }
 
-    fn unless_failed(&mut self, write: impl FnOnce(&mut Self) -> io::Result<()>) -> io::Result<()> {
-        if let Some((kind, text)) = &self.failure {
-            return Err(io::Error::new(*kind, text.clone()));
-        }
-        write(self).inspect_err(|error| self.failure = Some((error.kind(), error.to_string())))
-    }
-
+    /// After an error the record is not among the staged ones.
     fn stage(&mut self, record: &Record) -> io::Result<()> {
         let (kind, number) = self.classify(record)?;
+        if let Record::Settled(last) = record {
+            let _ = self.db.shared.last.set(last.clone());
+        }
         let goes_back = matches!(kind, Kind::Rebase | Kind::Rewind)
             || (kind == Kind::Round && number < self.next_round);
         if kind == Kind::Rebase {
@@ -118,24 +152,19 @@ impl Log {
         };
         let writer = self.writer.insert(writer);
         let frame = writer.put(kind, number, record)?;
+        if let Record::Skipped { replaces, transfers } = record {
+            let carried = self.skipped.clone();
+            if *replaces {
+                self.skipped = transfers.clone()
+            } else {
+                self.skipped.add(transfers)
+            }
+            if self.db.shared.skipped.keep(&carried, transfers, &self.skipped)? {
+                self.db.ask_for_upkeep();
+            }
+        }
         writer.staged.push((frame, Some(record.clone())));
         writer.has_records = true;
-        let carried = self.facts.skipped.clone();
-        self.facts.apply(record);
-        if let Record::Settled(last) = record {
-            let _ = self.db.shared.last.set(last.clone());
-        }
-        if *record == Record::Vouched(Vouched::Through(0))
-            && self.facts.best.as_ref().is_none_or(|best| best.number() == 0)
-        {
-            // If this fails, the status asks the operator for the marker.
-            let _ = self.db.mark_as_first();
-        }
-        if let Record::Skipped { transfers, .. } = record
-            && self.db.shared.skipped.keep(&carried, transfers, &self.facts.skipped)?
-        {
-            self.db.ask_for_upkeep();
-        }
         match kind {
             Kind::Round | Kind::Rewind => self.next_round = number + 1,
             Kind::Certified => self.certified = number,
@@ -178,6 +207,7 @@ impl Log {
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
         let logged = self.db.catalog().logged.clone();
+        self.db.mark_kept()?;
         let (mut facts, carried) = (self.facts.clone(), self.carry_in_file(id)?);
         if carried.is_some() {
             facts.skipped = Skipped::default();
@@ -220,6 +250,15 @@ impl Log {
             return Ok(());
         };
         writer.write_and_sync()?;
+        for record in writer.staged.iter().filter_map(|(_, record)| record.as_ref()) {
+            self.facts.apply(record);
+            if *record == Record::Vouched(Vouched::Through(0))
+                && self.facts.best.as_ref().is_none_or(|best| best.number() == 0)
+            {
+                // If this fails, the status asks the operator for the marker.
+                let _ = self.db.mark_as_first();
+            }
+        }
         self.db.publish(writer.id, writer.staged.drain(..), &self.facts.first);
         Ok(())
     }

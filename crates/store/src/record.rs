@@ -170,9 +170,6 @@ pub struct Summary {
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
-    /// The folder may have records that this start has not read.
-    #[borsh(skip)]
-    pub is_unread: bool,
     /// What this start cut or dropped, for the operator.
     #[borsh(skip)]
     pub repairs: Vec<String>,

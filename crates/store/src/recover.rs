@@ -1,6 +1,6 @@
 //! Opening a store, whatever state its last run left it in.
 
-use std::{io, sync::Arc};
+use std::{fmt::Display, io, sync::Arc};
 
 use borsh::BorshDeserialize;
 use headwater_format::{CheckpointRef, HeadId, decode};
@@ -12,45 +12,48 @@ use crate::history::History;
 use crate::skipped::Carried;
 use crate::spans::{Opening, Span, Spans};
 use crate::upkeep::Stock;
-use crate::{Database, Disk, Log, Record, StoreConfig, Summary, aside, is_damage, rest, unsure};
+use crate::{
+    Database, Disk, Log, ReadOnlyDisk, Record, StoreConfig, Summary, aside, if_sound, is_damage,
+    rest, unsure,
+};
 
 /// A start reads so many of the segments that were set aside.
 const NEWEST_ASIDE: usize = 4;
 
-/// Reads only the newest segment, unless its opening is damaged.
+/// Reads only the newest segment, unless its opening is damaged. If that gives errors it changes
+/// nothing and fails, as no other disk may have those records. Try again then.
 ///
-/// A disk that cannot be written still opens, so that the guard gets its certificate: the first
-/// [`Log::append`] then fails.
+/// A disk that cannot be written still opens, so that the guard gets its certificate.
+/// [`Log::append`] fails until it can be.
 pub fn open(
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
 ) -> io::Result<(Log, Database, Summary)> {
-    open_patiently(disk, head, config, |_| false)
+    open_unless(disk, head, config, Err)
 }
 
-/// Like [`open`], but tells `reads_again` after each reading of the log, before any write, whether a
-/// segment gave errors. They may pass, and a segment that is set aside takes its certificates out
-/// of the log.
-pub fn open_patiently(
+/// For a disk that is only read. It does without whatever gives errors.
+pub fn open_what_reads(disk: ReadOnlyDisk, head: HeadId) -> io::Result<Database> {
+    Ok(open_unless(Arc::new(disk), head, StoreConfig::default(), |_| Ok(()))?.1)
+}
+
+fn open_unless(
     disk: Arc<dyn Disk>,
     head: HeadId,
     config: StoreConfig,
-    mut reads_again: impl FnMut(bool) -> bool,
+    on_unread: fn(io::Error) -> io::Result<()>,
 ) -> io::Result<(Log, Database, Summary)> {
-    let (version, names, ids, mut recovery, tails) = loop {
-        let (version, names) = (files::check_identity(&*disk, head)?, disk.list()?);
-        let (ids, mut recovery) = (segment_ids(&names), Recovery::default());
-        let tails = recovery.read_newest(&*disk, head, &ids, is_damage)?;
-        if !reads_again(!recovery.unreadable.is_empty()) {
-            break (version, names, ids, recovery, tails);
-        }
-    };
-    recovery.look_beyond(&*disk, head, &names, &mut |_| {});
-    let unreadable = std::mem::take(&mut recovery.unreadable);
-    let written = tails.iter().map(|tail| tail.id).chain(unreadable.iter().map(|(id, _)| *id));
-    let written: Vec<_> = written.collect();
-    let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs)?;
+    let (version, names) = (files::check_identity(&*disk, head)?, disk.list()?);
+    let (ids, mut recovery) = (segment_ids(&names), Recovery::default());
+    // Tried on both sides of the log, to tell this file's own errors from those of the whole disk.
+    let rested = rest::recall(&*disk);
+    let tails = recovery.read_newest(&*disk, head, &ids)?;
+    recovery.unread.take().map_or(Ok(()), on_unread)?;
+    recovery.salvage_aside(&*disk, head, &names, &mut |_| {});
+    recovery.compare_end(rested.or_else(|_| rest::recall(&*disk)));
+    let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
+    let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs);
     let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
     let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, dropped, .. } = recovery;
@@ -59,29 +62,49 @@ pub fn open_patiently(
         repairs.push("the identity file was missing or damaged, and is written anew".into());
     }
 
-    let failure = (if version == Some(FORMAT_VERSION) {
-        Ok(())
-    } else {
-        files::write_identity(&*disk, head)
-    })
-    .and_then(|()| {
-        unreadable.iter().try_for_each(|(id, read)| aside::replace_segment(&*disk, *id, read))
-    })
-    .and_then(|()| recovery.lost_carried.map_or(Ok(()), |id| Carried::set_aside(&*disk, id)))
-    .and_then(|()| tails.iter().try_for_each(|tail| tail.write_again(&*disk)))
-    .and_then(|()| disk.sync_directory())
-    .err();
-    repairs.extend(failure.as_ref().map(|error| format!("the disk cannot be written: {error}")));
-
     let stock = Stock::new(&ids, written, aside::kept(&names).collect());
     let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
     db.catalog().unsure_through = unsure_through;
     db.keep_uncopied(&dropped, u64::MAX);
-    if failure.is_none() {
+    // No peer need have the open rounds either.
+    for number in db.certified_rounds().end..db.rounds().end {
+        if_sound(db.round(number)).map(drop).or_else(on_unread)?;
+    }
+    let has_identity = version == Some(FORMAT_VERSION);
+    let groundwork = Groundwork { has_identity, lost_carried: recovery.lost_carried, tails };
+    let undone = match groundwork.lay(&db, head) {
+        Ok(()) => None,
+        Err(error) => {
+            repairs.push(format!("the disk cannot be written: {error}"));
+            Some(groundwork)
+        }
+    };
+    if undone.is_none() {
         db.complete_sound_checkpoints(&names);
     }
-    let log = Log::new(db.clone(), head, facts.clone(), carried, failure);
+    let log = Log::new(db.clone(), head, facts.clone(), carried, undone);
     Ok((log, db, Summary { repairs, is_damaged, ..facts }))
+}
+
+/// The writes that make what a start has read durable. No append may come before them.
+pub(crate) struct Groundwork {
+    has_identity: bool,
+    lost_carried: Option<SegmentId>,
+    tails: Vec<Tail>,
+}
+
+impl Groundwork {
+    pub fn lay(&self, db: &Database, head: HeadId) -> io::Result<()> {
+        let disk = &*db.shared.disk;
+        if !self.has_identity {
+            files::write_identity(disk, head)?;
+        }
+        self.lost_carried.map_or(Ok(()), |id| Carried::set_aside(disk, id))?;
+        self.tails.iter().try_for_each(|tail| tail.write_again(disk))?;
+        db.shared.history.sync_names()?;
+        db.shared.skipped.sync_names()?;
+        disk.sync_directory()
+    }
 }
 
 /// The facts of whatever can be read of the log, for the guard of a folder that does not open.
@@ -106,13 +129,14 @@ fn read_only(
     head: HeadId,
     show: &mut dyn FnMut(&Summary),
 ) -> io::Result<Summary> {
-    use io::ErrorKind::{InvalidInput, Unsupported};
-    let is_unreadable = |error: &io::Error| !matches!(error.kind(), InvalidInput | Unsupported);
     let names = disk.list()?;
-    recovery.read_newest(disk, head, &segment_ids(&names), is_unreadable)?;
-    recovery.look_beyond(disk, head, &names, show);
-    let Recovery { facts, repairs, is_damaged, is_unread, .. } = recovery;
-    Ok(Summary { repairs, is_damaged, is_unread, ..facts })
+    recovery.read_newest(disk, head, &segment_ids(&names))?;
+    recovery.salvage_aside(disk, head, &names, show);
+    show(&recovery.facts);
+    recovery.compare_end(rest::recall(disk));
+    let Recovery { facts, mut repairs, is_damaged, unread, .. } = recovery;
+    repairs.extend(unread.as_ref().map(ToString::to_string));
+    Ok(Summary { repairs, is_damaged: is_damaged || unread.is_some(), ..facts })
 }
 
 /// Oldest first.
@@ -136,10 +160,8 @@ struct Recovery {
     is_damaged: bool,
     /// Frames were dropped that nothing shows to have been synced.
     has_cut_tail: bool,
-    /// Segments that gave errors, each with what could be read of it.
-    unreadable: Vec<(SegmentId, Vec<u8>)>,
-    /// One of those may yet be read.
-    is_unread: bool,
+    /// Of a file with records, which may yet be read.
+    unread: Option<io::Error>,
     leaves_carried: bool,
     /// Of the newest whole frame.
     end: Option<rest::Place>,
@@ -152,8 +174,8 @@ struct Contents {
     frames: Vec<(Frame, Option<Record>)>,
     has_broken_tail: bool,
     tail: Tail,
-    /// Why not all of it could be read, and what could.
-    unreadable: Option<(io::Error, Vec<u8>)>,
+    /// Why not all of it could be read.
+    unreadable: Option<io::Error>,
 }
 
 /// The end of a segment, from where no frame shows that a sync succeeded.
@@ -180,30 +202,31 @@ impl Recovery {
         disk: &dyn Disk,
         head: HeadId,
         ids: &[SegmentId],
-        is_lost: impl Fn(&io::Error) -> bool,
     ) -> io::Result<Vec<Tail>> {
+        use io::ErrorKind::{InvalidInput, Unsupported};
         let mut segments = Vec::new();
         for &id in ids.iter().rev() {
             let (opening, mut contents) = match read_segment(disk, head, id, &id.log_name()) {
-                Err(error) if is_lost(&error) => {
-                    self.note_unreadable(id, (error, Vec::new()));
+                Err(error) if !matches!(error.kind(), InvalidInput | Unsupported) => {
+                    self.note_unread(id, error);
                     continue;
                 }
                 other => other?,
             };
-            contents.unreadable.take().into_iter().for_each(|it| self.note_unreadable(id, it));
+            contents.unreadable.take().into_iter().for_each(|it| self.note_unread(id, it));
             self.end = self.end.max(contents.frames.last().map(|(frame, _)| (id, frame.end)));
             segments.push(contents);
             if let Some(Opening { facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
                 let carried = carried.filter(|_| !self.leaves_carried);
                 match carried.map(|id| Carried::read(disk, id)).transpose() {
-                    Err(error) if is_lost(&error) => {
+                    Err(error) if is_damage(&error) => {
                         self.repairs
                             .push(format!("the skipped transfers of {id} are lost: {error}"));
                         (self.is_damaged, self.lost_carried) = (true, carried);
                     }
-                    read => self.carried = read?,
+                    Err(error) => self.note_unread(format!("the skipped transfers of {id}"), error),
+                    Ok(read) => self.carried = read,
                 }
                 self.carried.iter().for_each(|it| self.facts.skipped = it.transfers.clone());
                 break;
@@ -215,16 +238,12 @@ impl Recovery {
         Ok(written.map(|contents| contents.tail).collect())
     }
 
-    fn note_unreadable(&mut self, id: SegmentId, (error, readable): (io::Error, Vec<u8>)) {
-        self.repairs.push(format!("{id} cannot be read, and is set aside: {error}"));
-        self.unreadable.push((id, readable));
-        // A folder in a segment's place has no records to wait for.
-        self.is_unread |= error.kind() != io::ErrorKind::IsADirectory;
-        self.is_damaged = true;
+    fn note_unread(&mut self, what: impl Display, error: io::Error) {
+        self.unread = Some(io::Error::other(format!("{what} cannot be read: {error}")));
     }
 
-    /// Other files can show that the log has lost its end, or have the certificates that it lost.
-    fn look_beyond(
+    /// Segments that were set aside may have the certificates that the log has lost.
+    fn salvage_aside(
         &mut self,
         disk: &dyn Disk,
         head: HeadId,
@@ -243,11 +262,19 @@ impl Recovery {
                 self.facts.salvage(&Record::Best(certificate));
             }
         }
-        show(&self.facts);
-        if let Some((id, _)) = rest::recall(disk).filter(|rested| Some(*rested) > self.end) {
-            self.repairs.push(format!("{id} has lost its last records"));
-            self.is_damaged = true;
-        }
+    }
+
+    /// Only the place where the log `rested` can show that it has lost its last block.
+    fn compare_end(&mut self, rested: io::Result<Option<rest::Place>>) {
+        let loss = match rested {
+            Ok(Some(place @ (id, _))) if Some(place) > self.end => {
+                format!("{id} has lost its last records")
+            }
+            Ok(_) => return,
+            Err(error) => format!("the log may have lost its end, as `rested-at` fails: {error}"),
+        };
+        self.repairs.push(loss);
+        self.is_damaged = true;
     }
 
     fn replay(&mut self, Contents { id, frames, has_broken_tail, tail, .. }: &Contents) {
@@ -352,7 +379,7 @@ fn read_segment(
         };
         frames.push((frame, record));
     }
-    let unreadable = scan.unreadable.map(|error| (error, scan.bytes));
+    let unreadable = scan.unreadable;
     Ok((opening, Contents { id, frames, has_broken_tail: scan.has_broken_tail, tail, unreadable }))
 }
 

@@ -6,9 +6,9 @@ use std::io;
 
 use headwater_format::{decode, encode};
 
-use crate::Disk;
 use crate::files::{SegmentId, open_to_overwrite, write_in_steps};
 use crate::frame::checksum;
+use crate::{Disk, if_sound};
 
 const NAME: &str = "rested-at";
 
@@ -24,8 +24,8 @@ pub fn note(disk: &dyn Disk, place: Place) -> io::Result<()> {
 }
 
 /// None if the file is missing or torn, which proves nothing.
-pub fn recall(disk: &dyn Disk) -> Option<Place> {
-    let bytes = disk.open(NAME).and_then(|file| file.read_vec(0, file.size()?.min(64) as usize));
-    let (place, check): (Place, u64) = decode(&bytes.ok()?).ok()?;
-    (checksum(0, 0, &encode(&place)) == check).then_some(place)
+pub fn recall(disk: &dyn Disk) -> io::Result<Option<Place>> {
+    let read = disk.open(NAME).and_then(|file| file.read_vec(0, file.size()?.min(64) as usize));
+    let noted: Option<(Place, u64)> = if_sound(read)?.and_then(|bytes| decode(&bytes).ok());
+    Ok(noted.filter(|(place, check)| checksum(0, 0, &encode(place)) == *check).map(|it| it.0))
 }

@@ -6,7 +6,7 @@ use headwater_format::{Body, EntryId, Invalid, Transfer, TransferId};
 use rangemap::RangeSet;
 
 use crate::segment::Reader;
-use crate::{Database, HistoryError, Horizon, history, index, is_damage};
+use crate::{Database, HistoryError, Horizon, history, index};
 
 /// Looks at the certified rounds up to a horizon. It knows which of them it could not see.
 pub struct Search<'a> {
@@ -30,7 +30,7 @@ pub struct Sighting {
 }
 
 impl Database {
-    /// Runs `ask`, and again on the shorter log if damage or pruning got in its way.
+    /// Runs `ask`, and again on the shorter log if an error, damage or pruning got in its way.
     pub(crate) fn search<T>(
         &self,
         at: Horizon,
@@ -38,7 +38,7 @@ impl Database {
     ) -> io::Result<T> {
         loop {
             let mut catalog = self.catalog();
-            let (certified, end) = (catalog.logged.certified_rounds(), at.saved + 1);
+            let (certified, end) = (catalog.readable_rounds(), at.saved + 1);
             let logged = certified.start..certified.end.min(end);
             let overlaps =
                 |held: &Range<u64>| held.start.max(logged.start) < held.end.min(logged.end);
@@ -49,10 +49,8 @@ impl Database {
             let (whole_from, awaits_part) = (1.into(), false.into());
             let result = ask(&Search { db: self, end, logged, readers, whole_from, awaits_part });
             // Another reader may have met the damage, and left this one an index with a hole.
-            match result {
-                Err(error) if !is_damage(&error) => return Err(error),
-                _ if self.rounds().start != certified.start => {}
-                result => return result,
+            if self.readable_rounds().start == certified.start {
+                return result;
             }
         }
     }

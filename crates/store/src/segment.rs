@@ -125,6 +125,7 @@ impl Reader<'_> {
     fn guard<T>(&self, number: u64, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
             if !is_damage(&error) {
+                self.db.note_unread(self.span.id, number);
                 return error;
             }
             self.db.forget_through(self.span.id, number);
@@ -190,18 +191,18 @@ impl Reader<'_> {
         self.db.shared.open_indexes.get(id, OPEN_INDEXES, || self.disk().open(&id.index_name()))
     }
 
-    /// None if there is no usable index file. One found damaged is left for upkeep to replace.
+    /// None if there is no usable index file. One that fails a read is left for upkeep to replace.
     fn find_in_file(&self, key: Key) -> io::Result<Option<Vec<Slot>>> {
         let Some(index) = *self.segment.file.lock() else { return Ok(None) };
         match self.index_file().and_then(|file| index.find(&*file, key.hash(self.span.id.tag))) {
-            Err(error) if is_damage(&error) => {
+            Err(_) => {
                 let _building = self.segment.building.lock();
                 self.scan()?;
                 *self.segment.file.lock() = None;
                 self.db.ask_for_upkeep();
                 Ok(None)
             }
-            other => other.map(Some),
+            Ok(slots) => Ok(Some(slots)),
         }
     }
 
@@ -234,17 +235,20 @@ impl Reader<'_> {
                 *self.segment.file.lock() = Some(index);
                 Ok(())
             }
-            Err(error) if is_damage(&error) => self.scan(),
-            Err(error) => Err(error),
+            Err(_) => self.scan(),
         }
     }
 
     /// Lists the frames of a segment that the log has left.
     fn scan(&self) -> io::Result<()> {
         let span = self.current_span()?;
-        let found = match self.log_file().and_then(|file| Scan::of(&*file, span.id.tag)) {
+        let scanned = self.log_file().and_then(|file| Scan::of(&*file, span.id.tag));
+        let found = match scanned.and_then(|it| it.unreadable.map_or(Ok(it.frames), Err)) {
             Err(error) if is_damage(&error) => Vec::new(),
-            other => other?.frames,
+            other => {
+                let last = span.rounds.end.max(span.certificates.end).saturating_sub(1);
+                self.guard(last, other)?
+            }
         };
         let (mut frames, mut whole) = (Frames::default(), 0..0);
         for frame in found.into_iter().filter(|frame| span.bytes.contains(&frame.offset)) {

@@ -10,7 +10,6 @@ use headwater_mutants::mutant;
 use crate::database::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
 use crate::frame::BLOCK_BYTES;
-use crate::segment::Reader;
 use crate::spans::Span;
 use crate::{Database, Disk, DiskFile, is_damage};
 
@@ -36,6 +35,8 @@ pub(crate) struct Stock {
     pinned: Vec<SegmentId>,
     /// Never reused or cut, but set aside.
     pub kept: BTreeSet<SegmentId>,
+    /// Those of them that no file says so of yet.
+    pub unmarked: Vec<SegmentId>,
     /// The one that the log has taken last, in this run.
     active: Option<SegmentId>,
     spare: Option<(SegmentId, Arc<dyn DiskFile>, u64)>,
@@ -67,6 +68,7 @@ impl Stock {
             used: ids.iter().copied().collect(),
             pinned,
             kept,
+            unmarked: Vec::new(),
             active: None,
             spare: None,
             unfinished: None,
@@ -174,6 +176,7 @@ impl Database {
         let steps = [
             self.prepare_spare(),
             self.prune_checkpoints(checkpoint),
+            self.shared.stand_ins.prune(&*self.shared.disk, checkpoint),
             self.remove_unused(),
             self.index_segments(),
             self.set_kept_aside(),
@@ -357,16 +360,17 @@ impl Database {
         let growing = growing.map(|span| self.reader(&mut catalog, span.clone()));
         drop(catalog);
         let unindexed = readers.iter().filter(|reader| reader.segment.index_bytes().is_none());
-        // Its rounds are still in memory now.
-        let ahead = growing.iter().map(Reader::index_in_memory);
-        for indexed in unindexed.map(Reader::write_index).chain(ahead) {
-            match indexed {
+        // The growing one's rounds are still in memory now.
+        let work = unindexed.map(|it| (it, false)).chain(growing.iter().map(|it| (it, true)));
+        for (reader, is_growing) in work.filter(|(it, _)| !self.is_unread(it.span.id)) {
+            match if is_growing { reader.index_in_memory() } else { reader.write_index() } {
                 // The log is shorter now, and the next upkeep goes on from there.
                 Err(error) if is_damage(&error) => self.ask_for_upkeep(),
+                Err(_) if self.is_unread(reader.span.id) => {}
                 other => other?,
             }
         }
-        for reader in readers {
+        for reader in readers.iter().filter(|it| !self.is_unread(it.span.id)) {
             let stays = |stock: &Stock, id| stock.is_pinned(id) || stock.kept.contains(&id);
             if !stays(&self.catalog().stock, reader.span.id) && reader.segment.is_untrimmed() {
                 files::ignore_missing(self.trim(&reader.span))?;
@@ -397,6 +401,7 @@ impl Database {
             let stock = &mut self.catalog().stock;
             stock.used.remove(&id);
             stock.kept.remove(&id);
+            stock.unmarked.retain(|it| *it != id);
         }
         Ok(())
     }

@@ -214,7 +214,11 @@ impl Replica {
                 if matches!(&event, head::Event::Tower(reply) if reply.fault().is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
                 }
-                self.has_log_failed |= matches!(event, head::Event::LogFailed(_));
+                match event {
+                    head::Event::LogFailed(_) => self.has_log_failed = true,
+                    head::Event::LogMended => self.on_log_mended(),
+                    _ => {}
+                }
                 self.give_member(event);
             }
         }

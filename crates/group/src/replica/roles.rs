@@ -87,6 +87,14 @@ impl Replica {
         self.start_again();
     }
 
+    /// What it heard from its mates before it left the consensus is out of date.
+    pub(super) fn on_log_mended(&mut self) {
+        self.has_log_failed = false;
+        if self.consensus.is_none() {
+            self.start_again();
+        }
+    }
+
     /// As a restart would.
     pub(super) fn start_again(&mut self) {
         self.consensus = None;

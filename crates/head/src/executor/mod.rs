@@ -33,9 +33,6 @@ use crate::message::FetchedRound;
 use crate::outbox::{LogPosition, Outbox};
 use crate::timing::{DISK_RETRY_US, STUCK_US};
 
-/// A load that has failed this often, over half a minute, may do without the file.
-const PATIENT_LOADS: usize = 8;
-
 /// How the state may be ahead of the view.
 enum Lead {
     None,
@@ -103,27 +100,26 @@ impl Executor {
         &mut self,
         checkpoint: u64,
         only_certified: bool,
-        can_fetch: bool,
         settled: Option<u64>,
         restored: &Restored,
         out: &mut Outbox,
     ) {
-        // No round can be on its way to the log at a start, and the disk may hang.
+        // No round can be on its way to the log at a start, and the disk may hang. Those that a
+        // failed log keeps are waited for, unless the head has settled and owners are to be paid.
+        let is_logged = out.is_all_durable() || (out.has_log_failed() && settled.is_some());
         if let Slot::Wanted { through } = self.slot
-            && (std::mem::take(&mut self.is_new) || out.is_done_writing())
+            && (std::mem::take(&mut self.is_new) || is_logged)
             && self.load_retry.is_due(out)
         {
             self.slot = Slot::Loading { through };
             let Identity { manifest, incarnation, .. } = &*self.identity;
             let (manifest, hash_seed) = (manifest.clone(), incarnation.nonce);
-            let gives_up_on_files = can_fetch && self.load_retry.failures() >= PATIENT_LOADS;
             out.run(Task::Load {
                 manifest,
                 hash_seed,
                 through,
                 checkpoint,
                 only_certified,
-                gives_up_on_files,
                 settled,
                 restored: restored.clone(),
             });
@@ -331,6 +327,10 @@ impl Executor {
 
     pub fn checkpoints(&self) -> &[CheckpointRef] {
         self.checkpoints.on_disk()
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.loaded().is_some_and(|loaded| loaded.view.image.is_some())
     }
 
     pub fn is_writing_checkpoint(&self) -> bool {

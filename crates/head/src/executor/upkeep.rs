@@ -52,11 +52,6 @@ impl StoreUpkeep {
         self.is_log_over_limit
     }
 
-    /// Whether the last one looked after all that has been appended.
-    pub fn is_fresh(&self, out: &Outbox) -> bool {
-        self.saw == out.appended()
-    }
-
     pub fn run_if_wanted(&mut self, turns: DiskTurns, out: &mut Outbox) {
         self.is_wanted |= self.has_checkpoint_failed && self.checkpoint_retry.is_due(out);
         if (self.is_wanted || self.saw < out.durable())

@@ -265,8 +265,8 @@ impl IntakeStage {
             (self.synced, self.is_turn_needed) = (self.synced + 1, true);
         }
         desk.out.on_durable(self.synced);
-        if out.has_log_failed() && !desk.out.has_log_failed() {
-            desk.out.on_log_failed();
+        if out.has_log_failed() != desk.out.has_log_failed() {
+            desk.out.set_log_failed(out.has_log_failed());
             self.is_turn_needed = true;
         }
         let has_moved = self.last_progress.replace(progress) != Some(progress);

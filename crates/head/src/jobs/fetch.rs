@@ -61,11 +61,14 @@ fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
 pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) -> io::Result<Found> {
     let (mut rounds, mut bytes) = (Vec::new(), 0);
     for number in from..=db.certified().unwrap_or(0) {
-        let Some(round) = db.round(number)? else { break };
-        let certificate = db.certificate(number)?;
-        let can_end = certificate.is_some();
-        let (header, inputs) = (round.header.clone(), round.inputs.clone());
-        let fetched = FetchedRound { header, inputs, certificate };
+        let read = db.replayable(number).and_then(|round| Ok((round, db.certificate(number)?)));
+        let fetched = match read {
+            Ok((Some(round), certificate)) => FetchedRound { certificate, ..round },
+            // The asker's own disk may fail at other rounds than this one.
+            Err(error) if rounds.is_empty() => return Err(error),
+            _ => break,
+        };
+        let can_end = fetched.certificate.is_some();
         bytes += encoded_len(&fetched);
         rounds.push(fetched);
         if bytes >= REPLY_BYTES && can_end {

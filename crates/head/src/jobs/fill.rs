@@ -62,6 +62,8 @@ pub(crate) struct FillProgress {
     pub history_from: u64,
     pub holes: Vec<Range<u64>>,
     pub final_from: Option<u64>,
+    /// Some file gives errors.
+    pub has_unread: bool,
 }
 
 /// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
@@ -118,6 +120,15 @@ impl FillJob {
         }
         let (history_from, holes) = (db.history_from(), db.holes());
         let final_from = db.final_history_from();
-        FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes, final_from }
+        FillProgress {
+            filled,
+            uncertified,
+            wanted,
+            awaits_store,
+            history_from,
+            holes,
+            final_from,
+            has_unread: db.has_unread(),
+        }
     }
 }

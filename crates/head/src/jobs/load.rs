@@ -8,7 +8,7 @@ use headwater_format::{
     Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
 };
 use headwater_state::{Pages, State, recall_checks};
-use headwater_store::Database;
+use headwater_store::{Database, FetchedRound, is_damage};
 
 use super::open_rounds::{Restored, Run, made_after, runs};
 use crate::evidence::Unmade;
@@ -63,10 +63,10 @@ impl Loaded {
     ) -> io::Result<Self> {
         let header = self.state.header();
         if settled == Some(header.number) {
-            self.unmade = found(from, made_after(from.db, header).map(Some))?.unwrap_or_default();
+            self.unmade = found(made_after(from.db, header).map(Some))?.unwrap_or_default();
         } else if !self.needs_rebase {
             let runs = runs(from.db, restored, header.number);
-            self.runs = found(from, runs.map(Some))?.unwrap_or_default();
+            self.runs = found(runs.map(Some))?.unwrap_or_default();
         }
         Ok(self)
     }
@@ -78,63 +78,70 @@ pub(crate) struct Source<'a> {
     pub db: &'a Database,
     pub manifest: &'a Manifest,
     pub hash_seed: u64,
-    /// A file that has long been unreadable is set aside, as others can send what it has.
-    pub gives_up_on_files: bool,
 }
 
-impl Source<'_> {
-    /// Passes the error on, unless its file is to be done without.
-    fn do_without(&self, error: io::Error) -> io::Result<String> {
-        use io::ErrorKind::{InvalidData, NotFound, Other, PermissionDenied, UnexpectedEof};
-        let is_lost = matches!(error.kind(), InvalidData | NotFound | Other | UnexpectedEof);
-        // Running out of open files or memory says nothing about the file.
-        let is_barred = error.kind() == PermissionDenied && self.gives_up_on_files;
-        if is_lost || is_barred { Ok(error.to_string()) } else { Err(error) }
-    }
+/// Whether the disk has answered, with bytes that are of no use. Any other error may pass.
+fn is_lost(error: &io::Error) -> bool {
+    is_damage(error) || error.kind() == io::ErrorKind::Other
 }
 
-/// An error is one that may pass. Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
-/// checkpoint, goes back to that one: a peer can catch up from no other.
+/// Leaves out the rounds above `through`. If damage has cut the log off from the `certified`
+/// checkpoint, goes back to that one: a peer can catch up from no other. After an error nothing
+/// has been dropped, so try again.
 pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loaded> {
     let (db, mut loaded) = (from.db, load_through(from, through)?);
-    // A close has undone those. The next start would go back to one, and drop the log again.
-    let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
-    for number in numbers.filter(|&number| loaded.needs_rebase && number > through) {
-        drop_checkpoint(db, number, &mut loaded.troubles);
-        loaded.checkpoints = db.checkpoints();
-    }
     let anchor = anchor(db, certified.min(through));
-    if loaded.state.header().number <= anchor
-        || !(loaded.needs_rebase || db.rounds().start > anchor + 1)
+    if loaded.state.header().number > anchor
+        && (loaded.needs_rebase || db.replayable_rounds().start > anchor + 1)
     {
-        return Ok(loaded);
+        let Loaded { mut troubles, .. } = { loaded };
+        troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
+        let earlier = load_through(from, anchor)?;
+        troubles.extend(earlier.troubles);
+        loaded = Loaded { needs_rebase: true, troubles, ..earlier };
     }
-    let Loaded { mut troubles, .. } = { loaded };
-    troubles.push(Notice::RoundsLost { after: anchor, why: "the log has a gap".to_owned() });
-    let loaded = load_through(from, anchor)?;
-    troubles.extend(loaded.troubles);
-    Ok(Loaded { needs_rebase: true, troubles, ..loaded })
+    let later = loaded.state.header().number + 1..=through;
+    match db.unread_checkpoints().into_iter().find(|it| loaded.needs_rebase && later.contains(it)) {
+        Some(number) => Err(io::Error::other(format!("checkpoint {number} cannot be read"))),
+        None => Ok(without_undone(db, loaded, through)),
+    }
+}
+
+/// Drops the checkpoints that a close has undone. The next start would go back to one, and drop the
+/// log again.
+fn without_undone(db: &Database, mut loaded: Loaded, through: u64) -> Loaded {
+    let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
+    for number in numbers.chain(db.unread_checkpoints()) {
+        if loaded.needs_rebase
+            && number > through
+            && let Err(error) = db.drop_checkpoint(number)
+        {
+            loaded.troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
+        }
+    }
+    Loaded { checkpoints: db.checkpoints(), ..loaded }
 }
 
 /// For a head that has settled on snapshot `last`. If the checkpoints and the log have all been cut
-/// past that, as when an old exit kit has won, history still leads there.
+/// past that, as when an old exit kit has won, or give errors, history still leads there.
 pub(crate) fn load_final(
     from: Source,
     through: u64,
     last: u64,
     certified: u64,
 ) -> io::Result<Loaded> {
-    let through = if from.db.rounds().start > last { last } else { through.min(last) };
-    let loaded = load(from, through, certified)?;
+    let db = from.db;
+    let through = if db.replayable_rounds().start > last { last } else { through.min(last) };
+    let has_history_from =
+        |first| first <= last && [first, last].iter().all(|it| db.await_applied_round(*it).is_ok());
+    let loaded = match load(from, through, certified) {
+        Ok(loaded) if !has_history_from(loaded.state.header().number + 1) => return Ok(loaded),
+        Err(_) if has_history_from(anchor(db, last) + 1) => load_through(from, anchor(db, last))?,
+        other => other?,
+    };
     let first = loaded.state.header().number + 1;
-    if first > last || [first, last].into_iter().any(|it| from.db.await_applied_round(it).is_err())
-    {
-        return Ok(loaded);
-    }
     let mut pages = Pages::from(loaded.state);
-    if !(first..=last)
-        .all(|it| from.db.await_applied_round(it).is_ok_and(|round| pages.run(&round)))
-    {
+    if !(first..=last).all(|it| db.await_applied_round(it).is_ok_and(|round| pages.run(&round))) {
         drop(pages);
         return load(from, through, certified);
     }
@@ -142,20 +149,16 @@ pub(crate) fn load_final(
     Ok(Loaded {
         state: pages.into_final_state(from.manifest, from.hash_seed),
         log_end: LogEnd { certified: last, certificates, approved, uncertified },
-        needs_rebase: from.db.rounds() != (last + 1..last + 1),
+        needs_rebase: db.rounds() != (last + 1..last + 1),
         ..loaded
     })
 }
 
 /// The state after round `through`, or as near below it as the store allows.
-pub fn load_state(
-    db: &Database,
-    manifest: &Manifest,
-    hash_seed: u64,
-    through: u64,
-) -> io::Result<State> {
-    let from = Source { db, manifest, hash_seed, gives_up_on_files: true };
-    Ok(load_through(from, through)?.state)
+pub fn load_state(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
+    let from = Source { db, manifest, hash_seed };
+    let loaded = load_through(from, through).map(|loaded| loaded.state);
+    loaded.unwrap_or_else(|_| newest_checkpoint(from, through, &mut Vec::new()))
 }
 
 pub(crate) fn last_to_load(db: &Database, only_certified: bool) -> u64 {
@@ -171,7 +174,7 @@ pub(crate) fn anchor(db: &Database, certified: u64) -> u64 {
 
 fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
     let (db, mut troubles) = (from.db, Vec::new());
-    let mut state = newest_checkpoint(from, through, &mut troubles)?;
+    let mut state = newest_checkpoint(from, through, &mut troubles);
     // A checkpoint is only ever written for a certified round.
     let base = state.header().number;
     let logged_certified = db.certified().unwrap_or(0).max(base);
@@ -179,7 +182,7 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
     // that log would show transfers as saved that never were.
     let is_rival = db.certified() < Some(base)
         && db.rounds().contains(&base)
-        && found(from, db.header(base))?.as_ref() != Some(state.header());
+        && found(db.header(base))?.as_ref() != Some(state.header());
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (state.approved(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
@@ -191,27 +194,22 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         }
     });
     if let Err(error) = replayed {
-        let (is_barred, next) =
-            (error.kind() == io::ErrorKind::PermissionDenied, state.header().number + 1);
-        let why = from.do_without(error)?;
-        if is_barred {
-            // A disk that takes no write is left as it is.
-            let _ = db.set_round_aside(next);
-        } else {
-            db.keep_round(next);
+        if !is_lost(&error) {
+            return Err(error);
         }
+        db.keep_round(state.header().number + 1);
         // A log with a hole could not be replayed at the next start either, so all that follows
         // the checkpoint is fetched again.
         drop(state);
         let mut loaded = load_through(from, base)?;
-        troubles.push(Notice::RoundsLost { after: base, why });
+        troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
         loaded.troubles.extend(troubles);
         return Ok(Loaded { needs_rebase: true, ..loaded });
     }
-    let (number, logged) = (state.header().number, db.rounds());
+    let (number, logged) = (state.header().number, db.replayable_rounds());
     let certified = logged_certified.min(number);
     let recent = certified.saturating_sub(MAX_LISTED_CERTIFICATES as u64 - 1).max(1)..=certified;
-    let certificates = recent.filter_map(|number| found(from, db.certificate(number)).transpose());
+    let certificates = recent.filter_map(|number| found(db.certificate(number)).transpose());
     let certificates = certificates.collect::<io::Result<Vec<_>>>()?;
     let newest = certificates.last().map(|certificate| certificate.number());
     let needs_rebase = is_rival || !(logged.start..=logged.end).contains(&(number + 1));
@@ -228,8 +226,8 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
 }
 
 /// None if it is lost.
-fn found<T>(from: Source, read: io::Result<Option<T>>) -> io::Result<Option<T>> {
-    read.or_else(|error| from.do_without(error).map(|_| None))
+fn found<T>(read: io::Result<Option<T>>) -> io::Result<Option<T>> {
+    read.or_else(|error| if is_lost(&error) { Ok(None) } else { Err(error) })
 }
 
 /// A second thread reads while the first uses what was read.
@@ -252,16 +250,16 @@ fn replay(
 ) -> io::Result<()> {
     let read = |number| {
         let missing = || io::Error::other(format!("round {number} is not in the log"));
-        let round = db.round(number)?.ok_or_else(missing)?;
+        let round = db.replayable(number)?.ok_or_else(missing)?;
         io::Result::Ok((recall_checks(&round.inputs), round))
     };
     read_ahead(numbers.map(read), |rounds| {
         for read in rounds {
-            let (checked, round) = read?;
-            let RoundInputs { number, parcels, events, .. } = round.inputs.clone();
+            let (checked, FetchedRound { header, inputs, .. }) = read?;
+            let RoundInputs { number, parcels, events, .. } = inputs;
             let checked: Vec<_> = checked.iter().collect();
-            if state.execute_again(parcels, events, &checked, &round.header).header != round.header
-            {
+            let round = Arc::new(state.execute_again(parcels, events, &checked, &header));
+            if round.header != header {
                 return Err(io::Error::other(format!("round {number} of the log does not replay")));
             }
             after_each(state, round);
@@ -270,26 +268,21 @@ fn replay(
     })
 }
 
-fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> io::Result<State> {
-    let Source { db, manifest, hash_seed, .. } = from;
+fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> State {
+    let Source { db, manifest, hash_seed } = from;
     let numbers = db.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
     for number in numbers.rev().filter(|&number| number <= through) {
         let why = match restore(db, manifest, hash_seed, number) {
-            Ok(state) => return Ok(state),
-            Err(error) => from.do_without(error)?,
+            Ok(state) => return state,
+            Err(_) if db.unread_checkpoints().contains(&number) => continue,
+            Err(error) => error.to_string(),
         };
         troubles.push(Notice::CheckpointDamaged { number, why });
         if let Err(error) = db.set_checkpoint_aside(number) {
             troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
         }
     }
-    Ok(State::new(manifest, hash_seed))
-}
-
-fn drop_checkpoint(db: &Database, number: u64, troubles: &mut Vec<Notice>) {
-    if let Err(error) = db.drop_checkpoint(number) {
-        troubles.push(Notice::CheckpointStuck { number, why: error.to_string() });
-    }
+    State::new(manifest, hash_seed)
 }
 
 fn restore(db: &Database, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {

@@ -9,6 +9,7 @@ pub(crate) mod compare;
 pub(crate) mod fetch;
 pub(crate) mod fill;
 pub(crate) mod load;
+pub(crate) mod mend;
 pub(crate) mod open_rounds;
 pub(crate) mod replay;
 pub(crate) mod state;
@@ -28,6 +29,7 @@ use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
+use self::mend::Mended;
 use self::open_rounds::Restored;
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
@@ -108,7 +110,6 @@ pub(crate) enum Task {
         through: u64,
         checkpoint: u64,
         only_certified: bool,
-        gives_up_on_files: bool,
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
         restored: Restored,
@@ -139,6 +140,10 @@ pub(crate) enum Task {
         pieces: Vec<Vec<u8>>,
     },
     Upkeep,
+    Mend {
+        checkpoint: u64,
+        rounds: Vec<FetchedRound>,
+    },
     Fill(FillJob),
     FileSkipped {
         link: LinkId,
@@ -203,6 +208,7 @@ pub(crate) enum Finished {
     CheckpointWritten(io::Result<Option<CheckpointRef>>),
     Downloaded(io::Result<Downloaded>),
     Upkeep(io::Result<Upkeep>),
+    Mended(Mended),
     Filled(FillProgress),
     /// The mate's file that this node now has all of.
     SkippedFiled(io::Result<(LinkId, u32)>),
@@ -244,6 +250,7 @@ impl Job {
             | Task::WriteCheckpoint(_)
             | Task::ResumeDownload { .. }
             | Task::StoreDownload { .. }
+            | Task::Mend { .. }
             | Task::Upkeep => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
             Task::Serve { .. } | Task::Fill(_) | Task::FileSkipped { .. } => JobKind::PeerDisk,
@@ -291,12 +298,12 @@ impl Job {
                 through,
                 checkpoint,
                 only_certified,
-                gives_up_on_files,
                 settled,
                 restored,
             } => {
+                db.read_again();
                 let through = through.min(load::last_to_load(db, only_certified));
-                let from = load::Source { db, manifest: &manifest, hash_seed, gives_up_on_files };
+                let from = load::Source { db, manifest: &manifest, hash_seed };
                 let loaded = match settled {
                     Some(last) => load::load_final(from, through, last, checkpoint),
                     None => load::load(from, through, checkpoint),
@@ -324,6 +331,9 @@ impl Job {
             Task::Fill(step) => Finished::Filled(step.run(db)),
             Task::FileSkipped { link, file, transfers } => {
                 Finished::SkippedFiled(db.file_skipped(&transfers).map(|()| (link, file)))
+            }
+            Task::Mend { checkpoint, rounds } => {
+                Finished::Mended(mend::run(db, checkpoint, rounds))
             }
             Task::Upkeep => Finished::Upkeep(upkeep::run(db)),
         };

@@ -10,7 +10,7 @@ pub(crate) struct Upkeep {
     pub usage: Usage,
     pub has_more: bool,
     pub has_room: bool,
-    /// Damage has cut the log off from the certified checkpoint.
+    /// Damage or an error has cut the log off from the certified checkpoint.
     pub is_log_cut_off: bool,
 }
 
@@ -20,7 +20,6 @@ pub(super) fn run(db: &Database) -> io::Result<Upkeep> {
     let newest = db.certified().and_then(|number| db.certificate(number).ok().flatten());
     let certified = newest.map(|certificate| certificate.header.checkpoint.number);
     let usage = db.upkeep(anchor(db, certified.unwrap_or(0)))?;
-    let first = db.rounds().start;
-    let is_log_cut_off = first > anchor(db, certified.unwrap_or(u64::MAX)) + 1;
+    let is_log_cut_off = db.lacking_rounds(certified.unwrap_or(u64::MAX)).is_some();
     Ok(Upkeep { usage, has_more: db.needs_upkeep(), has_room: db.has_room(), is_log_cut_off })
 }

@@ -3,6 +3,7 @@
 //! It also has the intake and the reads, because once a head has settled any node answers from its
 //! own history. A follower's `links` have no peers.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_guard::{Guard, Knowledge};
@@ -28,7 +29,9 @@ use crate::report::Report;
 use crate::request::{Failure, Reply};
 use crate::retirements::Retirements;
 use crate::stall::{Closers, OwedProposals, OwnWord};
-use crate::sync::{Candidates, CatchUp, Filling, Mate, Serving, SkippedCopying, Source, Target};
+use crate::sync::{
+    Candidates, CatchUp, Filling, Mate, Mending, Serving, SkippedCopying, Source, Target,
+};
 use crate::votes::Votes;
 
 pub(super) struct Keeper {
@@ -46,6 +49,7 @@ pub(super) struct Keeper {
     pub upkeep: StoreUpkeep,
     pub votes: Votes,
     pub catch_up: CatchUp,
+    pub mending: Mending,
     pub filling: Filling,
     pub skipped: SkippedCopying,
     pub serving: Serving,
@@ -56,8 +60,6 @@ pub(super) struct Keeper {
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
-    /// Its folder did not open, and may have open rounds that peers have lost.
-    pub is_log_unread: bool,
 }
 
 impl Keeper {
@@ -85,6 +87,7 @@ impl Keeper {
             upkeep: StoreUpkeep::default(),
             votes: Votes::new(identity.clone(), &summary, config.has_tower),
             catch_up: CatchUp::new(identity.clone()),
+            mending: Mending::default(),
             filling: Filling::new(identity.clone()),
             skipped: SkippedCopying::default(),
             serving: Serving::default(),
@@ -95,7 +98,6 @@ impl Keeper {
             closers: Closers::of(&summary),
             word: OwnWord::of(&summary),
             proposes_end: summary.ending,
-            is_log_unread: summary.is_unread,
             life,
             identity,
         };
@@ -165,9 +167,30 @@ impl Keeper {
         self.halt(Halt::CheckpointFailed(error.to_string()));
     }
 
-    /// Whether someone is at hand who may have what this node's disk cannot give.
-    pub fn can_fetch(&self) -> bool {
-        self.mates.iter().any(|mate| mate.link.is_some()) || self.links.unreachable().count() == 0
+    /// The one from which peers, or the rest of its group, would catch up.
+    pub fn certified_checkpoint(&self) -> u64 {
+        // In a close, this member's own state matters more than helping a peer.
+        let best = self.votes.certificates().best().filter(|_| !self.life.is_closing());
+        let named = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
+        named.max(self.catch_up.groups_checkpoint())
+    }
+
+    /// The rounds to fetch for the disk. New rounds come first, and so does a checkpoint of its own,
+    /// after which it needs none of them.
+    pub fn rounds_to_mend(&self) -> Option<Range<u64>> {
+        let is_needless =
+            self.is_behind() || self.executor.is_checkpoint_due() || self.life.is_closing();
+        self.mending.lacking().filter(|_| !self.executor.is_loaded() || !is_needless)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.target().is_some_and(|target| target.number > self.executor.executed())
+    }
+
+    fn target(&self) -> Option<Target> {
+        (self.ledger.final_certificate().map(Target::of))
+            .or(self.catch_up.nearer_target(self.executor.executed()))
+            .or(self.votes.certificates().best().map(Target::of))
     }
 
     /// A follower looks too, so that no election gives a peer its grace again.
@@ -204,18 +227,22 @@ impl Keeper {
     /// A voter asks its peers, and a follower its mates. Its log must not get ahead of a leader's,
     /// so it asks peers only once no round can follow.
     pub fn fetch_missing(&mut self, voter: Option<&Voter>) {
-        let certificates = self.votes.certificates();
-        let target = (self.ledger.final_certificate().map(Target::of))
-            .or(self.catch_up.nearer_target(self.executor.executed()))
-            .or(certificates.best().map(Target::of));
-        let Some(target) = target else { return };
+        self.mending.advance(self.certified_checkpoint(), &mut self.out);
+        let (Some(mut target), lacking) = (self.target(), self.rounds_to_mend()) else { return };
+        let mut certified = self.votes.certificates().certified();
+        if let Some(lacking) = &lacking {
+            if self.mending.is_busy() {
+                return;
+            }
+            (certified, target.number) = (lacking.start - 1, lacking.end - 1);
+        }
         let paths = self.paths().filter(|_| self.ledger.final_certificate().is_some());
         let Self { identity, catch_up, executor, out, .. } = self;
         let candidates = match voter {
             Some(_) => Candidates { identity, links: Some(&self.links), paths: None, mates: &[] },
             None => Candidates { identity, links: None, paths, mates: &self.mates },
         };
-        catch_up.fetch_missing(target, certificates.certified(), executor, candidates, out);
+        catch_up.fetch_missing(target, certified, lacking.is_some(), executor, candidates, out);
     }
 
     pub fn fill_history(&mut self, voter: Option<&Voter>) {

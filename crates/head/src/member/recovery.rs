@@ -21,18 +21,13 @@ impl Member {
     /// reached the highest certificate that anyone showed it.
     pub(super) fn recover(&mut self) {
         let keeper = &mut self.keeper;
-        // In a close, this member's own state matters more than helping a peer.
-        let best = keeper.votes.certificates().best().filter(|_| !keeper.life.is_closing());
-        let checkpoint = best.map_or(u64::MAX, |best| best.header.checkpoint.number);
-        let checkpoint = checkpoint.max(keeper.catch_up.groups_checkpoint());
+        let checkpoint = keeper.certified_checkpoint();
         // A follower's uncertified rounds may be replaced at any moment, also while they are read.
         let only_certified = self.role.voter().is_none();
-        let (can_fetch, last) = (keeper.can_fetch(), keeper.ledger.final_certificate());
-        let settled = last.map(|last| last.number());
+        let settled = keeper.ledger.final_certificate().map(|last| last.number());
         keeper.executor.load_if_wanted(
             checkpoint,
             only_certified,
-            can_fetch,
             settled,
             keeper.intake.restored(),
             &mut keeper.out,
@@ -106,6 +101,7 @@ impl Member {
         }
         keeper.executor.install(loaded.state, loaded.checkpoints);
         keeper.upkeep.on_loaded();
+        keeper.mending.forget_lacking();
         keeper.out.rules.on_found(loaded.log_end.certified);
         keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
@@ -119,6 +115,10 @@ impl Member {
 
     pub(super) fn replay_fetched(&mut self, fetched: Option<Verified>) {
         if let Some(Verified { mut rounds, delivery }) = fetched {
+            if let Some(lacking) = self.keeper.rounds_to_mend() {
+                self.keeper.catch_up.cut_if_stripped(&mut rounds, lacking.start - 1);
+                return self.keeper.mending.on_verified(Verified { rounds, delivery });
+            }
             let certified = self.keeper.votes.certificates().certified();
             self.keeper.catch_up.cut_if_stripped(&mut rounds, certified);
             let (me, after) = (self.keeper.identity.me, self.keeper.intake.restored().after);
@@ -141,6 +141,10 @@ impl Member {
 
     /// The rounds up to a fetched checkpoint are never seen.
     pub(super) fn on_checkpoint_fetched(&mut self) {
+        self.keeper.mending.forget_lacking();
+        if self.keeper.executor.is_loaded() && !self.keeper.is_behind() {
+            return self.keeper.upkeep.on_checkpoint_finished();
+        }
         let Keeper { votes, catch_up, intake, .. } = &self.keeper;
         if let Some(best) = votes.certificates().best().map(|it| &it.header) {
             // A log that had saved them all is damaged rather than outdated.
@@ -272,21 +276,17 @@ impl Member {
             // An image is given out only once, so the state must pass its round again.
             self.load_again();
         } else if upkeep.is_log_cut_off {
-            self.repair_log();
+            keeper.mending.ask_for_look();
         }
     }
 
-    /// Fetches the rounds since the checkpoint again, while peers have them. That starts the log
-    /// afresh, so it waits for a moment when every round that this member signed is certified.
-    fn repair_log(&mut self) {
+    pub(super) fn on_log_mended(&mut self) {
         let keeper = &mut self.keeper;
-        if keeper.upkeep.is_fresh(&keeper.out)
-            && keeper.links.unreachable().next().is_none()
-            && keeper.life.may_vote()
-            && keeper.votes.signing().oldest().is_none()
-        {
-            keeper.out.notify(Notice::LogCutOff);
-            self.reload(u64::MAX);
+        keeper.out.set_log_failed(false);
+        keeper.life.on_log_mended(&mut keeper.out);
+        // Only then may the state have been loaded without the records that the log was keeping.
+        if keeper.ledger.final_certificate().is_some() {
+            self.load_again();
         }
     }
 }

@@ -146,18 +146,21 @@ impl CatchUp {
         self.download.is_some() || self.storing.is_some()
     }
 
-    /// Takes the next step toward `target`, from a log that is `certified` so far.
+    /// Takes the next step toward `target`, from a log that is `certified` so far. If it `is_mending`,
+    /// the rounds after those are for the disk, and the state need not be loaded.
     pub fn fetch_missing(
         &mut self,
         target: Target,
         certified: u64,
+        is_mending: bool,
         executor: &Executor,
         candidates: Candidates,
         out: &mut Outbox,
     ) {
-        let executed = executor.executed();
+        let executed = if is_mending { certified } else { executor.executed() };
         self.run_before_certificate = self.run_before_certificate.min(executed);
-        if !executor.is_loaded() || target.number <= executed || out.has_log_failed() {
+        let is_ready = is_mending || executor.is_loaded();
+        if !is_ready || target.number <= executed || out.has_log_failed() {
             (self.asked, self.reply, self.download, self.earlier) = (None, None, None, None);
             if target.number <= executed {
                 (self.failures, self.time_outs) = (0, 0);
@@ -188,7 +191,10 @@ impl CatchUp {
             self.try_next_source(out);
         }
         let is_drained = self.verified.is_none() && out.is_all_durable();
-        if is_drained && out.reached_or_wake(self.retry_at_us) && self.find_source(candidates) {
+        if is_drained
+            && out.reached_or_wake(self.retry_at_us)
+            && self.find_source(is_mending, candidates)
+        {
             let sources = candidates.all().count();
             let certified = certified.max(self.run_before_certificate);
             let fetch = self.first_missing(target.checkpoint, executed, certified, sources);
@@ -252,10 +258,12 @@ impl CatchUp {
         out.wake_by(out.now_us() + self.time_out_us(candidates));
     }
 
-    fn find_source(&mut self, candidates: Candidates) -> bool {
+    fn find_source(&mut self, is_mending: bool, candidates: Candidates) -> bool {
         // Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
         // member would then replay the whole log, and not start from the checkpoint.
         let may_ask = |source| match source {
+            // A peer greets nobody while it cannot load either.
+            _ if is_mending => true,
             Source::Peer(peer) => candidates.links.is_none_or(|links| links.has_synced(peer)),
             Source::Mate(_) => true,
         };

@@ -9,11 +9,9 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::votes::Votes;
 
-/// Sends all that `peer` may have lost with its last link, or with its disk. A member whose own
-/// log `is_unread` does not say that this is all, so the peer waits for it as if it were down.
+/// Sends all that `peer` may have lost with its last link, or with its disk.
 pub(crate) fn greet(
     (me, peer): (usize, usize),
-    is_unread: bool,
     votes: &Votes,
     lanes: &mut Lanes,
     links: &mut Links,
@@ -35,7 +33,7 @@ pub(crate) fn greet(
     messages.extend(handed_back.into_iter().chain(sealed_by(me)));
     let signatures = votes.signing().own_signatures();
     messages.extend(signatures.map(|(number, signature)| Message::Signature { number, signature }));
-    messages.extend((!is_unread).then_some(Message::Synced { in_bulk }));
+    messages.push(Message::Synced { in_bulk });
     links.greet(peer, messages, out);
     lanes.stream_again(peer, links, out);
 }

@@ -67,7 +67,6 @@ pub(crate) fn fill_from_aside(db: &Database, manifest: Arc<Manifest>) -> io::Res
             (next_try, pause) = (Instant::now(), LOOK_AROUND);
         } else if next_try <= Instant::now() {
             (next_try, pause) = (Instant::now() + pause, LONGEST_ASIDE_PAUSE.min(2 * pause));
-            db.retry_damaged_parts();
             db.fill_from_aside(&manifest)?;
         }
         Ok(Backlog::None)

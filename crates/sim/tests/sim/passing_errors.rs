@@ -2,8 +2,9 @@
 
 use std::io::ErrorKind;
 
+use headwater_format::Terms;
 use headwater_head::Condition;
-use headwater_sim::{Verdict, World};
+use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 use headwater_store::Disk;
 
 use crate::script::{Script, funded};
@@ -50,25 +51,99 @@ fn a_load_is_tried_again_for_as_long_as_nobody_else_has_the_data() -> Verdict {
     Ok(())
 }
 
+fn with_no_checkpoint(setup: Setup) -> Verdict<World> {
+    let terms = Terms { checkpoint_transfers: 1_000_000, ..setup.terms };
+    World::funded(Setup { terms, ..setup }, 1)
+}
+
+/// Its log has an older segment with certified rounds, which only a load reads.
+fn with_two_segments(mut world: World) -> Verdict<World> {
+    world.restart(0)?;
+    world.run_blocks(1)?;
+    world.pay(0, 2)?;
+    world.run_blocks(1)?;
+    Ok(world)
+}
+
 #[test]
-fn a_file_that_stays_barred_is_set_aside_and_fetched_again() -> Verdict {
+fn a_file_that_never_reads_again_is_fetched_from_peers_and_nothing_is_dropped() -> Verdict {
     for kind in ["checkpoint-", "log-"] {
-        let mut world = if kind == "log-" { funded()? } else { with_checkpoint()? };
-        // A start reads only the newest segment of the log, and then begins another.
+        let world =
+            if kind == "log-" { with_no_checkpoint(Setup::default()) } else { with_checkpoint() };
+        let mut world = with_two_segments(world?)?;
+        let mut all = files(&world, kind);
+        let unreadable = all.remove(if kind == "log-" { 0 } else { all.len() - 1 });
         world.restart(0)?;
-        world.run_blocks(1)?;
-        world.pay(0, 2)?;
-        world.run_blocks(1)?;
-        let barred = match kind {
-            "log-" => files(&world, kind).remove(0),
-            _ => files(&world, kind).pop().expect("it has one"),
-        };
-        restart_failing(&mut world, &barred, ErrorKind::PermissionDenied)?;
-        world.run_us(60_000_000)?;
-        world.nodes[0].disk.fail_to_open(None);
-        assert!(files(&world, "aside-").contains(&format!("aside-{barred}")), "{barred}");
-        world.run_blocks(20)?;
+        world.nodes[0].disk.fail_to_read(Some(&unreadable));
+        world.run_us(20_000_000)?;
+        assert_eq!(world.status_of(0)?.condition, Condition::Saving, "{kind}");
+        assert!(files(&world, kind).contains(&unreadable) && files(&world, "aside-").is_empty());
         world.trade(6)?;
+
+        // The copy is durable, so the next start needs no peer.
+        let before = world.status_of(0)?;
+        (0..3).for_each(|node| world.crash(node, true));
+        world.start(0)?;
+        world.run_us(5_000_000)?;
+        assert_eq!(world.status_of(0)?.entries, before.entries, "{kind}");
+    }
+    Ok(())
+}
+
+#[test]
+fn members_that_each_cannot_read_another_segment_mend_each_other() -> Verdict {
+    let mut world = with_no_checkpoint(Setup { members: 2, ..Setup::default() })?;
+    let mut unreadable = Vec::new();
+    for node in [0, 1, 2] {
+        world.trade(2)?;
+        world.run_blocks(1)?;
+        let db = world.nodes[0].db().expect("it is up");
+        assert_eq!((db.rounds().start, db.checkpoints()), (1, vec![]));
+        [0, 1].into_iter().for_each(|node| world.crash(node, false));
+        if node < 2 {
+            let names = world.nodes[node].disk.list().expect("it lists");
+            let index = names.into_iter().filter(|it| it.starts_with("log-"));
+            let is_used = |name: &String| {
+                let file = world.nodes[node].disk.open(name).expect("it opens");
+                file.read_vec(0, 8).is_ok_and(|tag| tag != [0; 8])
+            };
+            unreadable.extend(index.into_iter().rfind(is_used));
+        }
+        [0, 1].into_iter().try_for_each(|node| world.start(node))?;
+    }
+    for (node, name) in unreadable.iter().enumerate() {
+        world.nodes[node].disk.fail_to_read(Some(name));
+    }
+    world.run_us(30_000_000)?;
+    world.trade(4)
+}
+
+#[test]
+fn read_errors_at_every_node_cost_no_round() -> Verdict {
+    for groups in [0, 1] {
+        let mut world = with_no_checkpoint(Setup { groups, ..Setup::default() })?;
+        world.trade(6)?;
+        let (nodes, saved) = (0..world.nodes.len(), world.saved());
+        // A start empties the caches.
+        for _ in 0..2 {
+            nodes.clone().try_for_each(|node| world.restart(node))?;
+            world.run_blocks(10)?;
+            world.trade(1)?;
+        }
+        let starts = |world: &World| -> Vec<_> {
+            world.nodes.iter().map(|it| it.db().expect("it is up").rounds().start).collect()
+        };
+        let before = starts(&world);
+        for node in nodes.clone() {
+            world.inject_for(Fault::ReadErrors { node }, 60_000_000)?;
+            let db = world.nodes[node].db().expect("it is up");
+            assert!((1..=saved).filter(|round| db.round(*round).is_err()).count() > 0);
+        }
+        world.pay(0, 3)?;
+        world.run_us(90_000_000)?;
+        world.trade(3)?;
+        assert_eq!(starts(&world), before);
+        world.require_whole_history(0)?;
     }
     Ok(())
 }
@@ -95,49 +170,56 @@ fn a_member_signs_again_once_its_upkeep_or_its_checkpoint_can_be_written() -> Ve
     Ok(())
 }
 
-mod known_issues {
-    use headwater_sim::{Damage, Fault};
+#[test]
+fn rounds_that_long_gave_errors_come_back_if_no_peer_has_them() -> Verdict {
+    let mut world = funded()?;
+    [1, 2].into_iter().for_each(|peer| world.back_up(peer));
+    let mut world = with_two_segments(world)?;
+    let saved = world.saved();
+    let losses = [1, 2].map(|node| Fault::LoseData { node, damage: Damage::OldCopy });
+    losses.into_iter().try_for_each(|loss| world.inject(loss))?;
+    world.restart(0)?;
+    world.nodes[0].disk.fail_to_read(files(&world, "log-").first().map(String::as_str));
+    losses.into_iter().try_for_each(|loss| world.heal(loss))?;
+    world.run_us(12_000_000)?;
+    world.nodes[0].disk.fail_to_read(None);
+    world.restart(0)?;
+    world.run_us(20_000_000)?;
+    assert!(world.status_of(0)?.certified >= Some(saved));
+    assert_eq!(world.status_of(0)?.condition, Condition::Saving);
+    Ok(())
+}
 
-    use super::*;
+#[test]
+fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(2)?;
+    world.inject_for(Fault::WriteErrors { node: 0 }, 30_000_000)?;
+    world.reply_to(0, headwater_head::Request::Postpone { blocks: 1 })?;
+    assert!(world.status_of(0)?.halted.is_some());
+    world.run_us(60_000_000)?;
+    assert_eq!(world.status_of(0)?.halted, None);
+    world.trade(6)
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn rounds_that_long_gave_errors_come_back_if_no_peer_has_them() {
-        let script = || {
-            let mut world = funded()?;
-            [1, 2].into_iter().for_each(|peer| world.back_up(peer));
-            world.restart(0)?;
-            world.run_blocks(1)?;
-            world.pay(0, 2)?;
-            world.run_blocks(1)?;
-            let saved = world.saved();
-            let losses = [1, 2].map(|node| Fault::LoseData { node, damage: Damage::OldCopy });
-            losses.into_iter().try_for_each(|loss| world.inject(loss))?;
-            world.restart(0)?;
-            world.nodes[0].disk.fail_to_read(files(&world, "log-").first().map(String::as_str));
-            losses.into_iter().try_for_each(|loss| world.heal(loss))?;
-            world.run_us(12_000_000)?;
-            world.nodes[0].disk.fail_to_read(None);
-            world.restart(0)?;
-            world.run_us(20_000_000)?;
-            assert!(world.status_of(0)?.certified >= Some(saved));
-            Verdict::Ok(world.status_of(0)?.condition)
-        };
-        assert_eq!(script().unwrap(), Condition::Saving, "known issue: it stays `recovering`");
+#[test]
+fn a_head_saves_again_after_every_log_has_failed_in_the_middle_of_a_round() -> Verdict {
+    for groups in [0, 1] {
+        let mut world = World::funded(Setup { groups, ..Setup::default() }, 1)?;
+        world.trade(3)?;
+        for node in 0..world.nodes.len() {
+            world.inject_for(Fault::WriteErrors { node }, 20_000_000)?;
+        }
+        let payment = world.payment();
+        world.send_transfer(1, &payment);
+        world.run_us(10_000_000)?;
+        assert_eq!(world.status_of(1)?.condition, Condition::Halted);
+        world.run_us(30_000_000)?;
+        world.trade(6)?;
+        (0..world.nodes.len()).for_each(|node| world.crash(node, true));
+        (0..world.nodes.len()).try_for_each(|node| world.start(node))?;
+        world.run_blocks(10)?;
+        world.exit(1)?;
     }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() {
-        let script = || {
-            let mut world = funded()?;
-            world.run_blocks(2)?;
-            world.nodes[0].disk.fail_next_sync();
-            world.reply_to(0, headwater_head::Request::Postpone { blocks: 1 })?;
-            assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("its log")));
-            world.run_us(60_000_000)?;
-            Verdict::Ok(world.status_of(0)?.halted)
-        };
-        assert!(script().unwrap().is_none(), "known issue: it needs a restart");
-    }
+    Ok(())
 }

@@ -10,6 +10,8 @@ use super::fake_folder::FakeFolder;
 use super::unsynced::{Change, Unsynced};
 use super::{Disk, DiskFile};
 
+const EIO: i32 = 5;
+
 type Inode = u64;
 type Names = BTreeMap<String, Inode>;
 
@@ -32,6 +34,8 @@ struct Medium {
     fail_next_sync: bool,
     unopenable: Option<(String, io::ErrorKind)>,
     unreadable: Option<Inode>,
+    are_reads_failing: bool,
+    are_syncs_failing: bool,
     read_error: i32,
     capacity_bytes: Option<u64>,
     is_read_only: bool,
@@ -196,7 +200,9 @@ impl FakeDisk {
             fail_next_sync: false,
             unopenable: None,
             unreadable: None,
-            read_error: crate::EIO,
+            are_reads_failing: false,
+            are_syncs_failing: false,
+            read_error: EIO,
             capacity_bytes: None,
             is_read_only: false,
             clock_ms: 0,
@@ -231,7 +237,8 @@ impl FakeDisk {
         let mut medium = self.0.lock();
         let mut copy = medium.clone();
         copy.rng = Xoshiro256PlusPlus::seed_from_u64(medium.rng.random());
-        copy.is_read_only = false;
+        (copy.is_read_only, copy.are_reads_failing, copy.are_syncs_failing) = Default::default();
+        copy.unreadable = None;
         let copy = Self(Arc::new(Mutex::new(copy)));
         copy.crash();
         copy
@@ -301,6 +308,16 @@ impl FakeDisk {
     pub fn fail_to_read(&self, name: Option<&str>) {
         let mut medium = self.0.lock();
         medium.unreadable = name.and_then(|name| medium.inode(name).ok());
+    }
+
+    /// Every file's, also across crashes.
+    pub fn set_reads_failing(&self, are_failing: bool) {
+        self.0.lock().are_reads_failing = are_failing;
+    }
+
+    /// Each as after [`Self::fail_next_sync`], also across crashes.
+    pub fn set_syncs_failing(&self, are_failing: bool) {
+        self.0.lock().are_syncs_failing = are_failing;
     }
 
     /// The system's number for the error that such reads give.
@@ -432,9 +449,11 @@ impl DiskFile for FakeFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with(|medium| match medium.unreadable == Some(self.inode) {
-            true => Err(io::Error::from_raw_os_error(medium.read_error)),
-            false => medium.contents[&self.inode].read_at(offset, buffer),
+        self.with(|medium| {
+            match medium.are_reads_failing || medium.unreadable == Some(self.inode) {
+                true => Err(io::Error::from_raw_os_error(medium.read_error)),
+                false => medium.contents[&self.inode].read_at(offset, buffer),
+            }
         })
     }
 
@@ -450,7 +469,7 @@ impl DiskFile for FakeFile {
         self.with(|medium| {
             medium.count_write()?;
             let content = medium.contents.entry(self.inode).or_default();
-            if mem::take(&mut medium.fail_next_sync) {
+            if mem::take(&mut medium.fail_next_sync) || medium.are_syncs_failing {
                 content.cache();
                 content.keep_some(&mut medium.rng);
                 return Err(io::Error::other("the sync failed"));

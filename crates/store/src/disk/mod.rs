@@ -2,7 +2,6 @@
 
 mod fake;
 mod fake_folder;
-mod patient;
 mod read_only;
 mod real;
 mod slow;
@@ -11,7 +10,6 @@ mod unsynced;
 use std::{io, sync::Arc};
 
 pub use fake::FakeDisk;
-pub use patient::PatientDisk;
 pub use read_only::ReadOnlyDisk;
 pub use real::RealDisk;
 pub use slow::SlowDisk;

@@ -11,6 +11,9 @@ use headwater_files::Readers;
 
 use super::{Disk, DiskFile};
 
+/// A load makes thousands of reads, and would never finish on a path that fails only some of them.
+const READ_TRIES: usize = 16;
+
 /// Holds a lock on its directory until dropped.
 #[derive(Debug)]
 pub struct RealDisk {
@@ -165,8 +168,9 @@ impl DiskFile for RealFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        // A second failure counts as damage, but one may be the path to the disk.
-        self.file.read_exact_at(buffer, offset).or_else(|_| self.file.read_exact_at(buffer, offset))
+        let read = self.file.read_exact_at(buffer, offset);
+        (1..READ_TRIES)
+            .fold(read, |read, _| read.or_else(|_| self.file.read_exact_at(buffer, offset)))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -16,7 +16,7 @@ impl Database {
         let (disk, mut has_filled) = (&self.shared.disk, false);
         let names = disk.list()?;
         let mut files: Vec<(SegmentId, String)> =
-            aside::kept(&names).map(|id| (id, id.log_name())).collect();
+            self.catalog().stock.kept.iter().map(|id| (*id, id.log_name())).collect();
         files.extend(aside::segments(&names).map(|(id, name)| (id, name.into())));
         files.sort();
         // A round's certificate may be in the next segment.

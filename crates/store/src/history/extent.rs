@@ -25,10 +25,12 @@ impl Database {
         holdings.expired_before().max(if has_turned_up || is_undone { 1 } else { last_gone + 1 })
     }
 
-    /// Whether a part has that round, if only in an object store that fails.
+    /// Whether it has that round, if only on a disk or in an object store that fails.
     pub(crate) fn keeps(&self, number: u64) -> bool {
+        let is_logged = self.certified_rounds().contains(&number);
         let holdings = self.history().holdings.lock();
-        number >= holdings.expired_before() && holdings.held().contains(&number)
+        let is_in_part = holdings.held().contains(&number) || holdings.unread().contains(&number);
+        is_logged || (number >= holdings.expired_before() && is_in_part)
     }
 
     /// Why history cannot give that round.

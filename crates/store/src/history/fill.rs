@@ -48,7 +48,7 @@ impl Database {
     /// With those that have expired, and without those that a settlement has undone.
     pub(crate) fn rounds_at_hand(&self) -> RangeSet<u64> {
         // In this order, a round that moves from the log to a part is seen in one of them.
-        let logged = self.certified_rounds();
+        let logged = self.readable_rounds();
         let mut rounds = with(self.history().holdings.lock().at_hand(), logged);
         self.final_snapshot().inspect(|last| rounds.remove(last + 1..u64::MAX));
         rounds
@@ -361,12 +361,10 @@ impl Database {
         }
         history.remote.lock().others_lack_before = end;
         let may_be_stored = history.remote.lock().may_have(end - 1);
-        let holdings = history.holdings.lock();
-        let (before, is_held) = (holdings.gone_before(), holdings.held().contains(&(end - 1)));
-        drop(holdings);
+        let before = history.holdings.lock().gone_before();
         // History cannot start after its end, so the final rounds are never given up.
         let has_later = self.rounds_at_hand().contains(&end);
-        if before != end && has_later && !is_held && !may_be_stored {
+        if before != end && has_later && !self.keeps(end - 1) && !may_be_stored {
             history.disk.create(&format!("{GONE_PREFIX}{end}"))?;
             files::ignore_missing(history.disk.remove(&format!("{GONE_PREFIX}{before}")))?;
             history.disk.sync_directory()?;

@@ -23,8 +23,10 @@ pub struct Holdings {
     held: RangeSet<u64>,
     /// Held only in the object store, which has failed to give them.
     unfetchable: RangeSet<u64>,
-    /// Local ones. Each is written anew once its rounds are all held again.
+    /// Each is written anew once its rounds are all held again.
     damaged: BTreeSet<PartName>,
+    /// Not held, but in a part that gives errors, which may pass.
+    unread: RangeSet<u64>,
     gone_before: u64,
     /// Earlier rounds are past the operator's limit.
     expired_before: u64,
@@ -106,6 +108,7 @@ impl Holdings {
 
     pub fn remove(&mut self, part: PartName) {
         self.withdraw(part, part.rounds());
+        self.unread.remove(part.rounds());
         self.parts.remove(&part);
         self.local.set(part, false);
         self.stored.set(part, false);
@@ -119,6 +122,25 @@ impl Holdings {
             self.hold_in_others(&rounds);
         } else {
             self.give_up(part);
+        }
+    }
+
+    /// The part is not written anew, or given up, until these rounds have come from elsewhere.
+    pub fn note_unread(&mut self, part: PartName, rounds: Range<u64>) {
+        self.withdraw(part, rounds.clone());
+        self.unread.insert(rounds.clone());
+        self.damaged.insert(part);
+        self.hold_in_others(&rounds);
+    }
+
+    pub fn unread(&self) -> &RangeSet<u64> {
+        &self.unread
+    }
+
+    /// Its errors have passed, and any damage is yet to be found.
+    pub fn take_back(&mut self, part: PartName) {
+        if self.damaged.remove(&part) {
+            self.hold(part, part.rounds());
         }
     }
 
@@ -143,6 +165,7 @@ impl Holdings {
     fn hold(&mut self, part: PartName, rounds: Range<u64>) {
         self.parts.insert(part);
         self.by_round.insert(rounds.clone(), part);
+        self.unread.remove(rounds.clone());
         self.held.insert(rounds);
     }
 

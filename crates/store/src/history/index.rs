@@ -12,7 +12,7 @@ use super::holdings::{covers, with};
 use super::keys::{HASH_BITS, Key, Posting};
 use super::run::{Run, RunWriter, run_id};
 use crate::sorting::sorted_by_hash;
-use crate::{Database, Disk, is_damage};
+use crate::{Database, Disk};
 
 /// The runs of one moment.
 pub struct Index {
@@ -43,11 +43,11 @@ impl Index {
         let (mut found, mut leftovers) = (Vec::new(), Vec::new());
         for (name, id) in names.iter().filter_map(|name| Some((name, run_id(name)?))) {
             match Run::open(disk, id) {
-                Err(error) if is_damage(&error) => {
+                Err(error) => {
                     repairs.push(format!("history's {name} is made again: {error}"));
                     leftovers.push(name.clone());
                 }
-                other => found.push(Arc::new(other?)),
+                Ok(run) => found.push(Arc::new(run)),
             }
         }
         // A crash may have left a merged run beside those that it was made from.
@@ -113,7 +113,7 @@ impl History {
             for run in index.runs.iter().filter(|run| run.rounds().any(is_new)) {
                 let found =
                     find(run, key.hash(index.secret), Place(0)..Place(u64::MAX), usize::MAX);
-                let Some(found) = self.unless_damaged(run, found)? else { continue 'again };
+                let Some(found) = self.unless_damaged(run, found) else { continue 'again };
                 places.extend(found);
             }
             return Ok((places, index.rounds.clone()));
@@ -134,7 +134,7 @@ impl History {
         let (places, end) = match index.runs.iter().find_map(|run| Some((run, stretch(run)?))) {
             Some((run, rounds)) => {
                 let end = Place::new(rounds.end, 0);
-                (self.unless_damaged(run, find(run, hash, from..end, most))?, end)
+                (self.unless_damaged(run, find(run, hash, from..end, most)), end)
             }
             None => {
                 let Recent { rounds, postings } = &*self.recent.lock();
@@ -153,19 +153,9 @@ impl History {
         }))
     }
 
-    /// A run that fails a read is dropped. It may also have been merged and removed meanwhile.
-    pub(super) fn unless_damaged<T>(
-        &self,
-        run: &Arc<Run>,
-        read: io::Result<T>,
-    ) -> io::Result<Option<T>> {
-        match read {
-            Err(error) if is_damage(&error) => {
-                self.replace_runs(std::slice::from_ref(run), None);
-                Ok(None)
-            }
-            other => other.map(Some),
-        }
+    /// A run that fails a read is made again from the parts. It may also have been merged and removed meanwhile.
+    pub(super) fn unless_damaged<T>(&self, run: &Arc<Run>, read: io::Result<T>) -> Option<T> {
+        read.inspect_err(|_| self.replace_runs(std::slice::from_ref(run), None)).ok()
     }
 
     pub(super) fn replace_runs(&self, old: &[Arc<Run>], new: Option<Run>) {

@@ -70,7 +70,7 @@ impl Database {
         }
         let mut inputs = Vec::new();
         for run in runs {
-            let Some(input) = history.unless_damaged(run, run.seek(Posting::default()))? else {
+            let Some(input) = history.unless_damaged(run, run.seek(Posting::default())) else {
                 return Ok(None);
             };
             inputs.push(input);
@@ -98,7 +98,7 @@ impl Database {
                 let Some(posting) = input.current() else { break };
                 merged.push(posting);
                 if let Err(error) = input.advance() {
-                    return history.unless_damaged(input.run(), Err(error));
+                    return Ok(history.unless_damaged(input.run(), Err(error)));
                 }
                 heads[index] = head(input, index);
             }

@@ -133,7 +133,7 @@ impl History {
         let (index, mut leftovers) = Index::open(&*disk, &names, repairs)?;
         leftovers.extend(names.iter().filter(|name| name.starts_with(DRAFT_PREFIX)).cloned());
         // A killed process may have named a file, and the log must not be cut until that lasts.
-        // A disk that refuses this also fails the log's first append.
+        // If the disk refuses this, the log tries again before its first append.
         let is_synced = names.is_empty() || disk.sync_directory().is_ok();
         let lost = |name: &String| PartName::parse_with(name, stored::LOST_SUFFIX);
         let holdings = Holdings::from_names(&names);
@@ -162,6 +162,10 @@ impl History {
         };
         leftovers.iter().filter(|_| is_synced).for_each(|name| history.discard(name));
         Ok(history)
+    }
+
+    pub fn sync_names(&self) -> io::Result<()> {
+        if self.began_empty { Ok(()) } else { self.disk.sync_directory() }
     }
 
     /// The name lasts once the folder is synced.

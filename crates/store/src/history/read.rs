@@ -160,10 +160,13 @@ impl Database {
         number: u64,
         read: impl FnOnce() -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
-        if !self.certified_rounds().contains(&number) {
+        let is_readable = || self.readable_rounds().contains(&number);
+        if !is_readable() {
             return Ok(None);
         }
-        read().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+        read().or_else(
+            |error| if is_damage(&error) || !is_readable() { Ok(None) } else { Err(error) },
+        )
     }
 }
 
@@ -252,7 +255,9 @@ impl History {
                     self.disown(part);
                     return Ok(None);
                 }
-                Err(error) if !is_damage(&error) => return Err(error),
+                Err(error) if !is_damage(&error) => {
+                    return self.unless_lost(part, is_local, part.rounds(), Err(error));
+                }
                 _ => _ = self.unproven.lock().remove(&part),
             }
         }
@@ -274,7 +279,7 @@ impl History {
         self.unless_lost(part, true, table.rounds_of(index, part), read)
     }
 
-    /// After damage, those rounds count as missing, and so are filled in again.
+    /// After an error or damage, those rounds count as missing, and so are filled in again.
     fn unless_lost<T>(
         &self,
         part: PartName,
@@ -282,13 +287,13 @@ impl History {
         rounds: Range<u64>,
         read: io::Result<T>,
     ) -> io::Result<Option<T>> {
-        if !read.as_ref().is_err_and(is_damage) {
-            return read.map(Some);
-        }
+        let Err(error) = &read else { return read.map(Some) };
         self.close_part(part);
         let mut holdings = self.holdings.lock();
-        if holdings.local().has(part) == was_local {
-            holdings.note_damage(part, rounds);
+        match holdings.local().has(part) == was_local {
+            true if is_damage(error) => holdings.note_damage(part, rounds),
+            true => holdings.note_unread(part, rounds),
+            false => {}
         }
         Ok(None)
     }

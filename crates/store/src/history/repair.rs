@@ -4,10 +4,10 @@ use std::io;
 
 use super::block::Packer;
 use super::holdings::covers;
-use super::part::Table;
+use super::part::STORED_SUFFIX;
 use super::write::Thinning;
 use super::{HistoryError, PartName};
-use crate::Database;
+use crate::{Database, if_sound};
 
 /// About a mebibyte.
 const SCRUBBED_BLOCKS: usize = 16;
@@ -51,22 +51,26 @@ impl Database {
         Ok(scrubbing.is_some())
     }
 
-    /// Takes back those whose read errors have passed. It reads each up to its first damage.
-    pub fn retry_damaged_parts(&self) {
+    pub(crate) fn has_unread_parts(&self) -> bool {
+        !self.history().holdings.lock().unread().is_empty()
+    }
+
+    /// Takes back those whose read errors have passed.
+    pub(crate) fn read_parts_again(&self) {
         let history = self.history();
-        let check = |part: PartName| {
-            let file = history.disk.open(&part.to_string())?;
-            let table = Table::read(&*file, part)?;
-            (0..table.blocks()).try_for_each(|index| {
-                let bytes = table.bytes_of(index);
-                table.check(index, &file.read_vec(bytes.start, bytes.count())?)
-            })
+        let holdings = history.holdings.lock();
+        let unread =
+            holdings.damaged().iter().filter(|it| holdings.unread().overlaps(&it.rounds()));
+        let name = |&part: &PartName| match holdings.local().has(part) {
+            true => (part, part.to_string()),
+            false => (part, part.with(STORED_SUFFIX)),
         };
-        let damaged = history.holdings.lock().damaged().clone();
-        for part in damaged.into_iter().filter(|part| check(*part).is_ok()) {
-            let mut holdings = history.holdings.lock();
-            if holdings.damaged().contains(&part) {
-                holdings.add_local(part);
+        let unread: Vec<_> = unread.map(name).collect();
+        drop(holdings);
+        for (part, name) in unread {
+            let read = history.disk.open(&name).and_then(|it| it.read_vec(0, it.size()? as usize));
+            if if_sound(read).is_ok() {
+                history.holdings.lock().take_back(part);
             }
         }
     }

@@ -100,7 +100,7 @@ impl Database {
 
     /// The certified ones, but for those that a settlement has left out.
     pub(crate) fn rounds_to_copy(&self) -> Range<u64> {
-        let (Range { start, end }, last) = (self.certified_rounds(), self.saved());
+        let (Range { start, end }, last) = (self.readable_rounds(), self.saved());
         start..if last.settled { end.min(last.saved + 1).max(start) } else { end }
     }
 

@@ -13,7 +13,7 @@ use rangemap::RangeSet;
 use super::index::Index;
 use super::{Skipped, SkippedTransfer};
 use crate::frame::checksum;
-use crate::{Disk, DiskFile, is_damage};
+use crate::{Disk, DiskFile, if_sound};
 
 const FOLDER: &str = "skipped";
 const DRAFT: &str = "draft";
@@ -42,18 +42,21 @@ impl Filed {
     pub fn open(data: &dyn Disk) -> io::Result<Self> {
         let disk = data.folder(FOLDER);
         let names = disk.list()?;
-        if !names.is_empty() {
-            // A killed process may have named a file. A disk that refuses this takes no append either.
-            let _ = disk.sync_directory();
-        }
         let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok()).map(u64::from);
         let files = Mutex::new(numbers.clone().map(|number| number..number + 1).collect());
         let index = Index::open(disk.clone(), &names)?;
         let filed = Self { disk, files, index, newest: Mutex::default() };
         for number in numbers.rev().take(FILES_IN_MEMORY) {
-            filed.newest.lock().push_front(filed.ids_in(number)?.into_iter().flatten().collect());
+            // After an error, some may be filed twice.
+            let ids = filed.ids_in(number).unwrap_or_default();
+            filed.newest.lock().push_front(ids.into_iter().flatten().collect());
         }
         Ok(filed)
+    }
+
+    /// A killed process may have named a file.
+    pub fn sync_names(&self) -> io::Result<()> {
+        if self.files.lock().is_empty() { Ok(()) } else { self.disk.sync_directory() }
     }
 
     /// Call it before the log goes from carrying `old` to carrying `new`, by a record with `added`.
@@ -105,9 +108,8 @@ impl Filed {
     pub fn tidy(&self) -> io::Result<bool> {
         let unindexed = self.files_outside(&self.index.files()).into_iter();
         // One that cannot be read stays outside, as it may be readable later.
-        let lists =
-            unindexed.filter_map(|it| Some(self.ids_in(it).transpose()?.map(|ids| (it, ids))));
-        let lists = lists.take(STEP_FILES).collect::<io::Result<Vec<_>>>()?;
+        let lists = unindexed.filter_map(|it| Some((it, self.ids_in(it).ok()??)));
+        let lists: Vec<_> = lists.take(STEP_FILES).collect();
         if !lists.is_empty() {
             self.index.add(&lists)?;
         }
@@ -176,13 +178,6 @@ fn read_ids(file: &dyn DiskFile) -> io::Result<Vec<ShortId>> {
     file.read_at(0, &mut count)?;
     let bytes = (u64::from(u32::from_le_bytes(count)) * 8).min(file.size()?);
     Ok(file.read_vec(COUNT_BYTES as u64, bytes as usize)?.as_chunks().0.to_vec())
-}
-
-pub fn if_sound<T>(read: io::Result<T>) -> io::Result<Option<T>> {
-    match read {
-        Err(error) if is_damage(&error) => Ok(None),
-        other => other.map(Some),
-    }
 }
 
 #[cfg(test)]
@@ -263,7 +258,8 @@ mod tests {
             disk.fail_after_writes(writes);
             let _ = Filed::open(&disk).and_then(|filed| filed.copy(&all));
             disk.kill();
-            Filed::open(&disk).unwrap().copy(&all).unwrap();
+            let filed = Filed::open(&disk).unwrap();
+            filed.sync_names().and_then(|()| filed.copy(&all)).unwrap();
             disk.crash();
             assert!(Filed::open(&disk).unwrap().get(&all[0].id).unwrap().is_some(), "{writes}");
         }

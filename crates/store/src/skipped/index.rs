@@ -7,7 +7,7 @@ use std::{io, sync::Arc};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::filed::{ShortId, if_sound};
+use super::filed::ShortId;
 use crate::Disk;
 use crate::files::{STEP_BYTES, SteppedFile};
 use crate::history::{Place, Posting, Run, RunWriter, run_id};
@@ -32,7 +32,7 @@ impl Index {
     pub fn open(disk: Arc<dyn Disk>, names: &[String]) -> io::Result<Self> {
         let mut runs = Vec::new();
         for (name, id) in names.iter().filter_map(|name| Some((name, run_id(name)?))) {
-            match if_sound(Run::open(&*disk, id))? {
+            match Run::open(&*disk, id).ok() {
                 Some(run) => runs.push(Arc::new(run)),
                 None => _ = disk.remove(name),
             }
@@ -55,9 +55,9 @@ impl Index {
                     files.push(posting.place.round());
                     postings.advance()?;
                 }
-                Ok(())
+                io::Result::Ok(())
             };
-            match if_sound(ids.iter().zip(&mut found).try_for_each(search))? {
+            match ids.iter().zip(&mut found).try_for_each(search).ok() {
                 Some(()) => sound.push(run),
                 None => self.remove(&run),
             }
@@ -88,7 +88,7 @@ impl Index {
         };
         let (mut writer, mut inputs) = (self.writer(&files_of(pair))?, Vec::new());
         for run in pair {
-            match if_sound(run.seek(Posting::default()))? {
+            match run.seek(Posting::default()).ok() {
                 Some(input) => inputs.push(input),
                 None => {
                     self.remove(run);
@@ -100,7 +100,7 @@ impl Index {
             inputs.iter_mut().filter_map(|it| Some((it.current()?, it))).min_by_key(|it| it.0)
         {
             writer.extend(&[posting])?;
-            if if_sound(input.advance())?.is_none() {
+            if input.advance().is_err() {
                 self.remove(input.run());
                 return Ok(true);
             }

@@ -146,14 +146,43 @@ fn fill(log: &mut Log, db: &Database, rounds: std::ops::Range<u64>, checkpoint: 
 }
 
 #[test]
-fn a_failed_sync_is_never_followed_by_a_success() {
+fn the_records_of_a_failed_append_are_written_once_by_the_next() {
+    for (seed, failures) in (0..20).zip([1, 2, 30].into_iter().cycle()) {
+        let disk = FakeDisk::new(seed);
+        let (mut log, db, _) = open_fake(&disk, TINY);
+        log.append(&certified_round(1)).unwrap();
+        disk.set_syncs_failing(true);
+        let chunks = Chunk::pack([&encode(&transfer(0))[..]]);
+        assert!(log.append(&certified_round(2)).is_err());
+        assert!(
+            log.append(&[Record::Pending { replaces: false, chunks: chunks.clone() }]).is_err()
+        );
+        (0..failures).for_each(|_| assert!(log.append(&[]).is_err()));
+        assert_eq!((db.rounds(), db.certified()), (1..2, Some(1)));
+        assert!(disk.list().unwrap().len() < 6, "each try has left a file");
+        disk.set_syncs_failing(false);
+        log.append(&certified_round(3)).unwrap();
+        disk.crash();
+        let (_, db, facts) = open_fake(&disk, TINY);
+        assert_eq!((db.certified(), facts.pending, facts.is_damaged), (Some(3), chunks, false));
+        for number in 1..=3 {
+            let round = db.round(number).unwrap().map(Record::Round);
+            assert_eq!(round.as_ref(), certified_round(number).first());
+        }
+    }
+}
+
+#[test]
+fn a_store_that_opened_on_a_disk_that_took_no_write_appends_once_it_does() {
     let disk = FakeDisk::new(1);
-    let (mut log, db, _) = open_fake(&disk, TINY);
-    log.append(&certified_round(1)).unwrap();
-    disk.fail_next_sync();
-    assert!(log.append(&certified_round(2)).is_err());
-    assert!(log.append(&[Record::Closing]).is_err());
-    assert_eq!((db.rounds(), db.certified()), (1..2, Some(1)));
+    disk.set_read_only(true);
+    let (mut log, ..) = open_fake(&disk, TINY);
+    assert!(log.append(&certified_round(1)).is_err());
+    disk.set_read_only(false);
+    log.append(&[]).unwrap();
+    disk.crash();
+    let (_, db, facts) = open_fake(&disk, TINY);
+    assert_eq!((db.certified(), facts.repairs), (Some(1), vec![]));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open_patiently, read_log_alone};
+use headwater_store::{Disk, FakeDisk, StoreConfig, open, read_log_alone};
 
 use crate::model::*;
 
@@ -20,37 +20,24 @@ fn rested() -> (FakeDisk, String) {
 }
 
 #[test]
-fn a_segment_that_one_start_cannot_read_gives_its_certificate_to_a_later_one() {
+fn a_start_that_cannot_read_the_newest_segment_changes_nothing() {
     let (disk, newest) = rested();
-    disk.remove("rested-at").unwrap();
     disk.fail_to_read(Some(&newest));
+    let writes = disk.writes();
     assert!(read_log_alone(&disk, MANIFEST.head_id()).unwrap().is_damaged);
-    for start in 0..3 {
-        let (mut log, db, facts) = open_fake(&disk, StoreConfig::default());
-        assert_eq!((facts.best.unwrap().number(), facts.is_damaged), (1, start == 0));
-        db.upkeep(0).unwrap();
-        log.append(&[Record::Holds(Vec::new())]).unwrap();
-        db.upkeep(0).unwrap();
-        disk.crash();
-    }
+    assert!(open(Arc::new(disk.clone()), MANIFEST.head_id(), StoreConfig::default()).is_err());
+    assert_eq!(disk.writes(), writes);
     disk.fail_to_read(None);
-    assert_eq!(open_fake(&disk, StoreConfig::default()).2.best.unwrap().number(), 2);
+    let (.., facts) = open_fake(&disk, StoreConfig::default());
+    assert_eq!((facts.best.unwrap().number(), facts.is_damaged), (2, false));
 }
 
 #[test]
-fn a_start_that_waits_out_read_errors_loses_nothing() {
-    for (failing_reads, best, is_damaged) in [(3, 2, false), (9, 1, true)] {
-        let ((disk, newest), mut waits) = (rested(), 0);
-        disk.fail_to_read(Some(&newest));
-        let wait = |has_errors: bool| {
-            waits += 1;
-            disk.fail_to_read(Some(newest.as_str()).filter(|_| waits < failing_reads));
-            has_errors && waits <= 3
-        };
-        let (shared, config) = (Arc::new(disk.clone()), StoreConfig::default());
-        let (.., facts) = open_patiently(shared, MANIFEST.head_id(), config, wait).unwrap();
-        assert_eq!((facts.best.unwrap().number(), facts.is_damaged), (best, is_damaged));
-    }
+fn a_lost_end_is_not_hidden_by_errors_of_the_file_that_would_show_it() {
+    let (disk, newest) = rested();
+    disk.open(&newest).unwrap().write_at(0, &[0; 4096]).unwrap();
+    disk.fail_to_read(Some("rested-at"));
+    assert!(open_fake(&disk, StoreConfig::default()).2.is_damaged);
 }
 
 #[test]

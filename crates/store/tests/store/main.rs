@@ -14,7 +14,6 @@ mod lost_ends;
 mod model;
 mod object_store;
 mod other_files;
-mod passing_errors;
 mod payments;
 mod recycling;
 mod settled;

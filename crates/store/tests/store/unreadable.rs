@@ -48,12 +48,12 @@ fn go_on(disk: &FakeDisk) {
 }
 
 #[test]
-fn rounds_that_a_read_error_cuts_from_the_log_are_not_overwritten() {
+fn rounds_that_give_read_errors_are_not_overwritten() {
     for rebases in [false, true] {
         let disk = logged(UNPRUNED);
         disk.fail_to_read(Some(&place_of(&disk, 7).unwrap().0));
         let (mut log, db, _) = open_fake(&disk, UNPRUNED);
-        assert!(db.round(7).is_err() && db.rounds().start > 7);
+        assert!(db.round(7).is_err() && db.rounds().start == 1);
         match rebases {
             true => log.append(&[Record::Rebase(100)]).unwrap(),
             false => log.append(&[Record::Closing]).unwrap(),
@@ -92,17 +92,19 @@ fn nothing_is_set_aside_that_history_has() {
 }
 
 #[test]
-fn a_checkpoint_that_could_not_be_read_is_complete_again_at_the_next_start() {
+fn a_checkpoint_that_could_not_be_read_is_used_again_once_it_can() {
     for fails_at_start in [false, true] {
         let disk = logged(UNPRUNED);
         let (_, db, _) = open_fake(&disk, UNPRUNED);
         write_checkpoint(&db, 5).unwrap();
         let (written, piece) = (db.checkpoints(), db.piece(5, 0).unwrap());
         disk.fail_to_read(Some("checkpoint-000000000005"));
+        let db = if fails_at_start { open_fake(&disk, UNPRUNED).1 } else { db };
         assert!(fails_at_start || db.piece(5, 0).is_err());
-        assert_eq!(open_fake(&disk, UNPRUNED).1.checkpoints(), []);
+        db.read_again();
+        assert_eq!((db.checkpoints(), db.unread_checkpoints()), (vec![], vec![5]));
         disk.fail_to_read(None);
-        let (_, db, _) = open_fake(&disk, UNPRUNED);
+        db.read_again();
         assert_eq!((db.checkpoints(), db.piece(5, 0).unwrap()), (written, piece));
     }
 }
@@ -114,27 +116,46 @@ fn history_gets_those_rounds_once_they_can_be_read_again() {
     for _ in 0..3 {
         past.head.restart();
         past.head.save(&[]);
+        while past.head.db.flush_history().is_err() {}
         past.head.keep_up();
-        past.head.db.fill_from_aside(&MANIFEST).unwrap();
-        assert!(past.head.db.newest_hole().is_some());
+        past.head.db.read_again();
+        past.head.db.pause_filling(past.head.db.newest_hole().unwrap().end, true).unwrap();
+        assert_eq!(past.head.db.history_from(), 1);
     }
     past.head.disk.fail_to_read(None);
-    past.head.db.fill_from_aside(&MANIFEST).unwrap();
+    past.head.db.read_again();
+    past.head.keep_up();
     assert_eq!(past.head.db.holes(), []);
     past.assert_whole(&past.head.db);
 }
 
 #[test]
+fn a_segment_is_kept_although_its_marker_could_not_be_written_at_first() {
+    let disk = logged(UNPRUNED);
+    let (mut log, db, _) = open_fake(&disk, UNPRUNED);
+    disk.set_read_only(true);
+    db.keep_round(7);
+    disk.set_read_only(false);
+    log.append(&[Record::Rebase(100)]).unwrap();
+    go_on(&disk);
+    assert!(place_of(&disk, 7).unwrap().0.starts_with("aside-"));
+}
+
+#[test]
 fn an_older_hole_is_filled_from_aside_although_the_newest_cannot_be() {
     let mut past = Past::with_pauses(Head::busy(), 60, |_| {});
-    past.head.disk.fail_to_read(Some(&segments(&past.head.disk)[4]));
+    let name = segments(&past.head.disk).remove(4);
+    let sound = contents(&past.head.disk, &name);
+    let file = past.head.disk.open(&name).unwrap();
+    file.write_at(0, &vec![0; sound.len()]).and_then(|()| file.sync()).unwrap();
     past.head.restart();
     for _ in 0..200 {
         past.head.save(&[]);
         past.head.keep_up();
         past.head.db.flush_history().unwrap();
     }
-    past.head.disk.fail_to_read(None);
+    past.head.disk.open(&format!("aside-{name}")).unwrap().write_at(0, &sound).unwrap();
+    past.head.disk.open(&format!("aside-{name}")).unwrap().sync().unwrap();
     let mut parts = files(&past.head, ".part");
     parts.sort();
     past.head.disk.remove(&parts[parts.len() / 2]).unwrap();
@@ -164,16 +185,16 @@ fn a_part_that_failed_a_read_is_served_again_once_it_can_be_read() {
     disk.fail_to_read(Some(&files(&past.head, ".part")[1]));
     while db.scrub_history().unwrap() {}
     db.pause_filling(db.newest_hole().unwrap().end, true).unwrap();
-    db.retry_damaged_parts();
-    assert!(db.history_from() > 1);
+    db.read_again();
+    assert!(db.history_from() == 1 && db.newest_hole().is_some());
     disk.fail_to_read(None);
-    db.retry_damaged_parts();
+    db.read_again();
     assert_eq!((db.history_from(), db.holes()), (1, vec![]));
     past.assert_whole(db);
 }
 
 #[test]
-fn what_the_file_system_calls_corrupt_is_damage() {
+fn a_file_that_the_file_system_calls_corrupt_is_done_without() {
     const EBADMSG: i32 = 74;
     const EUCLEAN: i32 = 117;
     for error in [EBADMSG, EUCLEAN] {

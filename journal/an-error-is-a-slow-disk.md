@@ -1,0 +1,41 @@
+# An I/O error is a slow disk
+
+**The problem.** The store took EIO for damage once it had lasted 10 s. With 25 s of read errors on shared storage, each member of a sound head cut its log at the unreadable round,
+dropped the state in its memory, and started its log afresh from a checkpoint, to fetch the rounds from peers that had just done the same. The head never saved again, even after restarts.
+A group did the same, disowned all three logs, and stayed without a leader. A failed write stopped the log until an operator restarted the node. Four earlier patches had each moved a timer or added a guess.
+
+**The rule.** Only wrong or missing bytes are damage. Any other error is retried for ever, and nothing is dropped until its verified replacement is durable.
+
+| Where | What happens now |
+|---|---|
+| A read of the log, a checkpoint or a part | The file is noted in memory, and readers go round it. A job tries it again, at first after 250 ms and later every 8 s. Nothing on the disk changes. |
+| Rounds that a replay would miss | Peers or mates send them through the ordinary catch-up, and they go into `fetched-*` files. A load, and a peer's fetch, read those where the log fails. If peers have cut those rounds, their checkpoint is fetched. |
+| Damage that a running node finds | The same. It no longer drops its state and its log to fetch them again. |
+| A start | It fails with no change if the newest records cannot be read, and the node tries again. |
+| A write | The log keeps the records, goes back to what was durable, and writes them to a fresh segment. The member hears `LogMended`. A group's node then joins as after a restart. |
+| A `keep-` marker | It is written by the log, before the opening that would free the segment, so a failure fails that append. The earlier loss was real: see the test below. |
+| `rested-at` | It is read before and after the log. If only that file fails, the log counts as damaged. |
+
+**Options for "ask peers meanwhile".**
+
+| Option | Verdict |
+|---|---|
+| Only retry | One bad sector in an old segment stops the head at the next restart, until an operator comes. |
+| Drop the log once a peer has delivered the first missing round | The peer can fail a moment later, which is the very fault. |
+| Load up to the bad round, and catch up from there as a follower does | A lone node must also get back the uncertified rounds that it has signed, at the log's end. That needs a second kind of load. |
+| Write the fetched rounds into the log | The log has each round's results, which only a second copy of the state could give. |
+| Stand-ins in files of their own | Chosen. A replay needs only the header and the inputs, which is just what peers send. |
+
+**What went.** `PatientDisk`, the load's guesses after eight failures, `repair_log`, replacing an unreadable segment by what could be read of it, and the empty stand-in store with its special greeting.
+Without that store, a node whose folder does not open has no API and starts no close, as was already so for an unreadable log. In return it goes on by itself. `headwater exit` closes from such a folder.
+
+**Wrong guesses.**
+
+- An earlier entry rejected rewriting failed records, because a member with a failed log loaded its state without them. The cure was to make that load wait. Only a settled head loads without them, since owners must be paid, and it loads again once the log is mended.
+- We expected a head to go on saving while every read fails. It halts as soon as upkeep reads back an index that it has just written. That is right, and it clears by itself.
+- Without the patient disk, a load of thousands of reads would never finish on a path that fails one read in ten. So the real disk tries each read 16 times, with no pause.
+
+**Not mended.** A bad sector in the newest segment, or in an uncertified round, makes a start wait for the operator. No peer can vouch for those records.
+
+**Tests.** `passing_errors` in `crates/sim`, and `unreadable`, `lost_ends` and `faults` in `crates/store`, with `a_segment_is_kept_although_its_marker_could_not_be_written_at_first`.
+The simulator draws failing reads and failing syncs, at one node or at all for up to 60 blocks, and single unreadable files. It no longer restarts a node to heal a full or failing disk.
