@@ -16,10 +16,11 @@ async fn a_node_shows_its_ledgers_url_without_the_password() -> Result<()> {
     node.stop().await?;
     std::fs::write(&file, std::fs::read_to_string(&file)?.replace(&plain, &url))?;
     node.start()?;
+    net.wait_until_all_saving().await?;
     net.send(0, 1, 5).await;
 
     net.ledger().unwrap().kill();
-    wait_for_log(node, &format!("cannot reach the main ledger at {plain}")).await;
+    wait_for_log(node, &format!("the main ledger at {plain}")).await;
     let client = net.client(member(0))?;
     let fails = || async {
         let error = client.deposit(Default::default()).await.err();

@@ -56,8 +56,18 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
-    let toml = toml::Deserializer::parse(&text).with_context(|| path.display().to_string())?;
-    serde_path_to_error::deserialize(toml).map_err(|error| at(path, error))
+    let toml = toml::Deserializer::parse(&text).map_err(|it| anyhow!("{}: {it}", path.display()));
+    let read = toml.and_then(|it| serde_path_to_error::deserialize(it).map_err(|it| at(path, it)));
+    read.map_err(|error| anyhow!(Vec::from_iter(error.to_string().lines().map(shown)).join("\n")))
+}
+
+/// The parser's messages quote the file, where a URL may have a password.
+fn shown(line: &str) -> &str {
+    if line.contains("://") && line.contains('@') {
+        "(not shown, as it has a password)"
+    } else {
+        line
+    }
 }
 
 fn at<E: std::fmt::Display>(path: &Path, error: serde_path_to_error::Error<E>) -> anyhow::Error {
@@ -99,5 +109,16 @@ mod tests {
         let long = "a".repeat(MAX_FILE_BYTES as usize + 1);
         assert!(read(&long, MAX_FILE_BYTES).unwrap_err().to_string().contains("too large"));
         assert!(read(&long, MAX_FILE_BYTES + 1).unwrap() == long);
+    }
+
+    #[test]
+    fn a_mistake_in_a_settings_file_shows_no_password() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for line in ["a = https://me:hunter@b", "a = 'https://me:hunter@b'"] {
+            std::fs::write(&file, line).unwrap();
+            let error = read_toml::<std::collections::BTreeMap<String, u8>>(file.path());
+            let error = format!("{:#}", error.unwrap_err());
+            assert!(error.contains("line 1") && !error.contains("hunter"), "{error}");
+        }
     }
 }
