@@ -134,6 +134,17 @@ impl Body {
         }
     }
 
+    /// What later transfers can spend once the transfer with this `id` is applied, but for the next
+    /// key entry. The ids of withdrawals are among them, though they never exist.
+    pub fn made_entries(
+        &self,
+        head: HeadId,
+        id: TransferId,
+    ) -> impl Iterator<Item = EntryId> + use<> {
+        let tip = self.link().map(|link| EntryId::of_tip(head, &link.book, id));
+        (0..self.outputs.len()).map(move |index| EntryId::of_output(id, index)).chain(tip)
+    }
+
     /// Whether it has bytes that rounds before version 3 cannot read.
     pub fn needs_version_3(&self) -> bool {
         let is_new = |output: &Output| output.address.is_sub_account() || !output.asset.is_coin();

@@ -62,7 +62,7 @@ impl SecretKey {
 
     /// For this member's seal. Nobody else can work it out, and it needs no source of randomness.
     pub fn seal_salt(&self, head: HeadId, round: u64) -> Salt {
-        Salt(to_array(&hash_of("salt", &(self.seed(), head, round)).0[..size_of::<Salt>()]))
+        hash_of("salt", &(self.seed(), head, round)).into()
     }
 }
 

@@ -127,27 +127,23 @@ impl Seal {
 
     /// The height that its round reaches at least, whatever the other seals say.
     pub fn least_height(&self) -> u64 {
-        let is_bounding = match self.version {
+        if self.is_since_0_6() { self.final_height.saturating_sub(MAX_HEIGHT_LAG) } else { 0 }
+    }
+
+    /// A round with no such seal may have been signed by the rules of release 0.5 before an
+    /// upgrade, and must come out the same after it.
+    fn is_since_0_6(&self) -> bool {
+        match self.version {
             SealVersion::V1 => false,
-            SealVersion::V2(salt) => salt.0.ends_with(&Salt::BOUNDING),
+            SealVersion::V2(salt) => salt.0.ends_with(b"lag1"),
             SealVersion::V3(_) => true,
-        };
-        if is_bounding { self.final_height.saturating_sub(MAX_HEIGHT_LAG) } else { 0 }
+        }
     }
 }
 
-impl Salt {
-    /// Seals of release 0.5 lack this ending. A round of only those may have been signed at its
-    /// lowest height before an upgrade, and must come out the same after it.
-    const BOUNDING: [u8; 4] = *b"lag1";
-
-    /// For a seal that has a [least height](Seal::least_height).
-    pub fn bounding(secret: Hash) -> Self {
-        let mut salt = [0; size_of::<Self>()];
-        let (random, ending) = salt.split_at_mut(size_of::<Self>() - Self::BOUNDING.len());
-        random.copy_from_slice(&secret.0[..random.len()]);
-        ending.copy_from_slice(&Self::BOUNDING);
-        Self(salt)
+impl From<Hash> for Salt {
+    fn from(secret: Hash) -> Self {
+        Self(*secret.0.first_chunk().expect("a salt is shorter than a hash"))
     }
 }
 
@@ -227,10 +223,14 @@ pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Sea
     lowest.max(least).max(previous)
 }
 
-/// The version of a new round with these seals, unless the header before has a higher one. Only a
-/// round that all had sealed before an upgrade can have been signed before it.
-pub fn sealed_version<'a>(seals: impl Iterator<Item = &'a Seal>) -> u8 {
-    seals.map(|seal| seal.version.number()).max().unwrap_or(1)
+/// The version of a new round with these seals, unless the header before has a higher one.
+///
+/// Some member may have signed it before an upgrade, so it gets the version that the newest release
+/// among its sealers gave it. Release 0.5 went by the oldest seal, and the later ones by the newest.
+pub fn sealed_version<'a>(seals: impl Iterator<Item = &'a Seal> + Clone) -> u8 {
+    let versions = seals.clone().map(|seal| seal.version.number());
+    let is_since_0_6 = seals.into_iter().any(Seal::is_since_0_6);
+    if is_since_0_6 { versions.max() } else { versions.min() }.unwrap_or(1)
 }
 
 impl RoundInputs {

@@ -11,8 +11,8 @@ use crate::limits::{
     MAX_INPUTS, MAX_NOTE_BYTES, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID,
 };
 use crate::{
-    Account, Address, Asset, Body, Entry, EntryId, HeadId, Operation, Transfer, VERSION, all_valid,
-    encoded_len,
+    Account, Address, Asset, Body, Entry, EntryId, HeadId, Operation, Transfer, TransferId,
+    VERSION, all_valid, encoded_len,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -44,7 +44,7 @@ pub enum Invalid {
     UnpaidListFull,
     #[error("this member has used its room for entries: spend as many as the transfer makes")]
     TooManyEntries,
-    #[error("the link names an account that is bound to another book; a Rekey can change that")]
+    #[error("it names an account that is bound to another book, or opens a closed book again")]
     OtherBook,
     #[error("the link spends an entry that is not at its `from` address")]
     NotAtFrom,
@@ -224,6 +224,11 @@ pub fn check_spend_in_head(
     if let Some(link) = link {
         let is_free = |account| record(&account).book.is_none_or(|book| book == link.book);
         require(body.accounts().all(is_free), Invalid::OtherBook)?;
+    } else if let Some(rekey) = body.rekey().filter(|it| it.book == Some(it.account)) {
+        // Another book may have adopted this one's ids, and links that were signed ahead would
+        // pay them again.
+        let Account { book, last, .. } = record(&rekey.account);
+        require(book == rekey.book || last == TransferId::default(), Invalid::OtherBook)?;
     }
     require(body.valid_from.is_none_or(|first| height >= first), Invalid::NotYetValid)
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use headwater_format::{EntryId, Transfer, decode};
+use headwater_format::{Body, EntryId, Transfer, decode};
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
 
@@ -23,6 +23,8 @@ pub(crate) struct Evidence<'a> {
     pub final_height: u64,
     /// The state has all that was ever saved.
     pub is_state_current: bool,
+    /// Every member has signed a header of version 3, so none would reject its new bytes.
+    pub is_upgraded: bool,
     /// The state is the one on which the head finally settled.
     is_state_final: bool,
 }
@@ -41,14 +43,19 @@ impl<'a> Evidence<'a> {
             horizon: Horizon { saved, settled: life.is_settled() },
             final_height: ledger.final_height(),
             is_state_current: life.is_caught_up(),
+            is_upgraded: votes
+                .certificates()
+                .best()
+                .is_some_and(|it| it.header.version_number() > 2),
             is_state_final: executor.is_idle()
                 && last.is_some_and(|last| executor.header() == Some(&last.header)),
         }
     }
 
     pub fn with_state(self, state: Option<&SharedState>) -> Evidence<'_> {
-        let Self { horizon, final_height, is_state_current, is_state_final, .. } = self;
-        Evidence { state, horizon, final_height, is_state_current, is_state_final }
+        let Self { horizon, final_height, is_state_current, is_upgraded, is_state_final, .. } =
+            self;
+        Evidence { state, horizon, final_height, is_state_current, is_upgraded, is_state_final }
     }
 
     /// What to judge these transfers by. None with no current state.
@@ -59,9 +66,8 @@ impl<'a> Evidence<'a> {
     /// For each transfer: if so, it was never applied, and history need not be searched for it.
     pub fn have_unspent_inputs<'b>(&self, transfers: impl Iterator<Item = &'b [u8]>) -> Vec<bool> {
         let state = self.state.map(|state| state.read());
-        transfers
-            .map(|it| state.as_ref().is_some_and(|state| has_unspent_input(state, it)))
-            .collect()
+        let is_unspent = |bytes| Some(state.as_ref()?.has_unspent_input(&body_of(bytes)?));
+        transfers.map(|bytes| is_unspent(bytes) == Some(true)).collect()
     }
 
     /// Whether the head has settled without this transfer, as one of its inputs is unspent or was
@@ -71,16 +77,16 @@ impl<'a> Evidence<'a> {
             return false;
         };
         let unmade = unmade(&state);
-        inputs_of(bytes).iter().any(|it| state.entry(it).is_some() || unmade.contains(it))
+        body_of(bytes).is_some_and(|body| is_left_out(&body, &state, &unmade))
     }
 }
 
-fn has_unspent_input(state: &State, bytes: &[u8]) -> bool {
-    inputs_of(bytes).iter().any(|input| state.entry(input).is_some())
+fn body_of(bytes: &[u8]) -> Option<Body> {
+    decode::<Transfer>(bytes).ok().map(|transfer| transfer.body)
 }
 
-fn inputs_of(bytes: &[u8]) -> Vec<EntryId> {
-    decode::<Transfer>(bytes).map(|transfer| transfer.body.inputs).unwrap_or_default()
+fn is_left_out(body: &Body, state: &State, unmade: &Unmade) -> bool {
+    state.has_unspent_input(body) || body.inputs.iter().any(|input| unmade.contains(input))
 }
 
 /// Entries that transfers would have made, had the head not settled without them.
@@ -94,13 +100,14 @@ pub(crate) fn unmade_by<'a>(
 ) -> Unmade {
     let (mut spenders, mut left_out) = (HashMap::<_, Vec<_>>::default(), Vec::new());
     for (id, Transfer { body, .. }) in transfers.flat_map(Transfer::decode_with_id) {
-        let transfer = (id, body.outputs.len());
-        let is_unspent = |input| state.entry(input).is_some() || unmade.contains(input);
-        left_out.extend(body.inputs.iter().any(is_unspent).then_some(transfer));
-        body.inputs.into_iter().for_each(|input| spenders.entry(input).or_default().push(transfer));
+        let made: Arc<[_]> = body.made_entries(state.header().head, id).collect();
+        left_out.extend(is_left_out(&body, state, &unmade).then(|| made.clone()));
+        for input in body.inputs {
+            spenders.entry(input).or_default().push(made.clone());
+        }
     }
-    while let Some((id, outputs)) = left_out.pop() {
-        for entry in (0..outputs).map(|index| EntryId::of_output(id, index)) {
+    while let Some(made) = left_out.pop() {
+        for &entry in &*made {
             unmade.insert(entry);
             left_out.extend(spenders.remove(&entry).into_iter().flatten());
         }

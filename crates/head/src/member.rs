@@ -47,7 +47,6 @@ mod grouped;
 mod keeper;
 #[cfg(test)]
 mod mixed_seals;
-mod old_round;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -67,9 +66,6 @@ impl Member {
     /// the ledger lease is checked against it.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.keeper.out.begin_poll(now);
-        if self.role.voter_mut().is_some_and(|voter| voter.trial.take_failure()) {
-            self.load_again();
-        }
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
         self.recover();

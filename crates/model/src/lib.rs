@@ -4,6 +4,7 @@
 //! sees only the ids of applied transfers, and tens of millions of them, so it uses the model's
 //! [`Totals`] alone.
 
+mod accounts;
 mod room;
 mod rounds;
 mod totals;

@@ -7,7 +7,7 @@ use crate::Model;
 
 impl Model {
     pub fn check_room(&self, lane: usize, transfer: &Transfer) -> Result<(), Invalid> {
-        let (inputs, outputs) = (&transfer.body.inputs, &transfer.body.outputs);
+        let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
         let leaving = outputs.iter().filter(|output| output.to_main_ledger).count();
         if leaving > 0 && !self.can_withdraw(lane, leaving) {
             return Err(Invalid::UnpaidListFull);
@@ -16,11 +16,21 @@ impl Model {
         if added > 0 && !self.can_add(lane, added) {
             return Err(Invalid::TooManyEntries);
         }
+        let named = self.named_by(transfer).unwrap_or_default().1;
+        let new = named.iter().filter(|it| !self.records.contains_key(it)).count();
+        if new > self.records_left(lane) {
+            return Err(Invalid::TooManyRecords);
+        }
         Ok(())
     }
 
     pub fn entries_charged_to(&self, lane: usize) -> usize {
         self.charged.values().filter(|&&to| to == lane).count()
+    }
+
+    pub fn records_left(&self, lane: usize) -> usize {
+        let made = self.records.values().filter(|(_, by)| *by == lane).count();
+        (self.max_entries / (16 * self.funds_keys.len())).max(16) - made
     }
 
     pub fn unpaid_of(&self, lane: usize) -> usize {
@@ -32,7 +42,7 @@ impl Model {
     }
 
     fn can_add(&self, lane: usize, added: usize) -> bool {
-        if self.is_version_1 {
+        if self.version == 1 {
             return self.entries.len() + added <= self.max_entries;
         }
         let slice = self.max_entries / (16 * self.funds_keys.len());

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Address, DepositId, Entry, EntryId, EventKind, Flaw, HeadEvent, Invalid, Manifest, PublicKey,
-    RoundInputs, RoundResults, SealVersion, Transfer, Venue, check_shape, decode,
+    Account, Address, DepositId, Entry, EntryId, EventKind, Flaw, HeadEvent, HeadId, Invalid,
+    Manifest, PublicKey, RoundInputs, RoundResults, Seal, SealVersion, Transfer, Venue,
+    check_shape, decode, sealed_version,
 };
 
 use crate::{Owner, Totals};
@@ -19,11 +20,14 @@ pub struct Model {
     pub paid: usize,
     /// All ever credited, by number.
     pub credited: Vec<DepositId>,
+    /// Each with the lane that made it.
+    pub records: BTreeMap<Address, (Account, usize)>,
     pub totals: Totals<PublicKey>,
     pub(crate) funds_keys: Vec<PublicKey>,
     pub(crate) max_entries: usize,
     pub(crate) height: u64,
-    pub(crate) is_version_1: bool,
+    pub(crate) head: HeadId,
+    pub(crate) version: u8,
     /// The lane that each entry is charged to, if any is.
     pub(crate) charged: BTreeMap<EntryId, usize>,
     /// By number, the lane and the height of each withdrawal of a version 2 round.
@@ -44,7 +48,9 @@ impl Model {
             funds_keys: manifest.members.iter().map(|card| card.keys.funds).collect(),
             max_entries: manifest.terms.max_entries as usize,
             height: 0,
-            is_version_1: true,
+            head: manifest.head_id(),
+            version: 1,
+            records: BTreeMap::new(),
             charged: BTreeMap::new(),
             withdrawn_in: BTreeMap::new(),
             ages: BTreeMap::new(),
@@ -61,19 +67,24 @@ impl Model {
         let seals = inputs.parcels.iter().map(|parcel| &parcel.seal);
         let lowest = seals.clone().map(|seal| seal.final_height).min();
         self.height = lowest.unwrap_or(0).max(self.height);
-        for seal in
-            seals.clone().filter(|it| it.version.salt().is_some_and(|it| it.0.ends_with(b"lag1")))
-        {
+        let is_bounding = |seal: &&Seal| match seal.version {
+            SealVersion::V1 => false,
+            SealVersion::V2(salt) => salt.0.ends_with(b"lag1"),
+            SealVersion::V3(_) => true,
+        };
+        for seal in seals.clone().filter(is_bounding) {
             self.height = self.height.max(seal.final_height.saturating_sub(MAX_HEIGHT_LAG));
         }
-        self.is_version_1 &= seals.clone().all(|seal| seal.version == SealVersion::V1);
+        self.version = self.version.max(sealed_version(seals));
         inputs.events.iter().for_each(|event| self.take_in(event));
         let (mut results, lanes) = (RoundResults::default(), inputs.parcels.len());
         for lane in (0..lanes).map(|turn| (inputs.number as usize + turn) % lanes) {
             for bytes in inputs.parcels[lane].chunks.iter().flat_map(|chunk| chunk.transfers()) {
                 let (position, transfer) = (results.ids.len() as u32, decode::<Transfer>(bytes));
+                let transfer =
+                    transfer.ok().filter(|it| self.version == 3 || !it.body.needs_version_3());
                 results.ids.push(transfer.as_ref().map(Transfer::id).unwrap_or_default());
-                let debits = transfer.or(Err(Flaw::Undecodable.into())).and_then(|transfer| {
+                let debits = transfer.ok_or(Flaw::Undecodable.into()).and_then(|transfer| {
                     self.check(&transfer, || is_forged(position, &transfer))?;
                     self.check_room(lane, &transfer)?;
                     Ok(self.apply(lane, &transfer))
@@ -93,17 +104,41 @@ impl Model {
         check_shape(transfer, Venue::Head)?;
         require(!is_forged(), Invalid::BadWitness)?;
         let body = &transfer.body;
-        let spent: Option<Vec<_>> = body.inputs.iter().map(|id| self.entries.get(id)).collect();
+        let (link, rekey) = (body.link(), body.rekey());
+        let (first, named) = self.named_by(transfer).unzip();
+        require(first.is_none_or(|first| first == body.inputs[0]), Invalid::InputMissing)?;
+        let money = body.inputs.iter().skip(first.iter().len());
+        let spent: Option<Vec<_>> = money.map(|id| self.entries.get(id)).collect();
         let spent = spent.ok_or(Invalid::InputMissing)?;
-        let taken: u128 = spent.iter().map(|entry| u128::from(entry.amount)).sum();
-        let given: u128 = body.outputs.iter().map(|output| u128::from(output.amount)).sum();
-        let is_signed_for = |entry: &&Entry| {
-            let keys = [Some(entry.address.owner), entry.address.account];
+        let mut left = BTreeMap::<_, i128>::new();
+        spent.iter().for_each(|it| *left.entry(it.asset).or_default() += i128::from(it.amount));
+        body.outputs
+            .iter()
+            .for_each(|it| *left.entry(it.asset).or_default() -= i128::from(it.amount));
+        let is_signed_for = |address: Address| {
+            let keys = [Some(address.owner), self.record(address).key];
             transfer.witnesses.iter().any(|witness| keys.contains(&Some(witness.key)))
         };
-        require(taken == given, Invalid::Unbalanced)?;
+        let mut signers: Vec<_> = spent.iter().map(|entry| entry.address).collect();
+        require(left.values().all(|&left| left == 0), Invalid::Unbalanced)?;
         require(self.height <= body.valid_until.unwrap_or(u64::MAX), Invalid::Expired)?;
-        require(spent.iter().all(is_signed_for), Invalid::BadWitness)?;
+        require(
+            link.is_none_or(|link| signers.iter().all(|it| *it == link.from)),
+            Invalid::NotAtFrom,
+        )?;
+        signers.extend(named.iter().flatten());
+        require(signers.into_iter().all(is_signed_for), Invalid::BadWitness)?;
+        require(
+            rekey.is_none_or(|it| transfer.is_witnessed_by(&it.account.owner)),
+            Invalid::BadWitness,
+        )?;
+        let mut books = named.iter().flatten().filter_map(|account| self.record(*account).book);
+        require(link.is_none_or(|link| books.all(|it| it == link.book)), Invalid::OtherBook)?;
+        let is_closed = |book: Address| {
+            self.record(book).last != Default::default() && self.record(book).book != Some(book)
+        };
+        let reopens = rekey.is_some_and(|it| it.book == Some(it.account) && is_closed(it.account));
+        require(!reopens, Invalid::OtherBook)?;
         require(self.height >= body.valid_from.unwrap_or(0), Invalid::NotYetValid)
     }
 
@@ -154,7 +189,8 @@ impl Model {
     /// Returns what it took from each address.
     fn apply(&mut self, lane: usize, transfer: &Transfer) -> Vec<Entry> {
         let (mut debits, mut freed) = (Vec::<Entry>::new(), Vec::new());
-        for input in &transfer.body.inputs {
+        self.change_records(lane, transfer);
+        for input in transfer.body.money_inputs() {
             let entry = self.entries.remove(input).expect("the transfer was checked");
             self.totals.take(self.owner_of(&entry), entry.amount);
             self.ages.remove(input);
@@ -164,7 +200,7 @@ impl Model {
                 None => debits.push(entry),
             }
         }
-        let (id, lane) = (transfer.id(), (!self.is_version_1).then_some(lane));
+        let (id, lane) = (transfer.id(), (self.version > 1).then_some(lane));
         let mut freed = freed.into_iter();
         for (index, output) in transfer.body.outputs.iter().enumerate() {
             if output.to_main_ledger {

@@ -5,8 +5,8 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use headwater_format::{
-    Certificate, EntryId, EventKind, Hash, Header, Manifest, Round, SealVersion, Transfer,
-    TransferId, decode, merkle,
+    Certificate, EntryId, EventKind, Hash, Header, Manifest, Round, Transfer, TransferId, decode,
+    merkle,
 };
 
 use crate::Verdict;
@@ -41,9 +41,8 @@ impl Snapshot {
 
     fn after(&self, round: &Round) -> Verdict<Self> {
         let (header, number) = (round.header.clone(), round.header.number);
-        let is_old =
-            round.inputs.parcels.iter().all(|parcel| parcel.seal.version == SealVersion::V1);
-        require!(P1, is_old || !header.is_v1(), "header {number} leaves its payers open to change");
+        let newest = round.inputs.parcels.iter().map(|parcel| parcel.seal.version.number()).max();
+        require!(P1, newest <= Some(header.version_number()), "header {number} has an old version");
         let mut credited = self.credited.clone();
         for event in &round.inputs.events {
             let EventKind::Absorbed { number, id, .. } = &event.kind else { continue };

@@ -6,6 +6,7 @@ mod kept;
 mod load;
 mod prefetch;
 mod reads;
+mod sub_accounts;
 mod version_1;
 
 use std::hash::BuildHasher;
@@ -17,6 +18,7 @@ use headwater_format::{Address, Entry, EntryId, Header, Manifest, PublicKey};
 
 use self::frozen::Frozen;
 pub use self::item::Contents;
+use self::sub_accounts::SubAccounts;
 use crate::owner_tree::OwnerTree;
 use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OwnerRecord};
 use crate::table::Table;
@@ -30,6 +32,7 @@ pub type Charges = [u64; MAX_MEMBERS + 1];
 pub struct Book {
     entries: Table<EntryRecord>,
     accounts: Table<AccountRecord>,
+    sub_accounts: SubAccounts,
     /// The members' funds keys have the first slots, for good.
     owners: Table<OwnerRecord>,
     all_owners: List,
@@ -57,7 +60,7 @@ impl KeyHasher {
 
     fn address(&self, address: &Address) -> u64 {
         let account = address.account.unwrap_or_default();
-        self.0.hash_one((halves(&address.owner.0), halves(&account.0)))
+        self.0.hash_one((halves(&address.owner.0), halves(&account.0), address.number))
     }
 }
 
@@ -66,8 +69,7 @@ fn halves(key: &[u8; 32]) -> (u128, u128) {
 }
 
 fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
-    let key = (account.has_key != 0).then_some(PublicKey(account.key));
-    Address::new(PublicKey(owner.key), key)
+    Address::new(PublicKey(owner.key), account.key().map(PublicKey)).sub_account(account.number)
 }
 
 impl Book {
@@ -75,6 +77,7 @@ impl Book {
         let mut book = Self {
             entries: Table::after(0),
             accounts: Table::after(0),
+            sub_accounts: SubAccounts::default(),
             owners: Table::after(0),
             all_owners: List::EMPTY,
             members: manifest.members.len() as u32,
@@ -139,6 +142,7 @@ impl Book {
         if account.entries.len == 0 {
             let owner = &mut self.owners.slots[owner_slot];
             let hash = self.hasher.address(&address_of(account, owner));
+            self.sub_accounts.remove(&self.accounts.slots, entry.account);
             self.accounts.remove(&mut owner.accounts, hash, entry.account);
         }
         self.add_to_total(owner_slot, entry.amount.wrapping_neg());
@@ -203,9 +207,11 @@ impl Book {
     fn add_account(&mut self, address: &Address) -> u32 {
         let owner = self.find_owner(&address.owner);
         let owner = owner.unwrap_or_else(|| self.add_owner(&address.owner));
-        let record = AccountRecord::new(address.account.map(|key| key.0), owner);
+        let record = AccountRecord::new(address.account.map(|key| key.0), address.number, owner);
         let hash = self.hasher.address(address);
-        self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record)
+        let slot = self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record);
+        self.sub_accounts.add(&self.accounts.slots, slot);
+        slot
     }
 
     fn add_owner(&mut self, key: &PublicKey) -> u32 {

@@ -12,6 +12,7 @@ pub struct Checked {
     /// All zeros if the bytes did not decode.
     pub id: TransferId,
     outcome: Outcome,
+    needs_version_3: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -38,6 +39,17 @@ impl Sound {
 }
 
 impl Checked {
+    /// Bytes that are no transfer, as those of version 3 are to an earlier round.
+    pub(crate) const UNDECODABLE: Self = Self {
+        id: TransferId([0; 32]),
+        outcome: Outcome::Misshapen(Invalid::Malformed(Flaw::Undecodable)),
+        needs_version_3: false,
+    };
+
+    pub fn needs_version_3(&self) -> bool {
+        self.needs_version_3
+    }
+
     /// Why no state could accept these bytes.
     pub fn fault(&self) -> Option<Invalid> {
         self.sound().err()
@@ -49,8 +61,8 @@ impl Checked {
     }
 
     /// Empty if it has a fault.
-    pub(crate) fn inputs(&self) -> &[EntryId] {
-        self.transfer().map_or(&[], |transfer| &transfer.body.inputs)
+    pub(crate) fn money_inputs(&self) -> &[EntryId] {
+        self.transfer().map_or(&[], |transfer| transfer.body.money_inputs())
     }
 
     pub(crate) fn sound(&self) -> Result<&Sound, Invalid> {
@@ -66,16 +78,14 @@ impl Checked {
     }
 
     fn by_shape_alone(bytes: &[u8]) -> Self {
-        let Ok((id, transfer)) = Transfer::decode_with_id(bytes) else {
-            let outcome = Outcome::Misshapen(Flaw::Undecodable.into());
-            return Self { id: TransferId::default(), outcome };
-        };
+        let Ok((id, transfer)) = Transfer::decode_with_id(bytes) else { return Self::UNDECODABLE };
+        let needs_version_3 = transfer.body.needs_version_3();
         if let Err(fault) = check_shape(&transfer, Venue::Head) {
-            return Self { id, outcome: Outcome::Misshapen(fault) };
+            return Self { id, outcome: Outcome::Misshapen(fault), needs_version_3 };
         }
         let outputs = 0..transfer.body.outputs.len();
         let output_ids = outputs.map(|index| EntryId::of_output(id, index)).collect();
-        Self { id, outcome: Outcome::Sound(Sound { transfer, output_ids }) }
+        Self { id, outcome: Outcome::Sound(Sound { transfer, output_ids }), needs_version_3 }
     }
 
     fn mark_forged(&mut self) {

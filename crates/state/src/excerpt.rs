@@ -2,8 +2,9 @@
 
 use headwater_format::{Entry, Header};
 
+use crate::accounts::Records;
 use crate::book::Charges;
-use crate::room::{Rooms, WithdrawalLanes};
+use crate::room::{RecordsMade, Rooms, WithdrawalLanes};
 use crate::round::PREFETCH_TRANSFERS;
 use crate::{Checked, State};
 
@@ -15,7 +16,9 @@ pub struct Excerpt {
     charges: Charges,
     withdrawal_lanes: WithdrawalLanes,
     unpaid: usize,
-    /// The inputs of each sound transfer in turn. None for one that is not unspent.
+    records_made: RecordsMade,
+    pub(crate) records: Records,
+    /// The money inputs of each sound transfer in turn. None for one that is not unspent.
     inputs: Vec<Option<Entry>>,
     /// Where each transfer's inputs end.
     ends: Vec<usize>,
@@ -25,9 +28,9 @@ impl State {
     pub fn excerpt(&self, transfers: &[&Checked]) -> Excerpt {
         let (mut inputs, mut ends) = (Vec::with_capacity(2 * transfers.len()), Vec::new());
         for group in transfers.chunks(PREFETCH_TRANSFERS) {
-            self.book.prefetch_inputs(group.iter().flat_map(|one| one.inputs()));
+            self.book.prefetch_inputs(group.iter().flat_map(|one| one.money_inputs()));
             for one in group {
-                inputs.extend(one.inputs().iter().map(|id| self.entry(id)));
+                inputs.extend(one.money_inputs().iter().map(|id| self.entry(id)));
                 ends.push(inputs.len());
             }
         }
@@ -42,6 +45,8 @@ impl State {
             charges,
             withdrawal_lanes,
             unpaid,
+            records_made: self.records_made,
+            records: self.accounts.records().clone(),
             inputs,
             ends,
         }
@@ -60,7 +65,7 @@ impl Excerpt {
 
     pub(crate) fn rooms(&self) -> Rooms<'_> {
         let &Self { max_entries, entry_count, unpaid, .. } = self;
-        let Self { header, charges, withdrawal_lanes, .. } = self;
-        Rooms { header, max_entries, entry_count, charges, withdrawal_lanes, unpaid }
+        let Self { header, charges, withdrawal_lanes, records_made, .. } = self;
+        Rooms { header, max_entries, entry_count, charges, withdrawal_lanes, unpaid, records_made }
     }
 }

@@ -1,6 +1,8 @@
 //! Checkpoint images: the whole state as a run of pieces, byte for byte the same at every member.
 //!
-//! The first piece is a version byte and a [`Summary`]. The rest list the book's [`Item`]s.
+//! The first piece is a version byte and a [`Summary`]. The next list the book's [`Item`]s, and
+//! the last the accounts' records. An image has the version of its round, so that a member that
+//! writes an old round's after an upgrade agrees with those that wrote it before.
 //!
 //! [`Item`]: crate::book::item::Item
 
@@ -10,18 +12,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Header, Manifest, decode, encode};
 
 use crate::State;
+use crate::accounts::RecordCount;
 use crate::book::Contents;
 use crate::funding::Funding;
-use crate::room::WithdrawalLanes;
 use crate::schedule::Schedule;
-
-const IMAGE_VERSION: u8 = 2;
 
 pub type Pieces<'a> = dyn Iterator<Item = io::Result<Vec<u8>>> + 'a;
 
 /// `Rest` differs between the versions.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Summary<Rest = (WithdrawalLanes, Contents)> {
+struct Summary<Rest> {
     header: Header,
     funding: Funding,
     schedule: Schedule,
@@ -52,7 +52,8 @@ impl State {
     /// The next piece of the frozen image, of at most 110 KiB. Rounds may run between calls. After
     /// the last piece this gives None, and thaws.
     pub fn next_piece(&mut self) -> Option<Vec<u8>> {
-        let piece = self.frozen.as_mut()?.first_piece.take().or_else(|| self.book.next_piece());
+        let first = self.frozen.as_mut()?.first_piece.take();
+        let piece = first.or_else(|| self.book.next_piece()).or_else(|| self.accounts.next_piece());
         if piece.is_none() {
             self.thaw();
         }
@@ -63,6 +64,7 @@ impl State {
     pub fn thaw(&mut self) {
         self.frozen = None;
         self.book.thaw();
+        self.accounts.thaw();
     }
 
     /// The state that an image holds, with nothing frozen.
@@ -81,10 +83,17 @@ impl State {
                 let shape = state.read_summary(summary)?;
                 state.book.load_version_1(shape, &mut pieces)?;
             }
-            [IMAGE_VERSION, summary @ ..] => {
+            [2, summary @ ..] => {
                 let (withdrawal_lanes, contents) = state.read_summary(summary)?;
                 state.withdrawal_lanes = withdrawal_lanes;
                 state.book.load(contents, &mut pieces)?;
+            }
+            [3, summary @ ..] => {
+                let (contents, records): (Contents, RecordCount);
+                (state.withdrawal_lanes, contents, state.records_made, records) =
+                    state.read_summary(summary)?;
+                state.book.load(contents, &mut pieces)?;
+                state.accounts.load(records, &mut pieces)?;
             }
             _ => return Err(damaged("it is from another version of Headwater")),
         }
@@ -92,6 +101,11 @@ impl State {
             return Err(damaged("it has too many pieces"));
         }
         state.book.finish_loading(&state.header)?;
+        let mut rebuilt = state.header.clone();
+        state.accounts.close_round(&mut rebuilt);
+        if rebuilt != state.header {
+            return Err(damaged("its records are not those of its header"));
+        }
         Ok(state)
     }
 
@@ -106,15 +120,18 @@ impl State {
     }
 
     pub(crate) fn freeze(&mut self) {
-        let contents = self.book.freeze();
+        let (contents, records) = (self.book.freeze(), self.accounts.freeze());
         let summary = Summary {
             header: self.header.clone(),
             funding: self.funding.clone(),
             schedule: self.schedule,
             rest: (self.withdrawal_lanes.clone(), contents),
         };
-        let (first_piece, pieces) =
-            (Some(encode(&(IMAGE_VERSION, summary))), 1 + contents.pieces());
+        let first_piece = Some(match self.header.version_number() {
+            3 => encode(&(3u8, summary, self.records_made, records)),
+            _ => encode(&(2u8, summary)),
+        });
+        let pieces = 1 + contents.pieces() + records.pieces();
         self.frozen = Some(Frozen { number: self.header.number, first_piece, pieces });
     }
 }

@@ -1,7 +1,9 @@
-//! A head's execution state: the unspent entries, and the pure function that runs a round on them.
+//! A head's execution state: the unspent entries, the accounts' records, and the pure function
+//! that runs a round on them.
 //!
 //! No step takes time in proportion to the size of the state, so rounds never pause.
 
+mod accounts;
 mod book;
 mod checked;
 mod excerpt;
@@ -18,8 +20,12 @@ mod schedule;
 mod slab;
 mod table;
 
-use headwater_format::{Address, DepositId, Entry, EntryId, Header, Manifest, Page, PublicKey};
+use headwater_format::{
+    Account, AccountProof, Address, Body, DepositId, Entry, EntryId, Header, Manifest, Page,
+    PublicKey,
+};
 
+use crate::accounts::Accounts;
 use crate::book::Book;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
 pub use crate::excerpt::Excerpt;
@@ -29,13 +35,18 @@ pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
 pub use crate::pages::Pages;
 pub use crate::room::Room;
-use crate::room::WithdrawalLanes;
+use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
+
+/// A sub-account's number, and a cursor among its entries.
+pub type AccountCursor = (u32, u64);
 
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
     header: Header,
     book: Book,
+    accounts: Accounts,
+    records_made: RecordsMade,
     funding: Funding,
     withdrawal_lanes: WithdrawalLanes,
     schedule: Schedule,
@@ -51,6 +62,8 @@ impl State {
         Self {
             header: Header::first(manifest),
             book: Book::new(manifest, hash_seed),
+            accounts: Accounts::new(manifest.head_id()),
+            records_made: RecordsMade::default(),
             funding: Funding::default(),
             withdrawal_lanes: WithdrawalLanes::default(),
             schedule: Schedule::default(),
@@ -83,6 +96,12 @@ impl State {
         self.book.find(id).map(|(_, entry)| entry)
     }
 
+    /// If so, it was never applied. A tip or a key entry counts too.
+    pub fn has_unspent_input(&self, body: &Body) -> bool {
+        self.accounts.records().is_next(self.header.head, body)
+            || body.money_inputs().iter().any(|input| self.entry(input).is_some())
+    }
+
     /// The value and the number of the entries at exactly this address.
     pub fn balance(&self, address: &Address) -> (u64, u64) {
         self.book.balance(address)
@@ -106,8 +125,28 @@ impl State {
         self.book.entries(address, after, limit)
     }
 
+    /// The entries of an account and then of its sub-accounts, by rising number.
+    pub fn account_entries(
+        &self,
+        account: &Address,
+        after: Option<AccountCursor>,
+        limit: usize,
+    ) -> (Vec<(EntryId, Entry)>, Option<AccountCursor>) {
+        self.book.account_entries(account, after, limit)
+    }
+
     /// An owner's addresses with their balances, paged like [`Self::entries`]. An address that is
     /// emptied and paid again moves to the end.
+    pub fn addresses(
+        &self,
+        owner: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<Entry>, Option<u64>) {
+        self.book.addresses(owner, after, limit)
+    }
+
+    /// As [`Self::addresses`], without the sub-accounts. Their number does not slow this down.
     pub fn accounts(
         &self,
         owner: &PublicKey,
@@ -115,6 +154,21 @@ impl State {
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
         self.book.accounts(owner, after, limit)
+    }
+
+    /// The record of this address's account, if a link or a `Rekey` has made one.
+    pub fn record(&self, address: &Address) -> Option<Account> {
+        self.accounts.records().get(address)
+    }
+
+    /// Whether `key` is the owner's, or the present key of this address's account.
+    pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
+        self.accounts.records().or_initial(address).can_spend(address, key)
+    }
+
+    /// Proves [`Self::record`] under [`Self::header`].
+    pub fn account_proof(&self, address: &Address) -> AccountProof {
+        self.accounts.proof(address, &self.header)
     }
 
     /// A page of the owners who are not members, with its proof against the header.

@@ -2,7 +2,9 @@
 
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Address, Entry, EntryId, Invalid, Transfer, TransferId, check_spend};
+use headwater_format::{
+    Account, Address, Entry, EntryId, Invalid, Rekey, Transfer, TransferId, check_spend_in_head,
+};
 use headwater_mutants::mutant;
 
 use crate::{Checked, Excerpt, Room};
@@ -12,6 +14,10 @@ pub struct OwnLane {
     member: usize,
     spent: HashMap<EntryId, TransferId>,
     made: HashMap<EntryId, Entry>,
+    /// The newest `Rekey` of each account.
+    rekeyed: HashMap<Address, (TransferId, Rekey)>,
+    /// The newest link that names each account, and that link's book.
+    linked: HashMap<Address, (TransferId, Address)>,
     room: Room,
 }
 
@@ -30,8 +36,8 @@ pub enum Objection {
 
 impl OwnLane {
     pub fn new(member: usize) -> Self {
-        let (spent, made, room) = Default::default();
-        Self { member, spent, made, room }
+        let (spent, made, rekeyed, linked, room) = Default::default();
+        Self { member, spent, made, rekeyed, linked, room }
     }
 
     /// Whether the transfer would be applied after those in the lane, if no other lane had any.
@@ -39,7 +45,8 @@ impl OwnLane {
     /// It has place `index` in the `excerpt`. `final_height` is the member's own. An idle head's height lags behind it, so the transfer
     /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
     ///
-    /// With `only_at`, an input at any other address counts as one that does not exist.
+    /// With `only_at`, an input at an address that none of those covers counts as one that does
+    /// not exist. So does the key entry or tip, unless they cover every address that it names.
     pub fn judge(
         &self,
         excerpt: &Excerpt,
@@ -49,37 +56,70 @@ impl OwnLane {
         final_height: u64,
     ) -> Result<(), Objection> {
         let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
-        let inputs = || transfer.body.inputs.iter().zip(excerpt.inputs_of(index));
+        let body = &transfer.body;
+        let is_hidden = |address: &Address| {
+            only_at.is_some_and(|listed| !listed.iter().any(|it| it.covers(address)))
+        };
+        if body
+            .chained_account()
+            .into_iter()
+            .chain(body.link().map(|it| it.from))
+            .any(|it| is_hidden(&it))
+        {
+            return Err(Objection::Invalid(Invalid::InputMissing));
+        }
+        let inputs = || body.money_inputs().iter().zip(excerpt.inputs_of(index));
         let entry = |(id, in_state): (&EntryId, &Option<Entry>)| {
             in_state.or_else(|| self.made.get(id).copied())
         };
-        let is_hidden = |input| {
-            only_at
-                .is_some_and(|listed| entry(input).is_some_and(|it| !listed.contains(&it.address)))
-        };
-        let seen = || inputs().filter(|input| !is_hidden(*input));
-        if let Some(&rival) = seen().find_map(|(id, _)| self.spent.get(id)) {
+        let is_seen = |input| entry(input).is_none_or(|it| !is_hidden(&it.address));
+        let seen = || inputs().filter(|input| is_seen(*input));
+        let chained = body.chained_account().and(body.inputs.first());
+        let mut spends = chained.into_iter().chain(seen().map(|(id, _)| id));
+        if let Some(&rival) = spends.find_map(|id| self.spent.get(id)) {
             return Err(Objection::Rival(rival));
         }
-        let is_unknown = || seen().all(|(_, it)| it.is_none()) && !mutant("reject-by-own-outputs");
-        let entries = inputs().map(|input| entry(input).filter(|_| !is_hidden(input)));
-        self.check(excerpt, entries, transfer, final_height).map_err(|objection| match objection {
+        // The lane's links may have lost to another lane's, so the state's own tip comes first.
+        let follows_state = excerpt.records.is_next(excerpt.header().head, body);
+        let is_unknown = || {
+            !follows_state && seen().all(|(_, it)| it.is_none()) && !mutant("reject-by-own-outputs")
+        };
+        let entries = inputs().map(|input| entry(input).filter(|_| is_seen(input)));
+        let record = |account: &Address| self.record(excerpt, account, follows_state);
+        let checked = self.check(excerpt, entries, record, transfer, final_height);
+        checked.map_err(|objection| match objection {
             // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
             Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
             objection => objection,
         })
     }
 
+    /// As the lane will leave it, but for its count of `Rekey`s: a second one waits for the first.
+    fn record(&self, excerpt: &Excerpt, account: &Address, keeps_last: bool) -> Account {
+        let mut record = excerpt.records.or_initial(account);
+        if let Some(&(id, book)) = self.linked.get(account) {
+            record.book.get_or_insert(book);
+            if book == *account && !keeps_last && !mutant("links-wait-for-their-tips") {
+                record.last = id;
+            }
+        }
+        if let Some((_, rekey)) = self.rekeyed.get(account) {
+            (record.key, record.book) = (rekey.key, rekey.book.or(record.book));
+        }
+        record
+    }
+
     fn check(
         &self,
         excerpt: &Excerpt,
         mut entries: impl Iterator<Item = Option<Entry>>,
+        record: impl Fn(&Address) -> Account,
         transfer: &Transfer,
         final_height: u64,
     ) -> Result<(), Objection> {
-        let soonest = transfer.body.valid_from.unwrap_or(0).min(final_height);
-        let find = |_: &EntryId| entries.next()?;
-        check_spend(transfer, soonest.max(excerpt.header().ledger_height), find)
+        let (header, soonest) = (excerpt.header(), transfer.body.valid_from.unwrap_or(0));
+        let height = soonest.min(final_height).max(header.ledger_height);
+        check_spend_in_head(transfer, header.head, height, |_| entries.next()?, record)
             .map_err(Objection::Invalid)?;
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
@@ -92,7 +132,25 @@ impl OwnLane {
                 true => Objection::Crowded(reason),
                 false => Objection::Invalid(reason),
             }
-        })
+        })?;
+        let is_new = |account: &Address| {
+            let is_in_lane =
+                self.linked.contains_key(account) || self.rekeyed.contains_key(account);
+            !is_in_lane && excerpt.records.get(account).is_none()
+        };
+        // Most of those in the lane have their records, and counting the rest would take too long.
+        let at_most_ahead = (self.linked.len() + self.rekeyed.len()) as u64;
+        match (
+            transfer.body.accounts().filter(is_new).count() as u64,
+            rooms.records_left(self.member),
+        ) {
+            (0, _) => Ok(()),
+            (new, left) if new > left => Err(Objection::Invalid(Invalid::TooManyRecords)),
+            (new, left) if new + at_most_ahead > left => {
+                Err(Objection::Crowded(Invalid::TooManyRecords))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Call for each transfer that enters the lane, whether it was judged or not.
@@ -102,6 +160,11 @@ impl OwnLane {
             self.spent.entry(*input).or_insert(one.id);
         }
         self.made.extend(sound.staying().map(|(id, output)| (*id, output.entry())));
+        let body = &sound.transfer.body;
+        self.rekeyed.extend(body.rekey().map(|rekey| (rekey.account, (one.id, *rekey))));
+        if let Some(link) = body.link() {
+            self.linked.extend(body.accounts().map(|account| (account, (one.id, link.book))));
+        }
         self.room += Room::needed_by(&sound.transfer);
     }
 
@@ -114,6 +177,17 @@ impl OwnLane {
             }
         }
         sound.output_ids.iter().for_each(|id| _ = self.made.remove(id));
+        for account in sound.transfer.body.accounts() {
+            forget(&mut self.rekeyed, account, one.id);
+            forget(&mut self.linked, account, one.id);
+        }
         self.room -= Room::needed_by(&sound.transfer);
+    }
+}
+
+/// Unless a later transfer has taken its place.
+fn forget<T>(newest: &mut HashMap<Address, (TransferId, T)>, account: Address, id: TransferId) {
+    if newest.get(&account).is_some_and(|it| it.0 == id) {
+        newest.remove(&account);
     }
 }

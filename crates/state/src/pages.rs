@@ -5,22 +5,24 @@
 
 use headwater_format::{
     AppliedRound, EntryId, EventKind, Header, Manifest, Page, PublicKey, Transfer, Venue,
-    check_shape, check_spend,
+    check_shape, check_spend_in_head,
 };
 
 use crate::State;
+use crate::accounts::Accounts;
 use crate::book::Book;
 use crate::records::Charge;
 
 pub struct Pages {
     header: Header,
     book: Book,
+    accounts: Accounts,
 }
 
 impl From<State> for Pages {
     fn from(mut state: State) -> Self {
         state.thaw();
-        Self { header: state.header, book: state.book }
+        Self { header: state.header, book: state.book, accounts: state.accounts }
     }
 }
 
@@ -39,7 +41,8 @@ impl Pages {
 
     /// It can be read, but must run no round: history lacks what the head's rules need.
     pub fn into_final_state(self, manifest: &Manifest, hash_seed: u64) -> State {
-        State { header: self.header, book: self.book, ..State::new(manifest, hash_seed) }
+        let Self { header, book, accounts } = self;
+        State { header, book, accounts, ..State::new(manifest, hash_seed) }
     }
 
     /// False if the round does not follow on, or gives another header. That spoils the pages.
@@ -65,6 +68,7 @@ impl Pages {
             round.transfers.iter().all(|it| self.apply(&it.transfer, height).is_some());
         self.header = round.header.clone();
         self.book.close_round(&mut self.header);
+        self.accounts.close_round(&mut self.header);
         self.book.forget_pages_below(self.header.number);
         is_applied && self.header == round.header
     }
@@ -73,8 +77,10 @@ impl Pages {
         check_shape(transfer, Venue::Head).ok()?;
         let mut slots = Vec::new();
         let find = |id: &EntryId| self.book.find(id).inspect(|it| slots.push(it.0)).map(|it| it.1);
-        check_spend(transfer, height, find).ok()?;
+        let record = |it: &_| self.accounts.records().or_initial(it);
+        check_spend_in_head(transfer, self.header.head, height, find, record).ok()?;
         let (id, outputs) = (transfer.id(), transfer.body.outputs.iter().enumerate());
+        self.accounts.apply(id, &transfer.body);
         for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
             let id = EntryId::of_output(id, index);
             self.book.add(&id, output.amount, &output.address, Charge::NONE);

@@ -70,7 +70,9 @@ pub struct AccountRecord {
     pub entries: List,
     pub owner: u32,
     /// Zero for an owner-only address.
-    pub has_key: u64,
+    pub has_key: u32,
+    /// Of a sub-account. Version 1 images have zeros here.
+    pub number: u32,
 }
 
 /// A member's funds key, or another owner who has entries.
@@ -92,9 +94,14 @@ impl EntryRecord {
 }
 
 impl AccountRecord {
-    pub fn new(key: Option<[u8; 32]>, owner: u32) -> Self {
+    pub fn new(key: Option<[u8; 32]>, number: u32, owner: u32) -> Self {
         let (has_key, key) = (key.is_some().into(), key.unwrap_or_default());
-        Self { key, balance: 0, link: Link::default(), entries: List::EMPTY, owner, has_key }
+        let (link, entries) = (Link::default(), List::EMPTY);
+        Self { key, balance: 0, link, entries, owner, has_key, number }
+    }
+
+    pub fn key(&self) -> Option<[u8; 32]> {
+        (self.has_key != 0).then_some(self.key)
     }
 }
 

@@ -1,4 +1,4 @@
-//! How the lanes share the room for entries and for unpaid withdrawals.
+//! How the lanes share the room for entries, unpaid withdrawals and accounts' records.
 //!
 //! Each lane has a small slice that no other can take. The rest goes to whoever needs it, on terms
 //! that refuse the lane that uses most first.
@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::{AddAssign, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::{FINALITY_BLOCKS, MAX_UNPAID};
+use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS, MAX_UNPAID};
 use headwater_format::{Header, Invalid, Transfer};
 
 use crate::State;
@@ -20,10 +20,15 @@ const ENTRY_SLICES_ARE_ONE_IN: u64 = 16;
 const ENTRIES_PER_FREE_ENTRY: u64 = 16;
 /// The lanes' slices together are one part in this many of the unpaid list.
 const UNPAID_SLICES_ARE_ONE_IN: u64 = 4;
+/// A lane may make as many records as its slice has entries, and never fewer than this.
+const LEAST_RECORDS: u64 = 16;
 /// About two turns of the unpaid list.
 const RECENT_BLOCKS: u64 = 3 * FINALITY_BLOCKS;
 
-/// An amount of both kinds of room.
+/// How many records each lane has made. They stay for good, so no lane can take another's room.
+pub(crate) type RecordsMade = [u64; MAX_MEMBERS];
+
+/// An amount of the two kinds of room that lanes share.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Room {
     pub entries: u64,
@@ -32,7 +37,7 @@ pub struct Room {
 
 impl Room {
     pub(crate) fn needed_by(transfer: &Transfer) -> Self {
-        let (inputs, outputs) = (&transfer.body.inputs, &transfer.body.outputs);
+        let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
         let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
         let entries = (outputs.len() - withdrawals).saturating_sub(inputs.len());
         Self { entries: entries as u64, withdrawals: withdrawals as u64 }
@@ -99,6 +104,7 @@ pub(crate) struct Rooms<'a> {
     pub charges: &'a Charges,
     pub withdrawal_lanes: &'a WithdrawalLanes,
     pub unpaid: usize,
+    pub records_made: &'a RecordsMade,
 }
 
 impl State {
@@ -106,6 +112,11 @@ impl State {
     pub fn room_used_by(&self, lane: usize) -> Room {
         let withdrawals = self.withdrawal_lanes.count(lane, |it| it.is_unpaid(&self.header));
         Room { entries: self.rooms().charged_to(lane), withdrawals }
+    }
+
+    /// How many more records this member's lane may make.
+    pub fn records_left(&self, lane: usize) -> u64 {
+        self.rooms().records_left(lane)
     }
 
     /// Whether a transfer in this member's lane could take so much room now.
@@ -121,6 +132,7 @@ impl State {
             charges: self.book.charges(),
             withdrawal_lanes: &self.withdrawal_lanes,
             unpaid: self.funding.unpaid().len(),
+            records_made: &self.records_made,
         }
     }
 }
@@ -136,6 +148,14 @@ impl Rooms<'_> {
             return Err(Invalid::TooManyEntries);
         }
         Ok(())
+    }
+
+    pub fn records_left(&self, lane: usize) -> u64 {
+        self.entry_slice().max(LEAST_RECORDS).saturating_sub(self.records_made[lane])
+    }
+
+    fn entry_slice(&self) -> u64 {
+        self.max_entries / (ENTRY_SLICES_ARE_ONE_IN * self.lanes() as u64)
     }
 
     /// Version 1 rounds give the room to whoever comes first.
@@ -166,7 +186,7 @@ impl Rooms<'_> {
     }
 
     fn can_add_entries(&self, lane: usize, added: u64) -> bool {
-        let slice = self.max_entries / (ENTRY_SLICES_ARE_ONE_IN * self.lanes() as u64);
+        let slice = self.entry_slice();
         let beyond_slice = (self.charged_to(lane) + added).saturating_sub(slice);
         // Even past `max_entries`: deposits and version 1 rounds can fill a head, and no lane
         // answers for those.

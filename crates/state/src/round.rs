@@ -2,7 +2,7 @@
 
 use headwater_format::{
     Chunk, Entry, Hash, HeadEvent, Header, Invalid, Parcel, Round, RoundInputs, RoundResults,
-    SealVersion, check_spend, lane_order, next_ledger_height, record_hash,
+    TransferId, check_spend_in_head, lane_order, next_ledger_height, record_hash, sealed_version,
 };
 use headwater_mutants::mutant;
 
@@ -24,25 +24,13 @@ impl State {
         events: Vec<HeadEvent>,
         checked: &[&Checked],
     ) -> Round {
-        // Only a round that all sealed before an upgrade can have been signed before it.
-        let is_old = |parcel: &Parcel| parcel.seal.version == SealVersion::V1;
-        let stays_v1 =
-            parcels.iter().all(is_old) || (mutant("one-old-seal") && parcels.iter().any(is_old));
         let seals = parcels.iter().map(|parcel| &parcel.seal);
+        let version = match mutant("one-old-seal") {
+            true => seals.clone().map(|seal| seal.version.number()).min().unwrap_or(1),
+            false => sealed_version(seals.clone()),
+        };
         let height = next_ledger_height(self.header.ledger_height, seals);
-        self.run(parcels, events, checked, stays_v1, height)
-    }
-
-    /// As [`Self::execute`], by the rule of release 0.5 for a round with some seals of version 1.
-    pub fn execute_in_version_1(
-        &mut self,
-        parcels: Vec<Parcel>,
-        events: Vec<HeadEvent>,
-        checked: &[&Checked],
-    ) -> Round {
-        let seals = parcels.iter().map(|parcel| &parcel.seal);
-        let height = next_ledger_height(self.header.ledger_height, seals);
-        self.run(parcels, events, checked, true, height)
+        self.run(parcels, events, checked, version, height)
     }
 
     /// As [`Self::execute`], for a round that is logged or certified with `header`. It keeps that
@@ -55,7 +43,7 @@ impl State {
         checked: &[&Checked],
         header: &Header,
     ) -> Round {
-        self.run(parcels, events, checked, header.is_v1(), header.ledger_height)
+        self.run(parcels, events, checked, header.version_number(), header.ledger_height)
     }
 
     fn run(
@@ -63,12 +51,19 @@ impl State {
         parcels: Vec<Parcel>,
         mut events: Vec<HeadEvent>,
         checked: &[&Checked],
-        stays_v1: bool,
+        version: u8,
         height: u64,
     ) -> Round {
         let transfers: usize =
             parcels.iter().flat_map(|parcel| &parcel.chunks).map(Chunk::count).sum();
         assert_eq!(transfers, checked.len(), "each transfer of a round needs its own check");
+        let is_old =
+            version.max(self.header.version_number()) < 3 && !mutant("new-bytes-in-old-rounds");
+        let undecodable = Checked::UNDECODABLE;
+        let readable = checked
+            .iter()
+            .map(|&it| if is_old && it.needs_version_3() { &undecodable } else { it });
+        let checked = &readable.collect::<Vec<_>>();
         let old_height = self.header.ledger_height;
         events.retain(|event| old_height < event.height && event.height <= height);
         let forged = (0..).zip(checked).filter(|(_, one)| one.is_forged()).map(|(at, _)| at);
@@ -77,7 +72,7 @@ impl State {
 
         let header = &mut self.header;
         let was_version_1 = header.is_v1();
-        header.begin_round(&inputs, if stays_v1 { 1 } else { 2 });
+        header.begin_round(&inputs, version);
         if was_version_1 && !header.is_v1() {
             self.schedule.leave_version_1();
         }
@@ -88,6 +83,7 @@ impl State {
         let results = self.run_lanes(checked, &inputs);
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
+        self.accounts.close_round(&mut self.header);
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }
@@ -115,7 +111,9 @@ impl State {
                 self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
             }
             spent.clear();
-            match one.sound().and_then(|sound| self.apply(lane, sound, &mut spent).map(|()| sound))
+            match one
+                .sound()
+                .and_then(|sound| self.apply(lane, one.id, sound, &mut spent).map(|()| sound))
             {
                 Ok(sound) => {
                     witnesses.push(&sound.transfer.witnesses[..]);
@@ -135,24 +133,34 @@ impl State {
     fn apply(
         &mut self,
         lane: usize,
+        id: TransferId,
         sound: &Sound,
         spent: &mut Vec<(u32, Entry)>,
     ) -> Result<(), Invalid> {
-        check_spend(&sound.transfer, self.header.ledger_height, |id| {
-            self.book.find(id).inspect(|found| spent.push(*found)).map(|(_, entry)| entry)
+        let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
+        let find = |id: &_| self.book.find(id).inspect(|found| spent.push(*found)).map(|it| it.1);
+        check_spend_in_head(&sound.transfer, *head, *ledger_height, find, |it| {
+            records.or_initial(it)
         })?;
         let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
         match is_shared {
             true => self.rooms().check(lane, Room::default(), needed)?,
             false => self.rooms().check_unshared(needed)?,
         }
+        let body = &sound.transfer.body;
+        let new_records = body.accounts().filter(|it| records.get(it).is_none()).count() as u64;
+        if new_records > 0 && new_records > self.records_left(lane) {
+            return Err(Invalid::TooManyRecords);
+        }
+        self.records_made[lane] += new_records;
+        self.accounts.apply(id, body);
         let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
         for (index, (id, output)) in sound.staying().enumerate() {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.
             let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
             self.book.add(id, output.amount, &output.address, charge);
         }
-        for output in sound.transfer.body.outputs.iter().filter(|output| output.to_main_ledger) {
+        for output in body.outputs.iter().filter(|output| output.to_main_ledger) {
             if is_shared {
                 self.withdrawal_lanes.add(lane, &self.header);
             }

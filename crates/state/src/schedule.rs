@@ -44,7 +44,7 @@ impl State {
     }
 
     fn work_between_checkpoints(&self) -> u64 {
-        let entries = self.entry_count();
+        let entries = self.entry_count() + self.accounts.count();
         let for_size = match self.header.is_v1() {
             true => entries / 4,
             false => (entries / 2).min(LONG_REPLAY_WORK).max(entries / 10),

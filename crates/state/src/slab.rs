@@ -30,7 +30,7 @@ pub fn gather<T>(items: impl Iterator<Item = T>) -> Vec<T> {
     all
 }
 
-impl<T: Pod> Slab<T> {
+impl<T> Slab<T> {
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -45,7 +45,9 @@ impl<T: Pod> Slab<T> {
         self.len += 1;
         self.len - 1
     }
+}
 
+impl<T: Pod> Slab<T> {
     /// Grows with zeros, or shrinks.
     pub fn resize(&mut self, len: u32) {
         while self.len < len {

@@ -35,6 +35,19 @@ fn has_signpost(hash: u64) -> bool {
     (hash >> 8).is_multiple_of(SIGNPOST_SPACING)
 }
 
+/// Up to `limit` items, and the cursor of the last if there are more.
+pub fn page<C, U>(items: impl Iterator<Item = (C, U)>, limit: usize) -> (Vec<U>, Option<C>) {
+    let (mut shown, mut last) = (Vec::new(), None);
+    for (cursor, item) in items {
+        if shown.len() == limit.max(1) {
+            return (shown, last);
+        }
+        last = Some(cursor);
+        shown.push(item);
+    }
+    (shown, None)
+}
+
 impl<T: Record> Table<T> {
     /// An empty table, whose sequence numbers go on from `last_sequence`.
     pub fn after(last_sequence: u64) -> Self {
@@ -155,24 +168,9 @@ impl<T: Record> Table<T> {
         }
     }
 
-    /// Up to `limit` of a list's records whose sequence numbers are above `after`, and the cursor
-    /// for the rest.
-    pub fn list<U>(
-        &self,
-        list: List,
-        after: Option<u64>,
-        limit: usize,
-        show: impl Fn(&T) -> U,
-    ) -> (Vec<U>, Option<u64>) {
-        let (mut shown, mut cursor) = (Vec::new(), after.unwrap_or(0));
-        for record in self.between(list, cursor.saturating_add(1)..=u64::MAX) {
-            if shown.len() == limit.max(1) {
-                return (shown, Some(cursor));
-            }
-            cursor = record.link().sequence;
-            shown.push(show(record));
-        }
-        (shown, None)
+    /// A list's records whose sequence numbers are above a `cursor` from [`page`].
+    pub fn after_cursor(&self, list: List, cursor: Option<u64>) -> impl Iterator<Item = &T> {
+        self.between(list, cursor.unwrap_or(0).saturating_add(1)..=u64::MAX)
     }
 
     /// Calls `hash` once for each record.

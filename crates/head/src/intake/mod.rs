@@ -146,6 +146,14 @@ impl Intake {
         let (mut candidates, mut replies) = (Vec::new(), Replies::default());
         for (((ticket, bytes), only_at), checked) in self.queue.release() {
             match checked.fault().map(Answer::for_invalid) {
+                None if checked.needs_version_3() && !evidence.is_upgraded => {
+                    let why = if evidence.is_state_current {
+                        Refusal::Upgrading
+                    } else {
+                        Refusal::CatchingUp
+                    };
+                    self.refuse((ticket, bytes), why, &mut replies)
+                }
                 None => candidates.push(Candidate::new(ticket, bytes, checked, only_at)),
                 Some(Answer::Refused(why)) => self.refuse((ticket, bytes), why, &mut replies),
                 Some(answer) => replies.answers.push((ticket, answer)),

@@ -65,7 +65,6 @@ pub(crate) struct FullRound {
     pub events: Vec<HeadEvent>,
     /// In the order of execution.
     pub checked: Vec<Arc<CheckedChunk>>,
-    pub keeps_version_1: bool,
 }
 
 pub(crate) struct Ran {
@@ -82,13 +81,10 @@ impl FullRound {
 
     /// No close can settle below `certified`, so the pages before it are of no more use.
     pub fn run(self, state: &mut State, certified: u64) -> Ran {
-        let Self { parcels, events, checked, keeps_version_1 } = self;
+        let Self { parcels, events, checked } = self;
         let in_order: Vec<&Checked> = checked.iter().flat_map(|chunk| &chunk.transfers).collect();
         state.forget_pages_below(certified);
-        let round = Arc::new(match keeps_version_1 {
-            true => state.execute_in_version_1(parcels, events, &in_order),
-            false => state.execute(parcels, events, &in_order),
-        });
+        let round = Arc::new(state.execute(parcels, events, &in_order));
         Ran { executed: Executed::new(round, state), view: View::of(state), checked }
     }
 }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Domain, Manifest, Parcel, Round, Salt, Seal, SealVersion, SecretKey, decode,
+    Certificate, Domain, Manifest, Parcel, Round, RoundInputs, Salt, Seal, SealVersion, SecretKey,
+    decode,
 };
 use headwater_state::State;
 use headwater_store::{Database, FakeDisk, Record, StoreConfig};
@@ -43,10 +44,10 @@ fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> (Member, Database) {
 }
 
 #[test]
-fn such_a_round_has_version_2_when_it_first_runs() {
+fn such_a_round_runs_as_it_did_under_that_release() {
     let (manifest, rounds) = stored();
     assert!(rounds[0].header.is_v1());
-    assert!(!State::new(&manifest, 0).replay(rounds[0].inputs.clone()).header.is_v1());
+    assert_eq!(State::new(&manifest, 0).replay(rounds[0].inputs.clone()), *rounds[0]);
 }
 
 #[test]
@@ -64,22 +65,22 @@ fn key(member: usize) -> SecretKey {
     SecretKey::from_seed([100 + member as u8; 32])
 }
 
-/// The member is on an empty disk. Its peers hand back a round in which only its own seal has
-/// version 1, and the `signers` have signed that. Returns whether its first header has version 1.
-fn runs_in_version_1(signers: Range<usize>, is_signed_in_version_1: bool) -> bool {
-    runs_in_version_1_if_signed_at(0, signers, is_signed_in_version_1)
-}
+const OF_0_5: SealVersion = SealVersion::V2(Salt([0; 16]));
+const OF_0_6: SealVersion = SealVersion::V2(Salt(*b"of 0.6 on...lag1"));
 
-/// The signatures come with the greetings if `signed_at` is 0, and otherwise at that poll.
-fn runs_in_version_1_if_signed_at(
-    signed_at: usize,
+/// The member is on an empty disk. Its peers hand back a round with its `own` seal and `theirs`.
+/// The `signers` have signed that in `version`, and say so at poll `signed_at`, or in their
+/// greetings if that is 0. Returns whether the member's first header is the one that they signed.
+fn agrees(
+    [own, theirs]: [SealVersion; 2],
+    version: u8,
     signers: Range<usize>,
-    is_signed_in_version_1: bool,
+    signed_at: usize,
 ) -> bool {
     let manifest = stored().0;
     let (head, members) = (manifest.head_id(), manifest.members.len());
     let parcel = |member| {
-        let version = if member == ME { SealVersion::V1 } else { SealVersion::V2(Salt::default()) };
+        let version = if member == ME { own } else { theirs };
         let (chunks, proposals) = Default::default();
         let seal = Seal { round: 1, version, chunks, clock_ms: 0, final_height: 0, proposals };
         Parcel {
@@ -92,10 +93,12 @@ fn runs_in_version_1_if_signed_at(
     let header = state.header().clone();
     let signatures = (0..members).map(|it| key(it).sign(Domain::Header, &header.hash())).collect();
     let first = Arc::new(Certificate { header, signatures, unpaid: Vec::new() });
-    let signed = match is_signed_in_version_1 {
-        true => state.execute_in_version_1(parcels, Vec::new(), &[]),
-        false => state.execute(parcels, Vec::new(), &[]),
-    };
+    let mut like = state.header().clone();
+    like.begin_round(
+        &RoundInputs { number: 1, parcels: vec![], events: vec![], forged: vec![] },
+        version,
+    );
+    let signed = state.execute_again(parcels, Vec::new(), &[], &like);
     let signature = |peer: usize| {
         let signature = key(peer).sign(Domain::Header, &signed.header.hash());
         signers.contains(&peer).then_some(Message::Signature { number: 1, signature })
@@ -132,7 +135,7 @@ fn runs_in_version_1_if_signed_at(
         for effect in member.poll(NOW) {
             match effect {
                 Effect::Run(job) => member.handle(NOW, Event::Done(job.run(&db))),
-                Effect::Append(Record::Round(round)) => return round.header.is_v1(),
+                Effect::Append(Record::Round(round)) => return round.header == signed.header,
                 Effect::Append(_) => records += 1,
                 _ => {}
             }
@@ -144,29 +147,37 @@ fn runs_in_version_1_if_signed_at(
 
 #[test]
 fn a_member_that_first_runs_such_a_round_agrees_with_peers_that_ran_it_under_0_5() {
-    assert!(runs_in_version_1(0..3, true));
+    assert!(agrees([SealVersion::V1, OF_0_5], 1, 0..3, 0));
+}
+
+/// An upgrade restarts the peers, and a new process signs again only once it has caught up.
+#[test]
+fn a_member_agrees_with_restarted_peers_that_ran_such_a_round_under_0_5() {
+    assert!(agrees([SealVersion::V1, OF_0_5], 1, 0..3, 10));
 }
 
 #[test]
-fn and_with_peers_that_ran_it_under_a_later_release() {
-    assert!(!runs_in_version_1(0..3, false));
+fn a_member_agrees_with_the_only_peer_that_ran_such_a_round_under_0_5() {
+    assert!(agrees([SealVersion::V1, OF_0_5], 1, 0..1, 0));
+}
+
+#[test]
+fn a_round_has_the_version_that_the_newest_of_its_sealers_releases_gave_it() {
+    let newest = SealVersion::V3(Salt::default());
+    for own in [SealVersion::V1, OF_0_5, OF_0_6] {
+        assert!(agrees([own, OF_0_6], 2, 0..3, 10) && agrees([own, newest], 3, 0..3, 10));
+    }
+    assert!(agrees([OF_0_5; 2], 2, 0..3, 10) && agrees([SealVersion::V1; 2], 1, 0..3, 10));
 }
 
 mod known_issues {
     use super::*;
 
-    /// An upgrade restarts the peers, and a new process signs again only once it has caught up.
+    /// The round was open at three upgrades: from 0.4, from 0.5, and from 0.6 or 0.7.
     #[test]
     #[should_panic(expected = "known issue: ")]
-    fn a_member_agrees_with_restarted_peers_that_ran_such_a_round_under_0_5() {
-        let agrees = runs_in_version_1_if_signed_at(10, 0..3, true);
+    fn a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release() {
+        let agrees = agrees([SealVersion::V1, OF_0_5], 2, 0..3, 0);
         assert!(agrees, "known issue: the round gets another version");
-    }
-
-    /// On fewer signatures, a liar could give two members different versions.
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_member_agrees_with_the_only_peer_that_ran_such_a_round_under_0_5() {
-        assert!(runs_in_version_1(0..1, true), "known issue: the round gets another version");
     }
 }

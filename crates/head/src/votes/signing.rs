@@ -87,17 +87,6 @@ impl Signing {
         self.received.get(&number).is_some_and(|all| all[peer].is_some())
     }
 
-    /// For a header that this member has yet to take for its own.
-    pub fn have_peers_signed(&self, header: &Header) -> bool {
-        let (hash, received) = (header.hash(), self.received.get(&header.number));
-        self.identity.peers().all(|peer| {
-            let key = self.identity.manifest.members[peer].keys.head;
-            let is_valid =
-                |signature| Claim { domain: Domain::Header, hash, key, signature }.is_valid();
-            received.and_then(|all| all[peer]).is_some_and(is_valid)
-        })
-    }
-
     pub(super) fn add_first(&mut self, header: Header) {
         self.rounds.push_back(Uncertified::new(header));
     }

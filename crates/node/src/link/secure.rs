@@ -17,7 +17,7 @@ use super::frame::{frame, read_frame};
 
 pub const MAGIC: &[u8; 14] = b"headwater-link";
 /// Covers the handshakes, and every message to a peer or inside a group.
-pub const LINK_VERSION: u16 = 4;
+pub const LINK_VERSION: u16 = 5;
 const MAX_HELLO_BYTES: usize = 1024;
 const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);

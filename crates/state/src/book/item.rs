@@ -18,6 +18,8 @@ const KEYED_ACCOUNT: u8 = 2;
 /// An entry's tag is this and its charge.
 const ENTRY: u8 = 3;
 const LAST_ENTRY: u8 = ENTRY + MAX_MEMBERS as u8;
+/// Added to the tag of an address that has a number.
+const NUMBERED: u8 = 32;
 
 /// An item's sequence number, after those of its parents, and then zeros. Images are in this order.
 #[derive(
@@ -39,7 +41,7 @@ pub struct Contents {
 #[derive(Clone, Copy)]
 pub enum Item {
     Owner { key: [u8; 32], leaf: u32 },
-    Account { key: Option<[u8; 32]> },
+    Account { key: Option<[u8; 32]>, number: u32 },
     Entry { id: [u8; 32], amount: u64, charge: Charge },
 }
 
@@ -66,7 +68,7 @@ impl OwnerRecord {
 impl AccountRecord {
     pub(super) fn item(&self, owner: &OwnerRecord) -> (Place, Item) {
         let place = Place { owner: owner.link.sequence, account: self.link.sequence, entry: 0 };
-        (place, Item::Account { key: (self.has_key != 0).then_some(self.key) })
+        (place, Item::Account { key: self.key(), number: self.number })
     }
 }
 
@@ -84,9 +86,11 @@ impl Item {
             Self::Owner { key, leaf } => {
                 (OWNER, place.owner - last.owner, Some(key), Some(leaf.wrapping_add(1).into()))
             }
-            Self::Account { key } => {
+            Self::Account { key, number } => {
                 let tag = if key.is_some() { KEYED_ACCOUNT } else { PLAIN_ACCOUNT };
-                (tag, place.account - last.account, key, None)
+                let number = (number != 0).then_some(number.into());
+                let tag = if number.is_some() { tag + NUMBERED } else { tag };
+                (tag, place.account - last.account, key, number)
             }
             Self::Entry { id, amount, charge } => {
                 (ENTRY + charge.0 as u8, place.entry - last.entry, Some(id), Some(amount))
@@ -108,10 +112,12 @@ impl Item {
                 let (key, leaf) = (read_key(bytes)?, u32::try_from(read_number(bytes)?).ok()?);
                 Self::Owner { key, leaf: leaf.wrapping_sub(1) }
             }
-            PLAIN_ACCOUNT | KEYED_ACCOUNT if place.owner > 0 => {
+            _ if matches!(tag & !NUMBERED, PLAIN_ACCOUNT | KEYED_ACCOUNT) && place.owner > 0 => {
                 (place.account, place.entry) = (place.account.checked_add(step)?, 0);
-                let key = if tag == KEYED_ACCOUNT { Some(read_key(bytes)?) } else { None };
-                Self::Account { key }
+                let has_key = tag & !NUMBERED == KEYED_ACCOUNT;
+                let key = if has_key { Some(read_key(bytes)?) } else { None };
+                let number = if tag > NUMBERED { read_number(bytes)? } else { 0 };
+                Self::Account { key, number: number.try_into().ok()? }
             }
             ENTRY..=LAST_ENTRY if place.account > 0 => {
                 place.entry = place.entry.checked_add(step)?;

@@ -38,10 +38,12 @@ impl Book {
                 let record = OwnerRecord { leaf, ..OwnerRecord::new(key) };
                 self.owners.append(&mut self.all_owners, place.owner, record);
             }
-            Item::Account { key } => {
+            Item::Account { key, number } => {
                 let owner = self.owners.len() - 1;
                 let list = &mut self.owners.slots[owner].accounts;
-                self.accounts.append(list, place.account, AccountRecord::new(key, owner));
+                let record = AccountRecord::new(key, number, owner);
+                let slot = self.accounts.append(list, place.account, record);
+                self.sub_accounts.add(&self.accounts.slots, slot);
             }
             Item::Entry { id, amount, charge } => {
                 let slot = self.accounts.len() - 1;

@@ -4,8 +4,9 @@ use headwater_format::limits::PAGE_OWNERS;
 use headwater_format::{Address, Entry, EntryId, Page, PublicKey};
 
 use super::Book;
-use crate::EarlierPages;
 use crate::records::{AccountRecord, List, NO_SLOT, OwnerRecord};
+use crate::table::page;
+use crate::{AccountCursor, EarlierPages};
 
 impl Book {
     pub fn balance(&self, address: &Address) -> (u64, u64) {
@@ -23,7 +24,38 @@ impl Book {
         limit: usize,
     ) -> (Vec<(EntryId, u64)>, Option<u64>) {
         let list = self.account(address).map_or(List::EMPTY, |account| account.entries);
-        self.entries.list(list, after, limit, |entry| (EntryId(entry.id), entry.amount))
+        let entries = self.entries.after_cursor(list, after);
+        page(entries.map(|it| (it.link.sequence, (EntryId(it.id), it.amount))), limit)
+    }
+
+    pub fn account_entries(
+        &self,
+        account: &Address,
+        after: Option<AccountCursor>,
+        limit: usize,
+    ) -> (Vec<(EntryId, Entry)>, Option<AccountCursor>) {
+        let (first, sequence) = after.unwrap_or_default();
+        let name = self.find_owner(&account.owner).map(|it| (it, account.account.map(|it| it.0)));
+        let own = self.find_account(&account.account()).filter(|_| first == 0);
+        let numbered = name.into_iter().flat_map(|name| self.sub_accounts.of(name, first..));
+        let entries = own.into_iter().chain(numbered).flat_map(|slot| {
+            let AccountRecord { number, entries, .. } = self.accounts.slots[slot];
+            let entries = self.entries.after_cursor(entries, (number == first).then_some(sequence));
+            entries.map(move |it| {
+                let entry = Entry::new(it.amount, account.sub_account(number));
+                ((number, it.link.sequence), (EntryId(it.id), entry))
+            })
+        });
+        page(entries, limit)
+    }
+
+    pub fn addresses(
+        &self,
+        key: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<Entry>, Option<u64>) {
+        page(self.addresses_after(key, after).map(|it| self.listed(it)), limit)
     }
 
     pub fn accounts(
@@ -32,9 +64,25 @@ impl Book {
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
-        let list = self.owner(key).map_or(List::EMPTY, |owner| owner.accounts);
-        self.accounts
-            .list(list, after, limit, |account| Entry::new(account.balance, self.address(account)))
+        let slots = &self.accounts.slots;
+        let plain_from = |record| self.sub_accounts.plain_from(slots, record);
+        let first = self.addresses_after(key, after).next().and_then(plain_from);
+        let plain = std::iter::successors(first, |it| {
+            (it.link.next != NO_SLOT).then(|| &slots[it.link.next]).and_then(plain_from)
+        });
+        page(plain.map(|it| self.listed(it)), limit)
+    }
+
+    fn addresses_after(
+        &self,
+        key: &PublicKey,
+        after: Option<u64>,
+    ) -> impl Iterator<Item = &AccountRecord> {
+        self.accounts.after_cursor(self.owner(key).map_or(List::EMPTY, |it| it.accounts), after)
+    }
+
+    fn listed(&self, account: &AccountRecord) -> (u64, Entry) {
+        (account.link.sequence, Entry::new(account.balance, self.address(account)))
     }
 
     pub fn page(&self, index: u64) -> Option<Page> {

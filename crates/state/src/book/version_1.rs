@@ -81,7 +81,7 @@ impl Book {
         self.all_owners = all_owners;
         self.owners = owners.read(pieces, |it: &OwnerRecord| accounts.holds(it.accounts))?;
         self.accounts = accounts.read(pieces, |it: &AccountRecord| {
-            it.owner < owners.slots && entries.holds(it.entries)
+            it.owner < owners.slots && it.number == 0 && entries.holds(it.entries)
         })?;
         self.entries = entries.read(pieces, |it: &EntryRecord| {
             it.account < accounts.slots && it.charge == Charge::NONE

@@ -18,6 +18,7 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     for lane in 0..MEMBERS {
         let used = state.room_used_by(lane);
         assert_eq!(used.entries as usize, model.entries_charged_to(lane));
+        assert_eq!(state.records_left(lane) as usize, model.records_left(lane));
         assert_eq!(used.withdrawals as usize, model.unpaid_of(lane));
     }
     assert_eq!(state.entry_count(), model.entries.len() as u64);
@@ -26,17 +27,26 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     assert_eq!(header.withdrawals.first_unpaid, model.paid as u64);
     assert_eq!(header.deposits.approved, approved_hash(&state.approved()));
 
-    let mut accounts = BTreeMap::<_, Vec<_>>::new();
+    assert_same_records(state, model);
+
+    let (mut accounts, mut with_subs) = <(BTreeMap<_, Vec<_>>, BTreeMap<_, Vec<_>>)>::default();
     for (address, entries) in model.by_address() {
         let amount = entries.iter().map(|(_, amount)| amount).sum();
         assert_eq!(state.balance(&address), (amount, entries.len() as u64));
         assert_eq!(all_pages(|after| state.entries(&address, after, 3)), entries);
         accounts.entry(address.owner).or_default().push(Entry::new(amount, address));
+        let entries = entries.into_iter().map(|(id, amount)| (id, Entry::new(amount, address)));
+        with_subs.entry(address.account()).or_default().extend(entries);
+    }
+    for (account, entries) in with_subs {
+        assert_eq!(all_pages(|after| state.account_entries(&account, after, 2)), entries);
     }
     let mut others = model.owner_totals();
     for (owner, total) in &others {
         assert_eq!(state.owner_total(owner), *total);
-        let mut listed = all_pages(|after| state.accounts(owner, after, 2));
+        let mut listed = all_pages(|after| state.addresses(owner, after, 2));
+        let plain = listed.iter().copied().filter(|it| !it.address.is_sub_account());
+        assert!(plain.eq(all_pages(|after| state.accounts(owner, after, 2))));
         listed.sort_by_key(|account| account.address);
         assert_eq!(listed, accounts[owner]);
     }
@@ -45,6 +55,19 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
         assert_eq!(state.page_of(&card.keys.funds), None);
     }
     assert_pages_pay(state, &others);
+}
+
+fn assert_same_records(state: &State, model: &Model) {
+    assert_eq!(state.header().accounts_root(), model.accounts_root());
+    let strangers = (0..20).map(|number| Address::owner_only(made_up_key(number)));
+    for account in model.records.keys().copied().chain(strangers) {
+        let record = model.records.get(&account).map(|it| it.0);
+        assert_eq!(state.record(&account.sub_account(3)), record);
+        assert_eq!(
+            state.account_proof(&account).verify_under(state.header(), &account),
+            Ok(record)
+        );
+    }
 }
 
 fn assert_pages_pay(state: &State, others: &BTreeMap<PublicKey, u64>) {
@@ -85,7 +108,8 @@ proptest! {
         let manifest = manifest(max_entries, 50);
         let mut state = State::new(&manifest, seed);
         let mut traffic = Traffic::new(&manifest, seed, owners, size);
-        traffic.last_of_version_1 = seed % 3 * 20;
+        traffic.last_of_version_1 = seed % 3 * 10;
+traffic.last_of_version_2 = seed % 4 * 10;
         for round in 0..60 {
             traffic.merging = round % 30 >= 15;
             step(&mut state, &mut traffic, &manifest);
@@ -103,7 +127,7 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
         let skipped = step(&mut state, &mut traffic, &manifest).skipped;
         reasons.extend(skipped.iter().map(|(_, reason)| encode(reason)[0]));
     }
-    assert_eq!(reasons.len(), 8, "every reason to skip but TooLarge: {reasons:?}");
+    assert_eq!(reasons.len(), 11, "every reason to skip but TooLarge: {reasons:?}");
     assert!(state.header().other_owners.page_count() >= 5);
     traffic.merging = true;
     while state.header().other_owners.count > 0 {
@@ -114,18 +138,18 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
 }
 
 #[test]
-fn history_alone_gives_the_pages_of_both_versions_and_a_changed_round_is_noticed() {
+fn history_alone_gives_the_pages_of_all_versions_and_a_changed_round_is_noticed() {
     let manifest = manifest(3_000, 50);
     let (mut state, mut pages) = (State::new(&manifest, 3), Pages::from(State::new(&manifest, 4)));
     let mut traffic = Traffic::new(&manifest, 3, 1_500, 150);
-    traffic.last_of_version_1 = 20;
+    (traffic.last_of_version_1, traffic.last_of_version_2) = (15, 30);
     for round in 0..60 {
         traffic.merging = round % 20 >= 15;
         let inputs = traffic.next_round(&state).0;
         assert!(pages.run(&AppliedRound::new(&state.replay(inputs), None)));
         assert!((0..8).all(|index| pages.page(index) == state.page(index)));
     }
-    assert!(pages.page(1).is_some());
+    assert!(pages.page(1).is_some() && !traffic.model.records.is_empty());
     traffic.merging = false;
     let inputs = traffic.next_round(&state).0;
     let mut changed = AppliedRound::new(&state.replay(inputs), None);

@@ -77,19 +77,33 @@ fn an_image_shrinks_with_the_state() {
 }
 
 fn some_image(manifest: &Manifest) -> Vec<Vec<u8>> {
-    let mut state = State::new(manifest, 0);
+    image_in(SealVersion::V3(Salt::default()), manifest)
+}
+
+fn image_in(version: SealVersion, manifest: &Manifest) -> Vec<Vec<u8>> {
+    let (mut state, is_new) = (State::new(manifest, 0), version.number() == 3);
     let address = |n| Address::new(made_up_key(n % 3), Some(made_up_key(n % 4)));
-    credit(&mut state, (1..9).map(|n| Entry::new(n, address(n))).collect());
+    let number = |n| if is_new { n as u32 % 2 } else { 0 };
+    let entries = (1..9).map(|n| Entry::new(n, address(n).sub_account(number(n))));
+    let mut inputs = sealed_in(version, empty_round(state.header(), 1));
+    inputs.events.push(absorbed(1, 0, entries.collect()));
+    let rekey = Rekey { account: address(1), key: None, book: Some(address(2)) };
+    let rekey = unsigned(rekey.into_body(manifest.head_id(), 0), [address(1).owner]);
+    fill_lane(&mut inputs, 1, is_new.then_some(rekey).as_slice());
+    state.replay(inputs);
     image(&mut state)
 }
 
 /// Members on different builds must hash the same bytes. A change here needs a new image version.
 #[test]
 fn the_image_format_is_pinned() {
-    let digest = hash_of("image", &some_image(&manifest(100, 1)));
+    let digest = |version| hash_of("image", &image_in(version, &manifest(100, 1))).to_string();
     assert_eq!(
-        digest.to_string(),
-        "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94"
+        [SealVersion::V2, SealVersion::V3].map(|version| digest(version(Salt::default()))),
+        [
+            "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94",
+            "c6dd4ca327814a023c58af95b243b4818a45d76788040bdef7dc9566c4cba70c"
+        ]
     );
 }
 
@@ -103,7 +117,7 @@ fn a_wrong_image_is_refused_with_the_reason() {
         restore(&manifest, 0, &pieces).err().unwrap().to_string()
     };
     assert!(error(|pieces| pieces.clear()).contains("empty"));
-    assert!(error(|pieces| pieces[0][0] = 3).contains("another version"));
+    assert!(error(|pieces| pieces[0][0] = 4).contains("another version"));
     assert!(error(|pieces| pieces[0].push(0)).contains("malformed"));
     assert!(error(|pieces| pieces.truncate(1)).contains("cut short"));
     assert!(error(|pieces| pieces.push(vec![0])).contains("too many"));

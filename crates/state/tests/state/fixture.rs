@@ -45,7 +45,7 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
     let number = header.number + 1;
     let seal = Seal {
         round: number,
-        version: SealVersion::V2(Default::default()),
+        version: SealVersion::V3(Default::default()),
         chunks: Vec::new(),
         clock_ms: 0,
         final_height: height,
@@ -53,6 +53,11 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
     };
     let parcel = Parcel { seal, signature: Signature::default(), chunks: Vec::new() };
     RoundInputs { number, parcels: vec![parcel; MEMBERS], events: Vec::new(), forged: Vec::new() }
+}
+
+pub fn sealed_in(version: SealVersion, mut inputs: RoundInputs) -> RoundInputs {
+    inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.version = version);
+    inputs
 }
 
 pub fn fill_lane(inputs: &mut RoundInputs, member: usize, transfers: &[Vec<u8>]) {
@@ -92,7 +97,7 @@ pub fn restore(manifest: &Manifest, seed: u64, pieces: &[Vec<u8>]) -> std::io::R
 }
 
 /// Follows the cursors to the end.
-pub fn all_pages<T>(mut page: impl FnMut(Option<u64>) -> (Vec<T>, Option<u64>)) -> Vec<T> {
+pub fn all_pages<T, C>(mut page: impl FnMut(Option<C>) -> (Vec<T>, Option<C>)) -> Vec<T> {
     let (mut all, mut cursor) = page(None);
     while cursor.is_some() {
         let (more, next) = page(cursor);

@@ -1,5 +1,6 @@
 //! The state through its public interface.
 
+mod accounts;
 mod against_model;
 mod checkpoints;
 mod fixture;

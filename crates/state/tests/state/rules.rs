@@ -148,8 +148,7 @@ fn one_liar_moves_neither_time_nor_the_end() {
 fn round_at(state: &State, heights: [u64; MEMBERS]) -> RoundInputs {
     let mut inputs = empty_round(state.header(), 0);
     for (Parcel { seal, .. }, height) in inputs.parcels.iter_mut().zip(heights) {
-        (seal.final_height, seal.version) =
-            (height, SealVersion::V2(Salt::bounding(Hash::default())));
+        (seal.final_height, seal.version) = (height, SealVersion::V2(Salt(*b"of 0.6 on...lag1")));
     }
     inputs
 }

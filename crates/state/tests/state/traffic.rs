@@ -1,5 +1,7 @@
 //! Random rounds, with every kind of bad transfer among the good ones.
 
+use std::collections::BTreeMap;
+
 use headwater_format::*;
 use headwater_model::Model;
 use headwater_state::State;
@@ -17,6 +19,8 @@ pub struct Traffic {
     pub merging: bool,
     /// The rounds up to this one are of version 1.
     pub last_of_version_1: u64,
+    /// And then those up to this one of version 2.
+    pub last_of_version_2: u64,
     owners: Vec<PublicKey>,
     rng: StdRng,
 }
@@ -29,6 +33,7 @@ impl Traffic {
             size,
             merging: false,
             last_of_version_1: 0,
+            last_of_version_2: 0,
             owners: members.chain((0..other_owners).map(made_up_key)).collect(),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -47,23 +52,30 @@ impl Traffic {
         let height = header.ledger_height + self.rng.random_range(0..2);
         let mut inputs = empty_round(header, height);
         if inputs.number <= self.last_of_version_1 {
-            inputs.parcels.iter_mut().for_each(|parcel| parcel.seal.version = SealVersion::V1);
+            inputs = sealed_in(SealVersion::V1, inputs);
+        } else if inputs.number <= self.last_of_version_2 {
+            inputs = sealed_in(SealVersion::V2(Salt::default()), inputs);
         }
+        let is_old = inputs.parcels[0].seal.version.number() < 3;
         if height > header.ledger_height {
             let count = self.rng.random_range(self.model.paid..=self.model.withdrawals.len());
             let kind = EventKind::WithdrawalsPaid { count: count as u64 };
             inputs.events.extend(self.rng.random_bool(0.2).then_some(HeadEvent { height, kind }));
             if !self.merging {
                 let entries = (0..self.rng.random_range(1..=4 * self.size))
-                    .map(|_| Entry::new(self.rng.random_range(1..999), self.address()));
+                    .map(|_| (self.rng.random_range(1..999), self.address()))
+                    .map(|(amount, to)| Entry::new(amount, if is_old { to.account() } else { to }));
                 inputs.events.push(absorbed(height, header.deposits.count, entries.collect()));
             }
         }
         let mut coins: Vec<_> = self.model.entries.iter().map(|(id, e)| (*id, *e)).collect();
+        let mut records = self.model.records.iter().map(|(at, it)| (*at, it.0)).collect();
         let agrees_on_checkpoint = self.rng.random_bool(0.3);
         for member in 0..MEMBERS {
             let count = self.rng.random_range(0..=self.size);
-            let lane: Vec<_> = (0..count).map(|_| self.transfer(&mut coins, height)).collect();
+            let lane: Vec<_> = (0..count)
+                .map(|_| self.transfer(&mut coins, &mut records, header.head, height))
+                .collect();
             fill_lane(&mut inputs, member, &lane);
             let seal = &mut inputs.parcels[member].seal;
             seal.clock_ms = self.rng.random_range(0..1000);
@@ -74,7 +86,7 @@ impl Traffic {
         }
         inputs.forged = (0..)
             .zip(inputs.transfers())
-            .filter(|(_, bytes)| self.rng.random_bool(0.02) && is_well_formed(bytes))
+            .filter(|(_, bytes)| self.rng.random_bool(0.02) && is_well_formed(bytes, is_old))
             .map(|(position, _)| position)
             .collect();
         inputs
@@ -87,12 +99,27 @@ impl Traffic {
         let among = if self.rng.random_bool(0.3) { &self.owners[..MEMBERS] } else { &self.owners };
         let owner = *among.choose(&mut self.rng).unwrap();
         let account = self.rng.random_bool(0.5).then(|| made_up_key(self.rng.random_range(0..9)));
-        Address::new(owner, account)
+        let number = if self.rng.random_bool(0.2) { self.rng.random_range(1..5) } else { 0 };
+        Address::new(owner, account).sub_account(number)
+    }
+
+    fn book(&mut self) -> Address {
+        Address::owner_only(self.owners[usize::from(self.rng.random_bool(0.2))])
     }
 
     /// Spends from `coins` and adds to them, so rounds have chains as well as rival spends.
-    fn transfer(&mut self, coins: &mut Vec<(EntryId, Entry)>, height: u64) -> Vec<u8> {
-        let count = self.rng.random_range(1..=4);
+    fn transfer(
+        &mut self,
+        coins: &mut Vec<(EntryId, Entry)>,
+        records: &mut BTreeMap<Address, Account>,
+        head: HeadId,
+        height: u64,
+    ) -> Vec<u8> {
+        let (is_link, is_rekey) = match self.rng.random_range(0..20) {
+            0..4 if !self.merging => (true, false),
+            kind => (false, kind == 4),
+        };
+        let count = self.rng.random_range(if is_link { 0..=2 } else { 1..=4 });
         let spent: Vec<_> = coins.sample(&mut self.rng, count).copied().collect();
         let mut left: u64 = spent.iter().map(|(_, entry)| entry.amount).sum();
         let mut body = Body::new(spent.iter().map(|(id, _)| *id).collect(), Vec::new());
@@ -100,12 +127,32 @@ impl Traffic {
             let is_last = self.merging || self.rng.random_bool(0.4);
             let amount = if is_last { left } else { self.rng.random_range(1..=left) };
             let to_main_ledger = self.rng.random_bool(0.05);
-            body.outputs.push(Output { to_main_ledger, ..Output::new(amount, self.address()) });
+            let to = if to_main_ledger { self.address().account() } else { self.address() };
+            body.outputs.push(Output { to_main_ledger, ..Output::new(amount, to) });
             left -= amount;
         }
-        let spender =
-            |(_, entry): &(_, Entry)| entry.address.account.unwrap_or(entry.address.owner);
-        let mut keys: Vec<_> = spent.iter().map(spender).collect();
+        let record =
+            |it: Address| records.get(&it.account()).copied().unwrap_or(Account::initial(&it));
+        let mut signers: Vec<_> = spent.iter().map(|(_, entry)| entry.address).collect();
+        if is_link {
+            let (book, from) = (self.book(), signers.first().copied().unwrap_or(self.address()));
+            let link = Link { book, from, note: vec![1] };
+            body = link.into_body(head, record(book).last, body.inputs, body.outputs);
+            signers = vec![book, from];
+        }
+        let mut spender = |address: Address| match self.rng.random_bool(0.9) {
+            true => record(address).key.unwrap_or(address.owner),
+            false => address.account.unwrap_or(address.owner),
+        };
+        let mut keys: Vec<_> = signers.into_iter().map(&mut spender).collect();
+        if is_rekey {
+            let (account, book) = (self.address().account(), self.book());
+            let key = self.rng.random_bool(0.8).then(|| made_up_key(self.rng.random_range(0..9)));
+            let rekey = Rekey { account, key, book: self.rng.random_bool(0.5).then_some(book) };
+            body = rekey.into_body(head, record(account).rekeys);
+            let by_account = account.account.filter(|_| self.rng.random_bool(0.1));
+            keys = vec![by_account.unwrap_or(account.owner)];
+        }
         match self.rng.random_range(0..40) {
             0 => return vec![7; self.rng.random_range(0..50)],
             1 => body.fee = 1,
@@ -114,9 +161,15 @@ impl Traffic {
             4 => body.valid_from = Some(height + 1),
             5 => (body.valid_from, body.valid_until) = (Some(height), Some(height)),
             6 => keys = vec![made_up_key(u64::MAX)],
+            7 => body.outputs.iter_mut().take(1).for_each(|it| it.asset = Asset(1)),
             _ => {}
         }
         let id = body.id();
+        // As a wallet that signs ahead, and sometimes as its rival.
+        for account in body.accounts().filter(|_| self.rng.random_bool(0.5)) {
+            let record = records.entry(account).or_insert(Account::initial(&account));
+            *record = body.record_after(id, &account, *record);
+        }
         let outputs = body.outputs.iter().enumerate();
         coins
             .extend(outputs.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
@@ -124,6 +177,8 @@ impl Traffic {
     }
 }
 
-fn is_well_formed(bytes: &[u8]) -> bool {
-    decode(bytes).is_ok_and(|transfer| check_shape(&transfer, Venue::Head).is_ok())
+fn is_well_formed(bytes: &[u8], in_old_round: bool) -> bool {
+    decode(bytes).is_ok_and(|it| {
+        check_shape(&it, Venue::Head).is_ok() && !(in_old_round && it.body.needs_version_3())
+    })
 }

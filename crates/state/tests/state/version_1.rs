@@ -37,7 +37,7 @@ fn members_that_replayed_and_that_loaded_an_old_image_agree_before_and_after_the
     traffic.model.run(&round[0].inputs, |_, _| false);
     assert_eq!(members[0].pending_checkpoint(), Some(round[0].header.number));
     let [first, second] = members.each_mut().map(image);
-    assert!(first == second && first[0][0] == 2);
+    assert!(first == second && first[0][0] == 3);
     members[1] = restore(&manifest, 3, &first).unwrap();
     for _ in 0..50 {
         let (inputs, results) = traffic.next_round(&members[0]);

@@ -1,0 +1,77 @@
+//! Finds an account's sub-accounts, and an owner's other addresses among a million of those.
+//!
+//! Both are in their owner's one list. This is rebuilt on loading, and an owner with no sub-account
+//! has nothing in it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeFrom;
+
+use crate::records::{AccountRecord, NO_SLOT};
+use crate::slab::Slab;
+
+/// An owner's slot, and the key in the address.
+type AccountName = (u32, Option<[u8; 32]>);
+
+#[derive(Default)]
+pub struct SubAccounts {
+    by_number: BTreeMap<(AccountName, u32), u32>,
+    /// By owner and sequence number, each plain address that comes right after a sub-account.
+    run_ends: BTreeMap<(u32, u64), u32>,
+}
+
+fn name_of(record: &AccountRecord) -> AccountName {
+    (record.owner, record.key())
+}
+
+fn is_sub_account(slots: &Slab<AccountRecord>, slot: u32) -> bool {
+    slot != NO_SLOT && slots[slot].number != 0
+}
+
+impl SubAccounts {
+    /// Call once the record is in its list.
+    pub fn add(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
+        let record = &slots[slot];
+        if record.number != 0 {
+            self.by_number.insert((name_of(record), record.number), slot);
+        } else if is_sub_account(slots, record.link.previous) {
+            self.run_ends.insert((record.owner, record.link.sequence), slot);
+        }
+    }
+
+    /// Call while the record is still in its list.
+    pub fn remove(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
+        let record = &slots[slot];
+        let follows_one = !self.by_number.is_empty() && is_sub_account(slots, record.link.previous);
+        if record.number == 0 && !follows_one {
+            return;
+        }
+        self.by_number.remove(&(name_of(record), record.number));
+        self.run_ends.remove(&(record.owner, record.link.sequence));
+        let next = record.link.next;
+        if next != NO_SLOT && !is_sub_account(slots, next) {
+            let place = (record.owner, slots[next].link.sequence);
+            match follows_one {
+                true => self.run_ends.insert(place, next),
+                false => self.run_ends.remove(&place),
+            };
+        }
+    }
+
+    /// The slots of an account's sub-accounts, by rising number.
+    pub fn of(&self, name: AccountName, numbers: RangeFrom<u32>) -> impl Iterator<Item = u32> {
+        self.by_number.range((name, numbers.start)..=(name, u32::MAX)).map(|(_, &slot)| slot)
+    }
+
+    /// This record if it is a plain address, or else its owner's next that is.
+    pub fn plain_from<'a>(
+        &self,
+        slots: &'a Slab<AccountRecord>,
+        record: &'a AccountRecord,
+    ) -> Option<&'a AccountRecord> {
+        if record.number == 0 {
+            return Some(record);
+        }
+        let later = (record.owner, record.link.sequence)..=(record.owner, u64::MAX);
+        self.run_ends.range(later).next().map(|(_, &slot)| &slots[slot])
+    }
+}

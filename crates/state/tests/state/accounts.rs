@@ -1,0 +1,262 @@
+//! Keys, books and sub-accounts.
+
+use headwater_format::*;
+use headwater_state::{Objection, OwnLane, State, check_transfers};
+
+use crate::fixture::*;
+
+const OWNER: u8 = 10;
+const FIRST: u8 = 11;
+const SECOND: u8 = 12;
+
+fn account() -> Address {
+    Address::new(key(OWNER).public(), Some(key(FIRST).public()))
+}
+
+fn other() -> Address {
+    Address::owner_only(key(20).public())
+}
+
+struct Head {
+    state: State,
+    id: HeadId,
+    /// Of 5 each: two at the account, and two at its sub-account 7.
+    coins: Vec<EntryId>,
+}
+
+impl Head {
+    fn new(checkpoint_transfers: u64) -> Self {
+        let manifest = manifest(1_000_000, checkpoint_transfers);
+        let mut state = State::new(&manifest, 0);
+        let entries = [0, 0, 7, 7].map(|number| Entry::new(5, account().sub_account(number)));
+        Self { coins: credit(&mut state, entries.into()), id: manifest.head_id(), state }
+    }
+
+    fn run(&mut self, body: Body, signers: &[u8]) -> Result<TransferId, Invalid> {
+        let results = replay_lane(&mut self.state, &[signed(body, signers)]).results;
+        results.skip_reason(0).map_or(Ok(results.ids[0]), Err)
+    }
+
+    fn payment(&self, coin: usize) -> Body {
+        Body::new(vec![self.coins[coin]], vec![Output::new(5, other())])
+    }
+
+    fn rekey(&self, to: Option<u8>, book: Option<Address>, rekeys: u32) -> Body {
+        let key = to.map(|number| key(number).public());
+        Rekey { account: account(), key, book }.into_body(self.id, rekeys)
+    }
+
+    fn link(&self, book: Address, from: Address, last: TransferId, coin: Option<usize>) -> Body {
+        let Body { inputs, outputs, .. } =
+            coin.map_or(Body::new(vec![], vec![]), |it| self.payment(it));
+        Link { book, from, note: Vec::new() }.into_body(self.id, last, inputs, outputs)
+    }
+
+    /// Judges each behind those before it, and then runs those that passed.
+    fn stream(
+        &mut self,
+        transfers: &[Vec<u8>],
+        only_at: Option<&[Address]>,
+    ) -> Vec<Result<(), Objection>> {
+        let (mut lane, mut passed) = (OwnLane::new(0), Vec::new());
+        let checked = check_transfers(transfers.iter().map(Vec::as_slice));
+        let excerpt = self.state.excerpt(&checked.iter().collect::<Vec<_>>());
+        let judge = |at: usize| {
+            lane.judge(&excerpt, at, &checked[at], only_at, 1)?;
+            lane.add(&checked[at]);
+            passed.push(transfers[at].clone());
+            Ok(())
+        };
+        let verdicts = (0..transfers.len()).map(judge).collect();
+        assert_eq!(replay_lane(&mut self.state, &passed).results.skipped, []);
+        verdicts
+    }
+}
+
+fn signed(body: Body, signers: &[u8]) -> Vec<u8> {
+    encode(&body.sign(&signers.iter().copied().map(key).collect::<Vec<_>>()))
+}
+
+const NONE: TransferId = TransferId([0; 32]);
+
+#[test]
+fn after_a_rekey_the_old_key_can_do_nothing_at_the_account_or_its_sub_accounts() {
+    let mut head = Head::new(1_000);
+    let rekey = head.rekey(Some(SECOND), None, 0);
+    assert_eq!(head.run(rekey.clone(), &[FIRST]), Err(Invalid::BadWitness));
+    assert_eq!(head.run(head.payment(0), &[SECOND]), Err(Invalid::BadWitness));
+    head.run(rekey.clone(), &[OWNER]).unwrap();
+    let link = head.link(account(), account(), NONE, None);
+    for body in [head.payment(0), head.payment(2), link] {
+        assert_eq!(head.run(body.clone(), &[FIRST]), Err(Invalid::BadWitness));
+        head.run(body, &[SECOND]).unwrap();
+    }
+    head.run(head.rekey(None, None, 1), &[OWNER]).unwrap();
+    assert_eq!(head.run(rekey, &[OWNER]), Err(Invalid::InputMissing), "it cannot be replayed");
+    assert!([FIRST, SECOND].iter().all(|&it| !head.state.can_spend(&account(), &key(it).public())));
+    head.run(head.payment(1), &[OWNER]).unwrap();
+}
+
+#[test]
+fn what_was_signed_for_one_head_does_nothing_in_another() {
+    let (head, mut next) = (Head::new(1_000), Head::new(1_001));
+    for body in [head.rekey(None, None, 0), head.link(account(), account(), NONE, None)] {
+        assert_eq!(next.run(body, &[OWNER]), Err(Invalid::InputMissing));
+    }
+}
+
+#[test]
+fn a_book_is_one_chain_and_binds_its_accounts_until_a_rekey() {
+    let (mut head, from) = (Head::new(1_000), account().sub_account(7));
+    let first = head.link(other(), from, NONE, Some(2));
+    assert_eq!(head.run(first.clone(), &[20]), Err(Invalid::BadWitness));
+    assert_eq!(head.run(first.clone(), &[FIRST]), Err(Invalid::BadWitness));
+    let first = head.run(first, &[20, FIRST]).unwrap();
+    let rival = head.link(other(), from, NONE, Some(3));
+    assert_eq!(head.run(rival, &[20, FIRST]), Err(Invalid::InputMissing));
+    let elsewhere = head.link(other(), from, first, Some(0));
+    assert_eq!(head.run(elsewhere, &[20, FIRST]), Err(Invalid::NotAtFrom));
+
+    let own = head.link(account(), account(), NONE, Some(0));
+    assert_eq!(head.run(own.clone(), &[FIRST]), Err(Invalid::OtherBook));
+    head.run(head.rekey(Some(FIRST), Some(account()), 0), &[OWNER]).unwrap();
+    head.run(own, &[FIRST]).unwrap();
+    let second = head.link(other(), from, first, Some(3));
+    assert_eq!(head.run(second, &[20, FIRST]), Err(Invalid::OtherBook));
+    assert_eq!(head.state.record(&other()).unwrap().last, first);
+}
+
+#[test]
+fn a_book_that_was_bound_elsewhere_never_grows_again() {
+    let mut head = Head::new(1_000);
+    let last = head.run(head.link(account(), account(), NONE, None), &[FIRST]).unwrap();
+    head.run(head.rekey(Some(FIRST), Some(account()), 0), &[OWNER]).unwrap();
+    head.run(head.rekey(Some(FIRST), Some(other()), 1), &[OWNER]).unwrap();
+    let back = head.rekey(Some(FIRST), Some(account()), 2);
+    assert_eq!(head.run(back, &[OWNER]), Err(Invalid::OtherBook));
+    let signed_ahead = head.link(account(), account(), last, Some(0));
+    assert_eq!(head.run(signed_ahead, &[FIRST]), Err(Invalid::OtherBook));
+}
+
+#[test]
+fn links_that_are_signed_ahead_stream_behind_a_rekey_in_one_lane() {
+    let mut head = Head::new(1_000);
+    let mut transfers = vec![signed(head.rekey(Some(SECOND), None, 0), &[OWNER])];
+    let mut last = NONE;
+    for _ in 0..50 {
+        let link = head.link(account(), account(), last, None);
+        last = link.id();
+        transfers.push(signed(link, &[SECOND]));
+    }
+    transfers.push(signed(head.link(account(), account(), NONE, Some(0)), &[SECOND]));
+    transfers.push(signed(head.payment(0), &[FIRST]));
+    let verdicts = head.stream(&transfers, None);
+    assert_eq!(verdicts[..51], [Ok(()); 51]);
+    let first = head.link(account(), account(), NONE, None).id();
+    let refused = [Objection::Rival(first), Objection::Invalid(Invalid::BadWitness)];
+    assert_eq!(verdicts[51..], refused.map(Err));
+    assert_eq!(head.state.record(&account()).unwrap().last, last);
+}
+
+#[test]
+fn a_limited_token_covers_its_accounts_sub_accounts_and_nothing_above_its_own() {
+    let (mut head, sub) = (Head::new(1_000), account().sub_account(7));
+    let hidden = Err(Objection::Invalid(Invalid::InputMissing));
+    let link = head.link(account(), sub, NONE, None);
+    let bodies = [head.payment(0), head.rekey(None, None, 0), link, head.payment(2)];
+    let transfers = bodies.map(|body| signed(body, &[OWNER]));
+    assert_eq!(head.stream(&transfers, Some(&[sub])), [hidden, hidden, hidden, Ok(())]);
+    let from_other = signed(head.link(account(), other(), NONE, None), &[OWNER, 20]);
+    let transfers = [from_other, signed(head.payment(3), &[FIRST]), transfers[2].clone()];
+    assert_eq!(head.stream(&transfers, Some(&[account()])), [hidden, Ok(()), Ok(())]);
+}
+
+fn binding(head: HeadId, number: u64, last: TransferId) -> Body {
+    let book = Address::owner_only(made_up_key(number));
+    Link { book, from: book, note: Vec::new() }.into_body(head, last, vec![], vec![])
+}
+
+#[test]
+fn a_lane_with_no_room_for_records_still_changes_those_there_are_and_costs_others_nothing() {
+    let manifest = manifest(16 * 3 * 20, 1_000);
+    let (mut state, head) = (State::new(&manifest, 0), manifest.head_id());
+    let bind = |number, last| unsigned(binding(head, number, last), [made_up_key(number)]);
+    let mut lane: Vec<_> = (0..21).map(|number| bind(number, NONE)).collect();
+    lane.push(bind(0, binding(head, 0, NONE).id()));
+    assert_eq!(replay_lane(&mut state, &lane).results.skipped, [(20, Invalid::TooManyRecords)]);
+    let mut inputs = empty_round(state.header(), 0);
+    fill_lane(&mut inputs, 1, &lane[20..21]);
+    assert_eq!(state.replay(inputs).results.skipped, []);
+    assert_eq!([0, 1, 2].map(|lane| state.records_left(lane)), [0, 19, 20]);
+}
+
+#[test]
+fn an_image_has_the_records_of_its_round_whatever_runs_while_it_is_written() {
+    let manifest = manifest(1_000_000, 1_000);
+    let head = manifest.head_id();
+    let bind = |number, last| unsigned(binding(head, number, last), [made_up_key(number)]);
+    let first: Vec<_> = (0..1_200).map(|number| bind(number, NONE)).collect();
+    let [mut still, mut busy] = [1, 2].map(|seed| State::new(&manifest, seed));
+    replay_lane(&mut still, &first);
+    replay_lane(&mut busy, &first);
+    let (count, mut pieces, mut rounds) = (busy.frozen_pieces(), Vec::new(), Vec::new());
+    for step in 0.. {
+        let changed = (step..1_200).step_by(9).map(|it| bind(it, binding(head, it, NONE).id()));
+        let lane: Vec<_> = changed.chain([bind(5_000 + step, NONE)]).collect();
+        rounds.push(replay_lane(&mut busy, &lane));
+        let Some(piece) = busy.next_piece() else { break };
+        pieces.push(piece);
+    }
+    assert_eq!((pieces.len(), count), (5, 5));
+    assert_eq!(pieces, image(&mut still));
+    let mut restored = restore(&manifest, 3, &pieces).unwrap();
+    for round in rounds {
+        assert_eq!(restored.replay(round.inputs.clone()), round);
+    }
+    assert_eq!(restored.records_left(0), busy.records_left(0));
+    *pieces[3].last_mut().unwrap() ^= 1;
+    assert!(restore(&manifest, 3, &pieces).is_err());
+}
+
+#[test]
+fn a_proof_holds_only_for_its_account_record_and_header() {
+    let mut head = Head::new(1_000);
+    let bind = |number| unsigned(binding(head.id, number, NONE), [made_up_key(number)]);
+    replay_lane(&mut head.state, &(0..40).map(bind).collect::<Vec<_>>());
+    let header = head.state.header().clone();
+    let accounts: Vec<_> = (0..80).map(|it| Address::owner_only(made_up_key(it))).collect();
+    let proofs: Vec<_> = accounts.iter().map(|it| head.state.account_proof(it)).collect();
+    assert!(proofs[40..].iter().any(|it| it.neighbour.is_some()));
+    assert!(proofs[40..].iter().any(|it| it.neighbour.is_none()));
+    for (account, own) in accounts.iter().zip(&proofs).take(40) {
+        let record = own.verify_under(&header, account).unwrap().unwrap();
+        let as_neighbour =
+            Neighbour { path: account_path(head.id, account), record: record.digest() };
+        let lies = [
+            AccountProof { record: None, ..own.clone() },
+            AccountProof { record: None, neighbour: Some(as_neighbour), ..own.clone() },
+            AccountProof { record: Some(Account { rekeys: 1, ..record }), ..own.clone() },
+            AccountProof { siblings: vec![Hash::default(); 257], ..own.clone() },
+        ];
+        for lie in lies.iter().chain(proofs.iter().filter(|it| *it != own)) {
+            assert_eq!(lie.verify_under(&header, account), Err(BadAccountProof));
+        }
+    }
+    let later = replay_lane(&mut head.state, &[]).header;
+    assert_eq!(proofs[0].verify_under(&later, &accounts[0]), Err(BadAccountProof));
+}
+
+/// An earlier release could not decode them, and its rounds must come out as they did.
+#[test]
+fn a_round_of_version_2_takes_new_bytes_for_no_transfer_even_if_they_are_forged() {
+    let manifest = manifest(1_000, 1_000);
+    let mut state = State::new(&manifest, 0);
+    let rekey =
+        Rekey { account: account(), key: None, book: None }.into_body(manifest.head_id(), 0);
+    let mut inputs = sealed_in(SealVersion::V2(Salt::default()), empty_round(state.header(), 0));
+    fill_lane(&mut inputs, 0, &[signed(rekey.clone(), &[OWNER]), unsigned(rekey, [other().owner])]);
+    let Round { header, inputs, results } = execute(&mut state, inputs);
+    assert_eq!((header.version_number(), inputs.forged), (2, vec![]));
+    assert_eq!(results.ids, [NONE; 2]);
+    assert_eq!(results.skipped, [0, 1].map(|at| (at, Flaw::Undecodable.into())));
+}
