@@ -5,6 +5,7 @@
     scripts/make_upgrade_fixture.py --prune OLD_BINARY tests/processes/upgrade/f09cd06-pruned.tar.gz
     scripts/make_upgrade_fixture.py --format-2 OLD_BINARY tests/processes/upgrade/e7cabca.tar.xz
     scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/2486352.tar.xz
+    scripts/make_upgrade_fixture.py --answers OLD_BINARY tests/processes/upgrade/f4c8fd9.tar.xz
 
 tests/processes/upgrade/README.md lists what is in the result. It needs the Python client.
 """
@@ -224,8 +225,11 @@ class Story:
         net.run("keygen desk.key", "wallet")
         (folder / "gateway.token").touch(0o600)
         (folder / "gateway.token").write_text(secrets.token_hex(24))
+        # Release 0.7.0 needs the ledger's URL, and the first releases have no such setting.
+        needs_ledger = "0.7." in subprocess.check_output([net.binary, "--version"], text=True)
+        ledger = f'ledger = "{net.url("ledger")}"\n' if needs_ledger else ""
         (folder / "wallet.toml").write_text(
-            f'journal = "journal"\nmanifest = "../manifest.json"\n'
+            f'journal = "journal"\nmanifest = "../manifest.json"\n{ledger}'
             f'[api]\nlisten = "127.0.0.1:{net.ports["wallet"]}"\n'
             f'tokens = [{{ file = "gateway.token", scope = "pay" }}]\n'
             f'[[members]]\nurl = "{net.url("acme")}"\ntoken_file = "../acme/pay.token"\n'

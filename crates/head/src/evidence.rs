@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use headwater_format::{Body, EntryId, Transfer, decode};
+use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
 
@@ -46,7 +47,8 @@ impl<'a> Evidence<'a> {
             is_upgraded: votes
                 .certificates()
                 .best()
-                .is_some_and(|it| it.header.version_number() > 2),
+                .is_some_and(|it| it.header.version_number() > 2)
+                || mutant("take-new-bytes-at-once"),
             is_state_final: executor.is_idle()
                 && last.is_some_and(|last| executor.header() == Some(&last.header)),
         }

@@ -34,6 +34,8 @@ pub struct Cast {
     pub firms: Vec<Firm>,
     /// Every address that is paid: members' first, in the manifest's order.
     pub addresses: Vec<Address>,
+    /// What a `Rekey` may set. The first is the key in the last two addresses.
+    pub desk_keys: [PublicKey; 2],
     spenders: Vec<SecretKey>,
 }
 
@@ -52,8 +54,10 @@ impl Cast {
         for owner in [0, firms.len()] {
             addresses.push(Address { account: Some(desk.public()), ..addresses[owner] });
         }
-        spenders.push(desk);
-        Self { manifest, firms, addresses, spenders }
+        let spare = key("spare desk", head);
+        let desk_keys = [desk.public(), spare.public()];
+        spenders.extend([desk, spare]);
+        Self { manifest, firms, addresses, desk_keys, spenders }
     }
 
     pub fn secret(&self, public: PublicKey) -> &SecretKey {

@@ -119,7 +119,8 @@ impl World {
         let mut body = wallets.body(&[coin]);
         body.outputs.truncate(1);
         body.outputs[0].amount = coin.1.amount;
-        let transfer = encode(&wallets.sign(body, &[coin]));
+        // A `Rekey` that is still on its way cannot stop the owner.
+        let transfer = encode(&body.sign([wallets.cast.secret(coin.1.address.owner)]));
         let Some(&ticket) = self.submit(node, vec![transfer]).first() else { return Ok(None) };
         self.run_until(blocks, |world| world.outcome(ticket).is_some())?;
         Ok(self.outcome(ticket))

@@ -263,7 +263,8 @@ impl Truth<'_> {
                 check_shape(transfer, Venue::Head) == Err(Invalid::Malformed(flaw))
             }
             Rejection::Unbalanced => {
-                let taken: Option<u64> = body.inputs.iter().map(|id| model.amounts.get(id)).sum();
+                let taken: Option<u64> =
+                    body.money_inputs().iter().map(|id| model.amounts.get(id)).sum();
                 taken.is_some_and(|taken| {
                     taken != body.outputs.iter().map(|out| out.amount).sum::<u64>()
                 })
@@ -326,6 +327,7 @@ fn path_of(answer: Answer) -> &'static str {
         Answer::Refused(Refusal::CatchingUp) => "answer: refused, catching up",
         Answer::Refused(Refusal::Closing) => "answer: refused, closing",
         Answer::Refused(Refusal::Upgrading) => "answer: refused, upgrading",
+        Answer::Refused(Refusal::Invalid(Invalid::OtherBook)) => "answer: refused, other book",
         Answer::Refused(Refusal::Invalid(_)) => "answer: refused, invalid",
     }
 }

@@ -68,6 +68,7 @@ impl Snapshot {
         }
         let ids = applied.iter().map(|(id, _)| Hash(id.0)).collect();
         let agrees = model.totals.are_those_of(&header)
+            && header.accounts_root() == model.accounts_root()
             && header.transfers_root == merkle::root(header.transfer_leaves(ids));
         require!(P2, agrees, "header {number} is not what its inputs give");
         Ok(Self { header, model, applied, offered })

@@ -1,5 +1,7 @@
 //! What clients send: mostly payments, and every kind of mistake.
 
+mod accounts;
+
 use headwater_format::{Address, Body, Entry, EntryId, Output, Transfer, encode};
 
 use crate::cast::Cast;
@@ -33,15 +35,25 @@ pub enum Errand {
     /// Valid for a block or two at most, or already over.
     ShortLived,
     Early,
+    ToSubAccount,
+    /// Links that are signed ahead, on one connection.
+    Links,
+    /// Two such chains behind one tip, for two members.
+    RivalLinks,
+    /// For one member, and a payment by the key that it replaces for another.
+    Rekey,
+    /// Signed by the key in the address, whatever has become of it.
+    FirstKey,
 }
 
 impl Errand {
     pub fn draw(dice: &mut Dice) -> Self {
         use Errand::*;
-        match dice.index(10) {
+        match dice.index(13) {
             0 if dice.percent(2) => LongChain,
             0..4 => Pay,
             4..8 => dice.one_of(&[Chain, Rivals, Twice, Withdraw]),
+            10.. => dice.one_of(&[ToSubAccount, Links, Links, RivalLinks, Rekey, FirstKey]),
             _ => dice.one_of(&[
                 ForgedThenGood,
                 Theft,
@@ -73,6 +85,11 @@ impl Wallets<'_> {
         let (mut body, height) = (self.body(&coins), self.snapshot.header.ledger_height);
         match errand {
             Errand::Withdraw if body.outputs.len() > 1 => body.outputs[0].to_main_ledger = true,
+            Errand::ToSubAccount => body.outputs[0].address.number = self.dice.within(1..=3) as u32,
+            Errand::Links => return vec![self.links()],
+            Errand::RivalLinks => return vec![self.links(), self.links()],
+            Errand::Rekey => return self.rekey(),
+            Errand::FirstKey => return vec![self.by_first_key()],
             Errand::Unbalanced => body.outputs[0].amount += 1,
             Errand::Malformed => body.fee = 1,
             Errand::ShortLived => {
@@ -134,7 +151,8 @@ impl Wallets<'_> {
         let mut keys: Vec<_> = coins.iter().map(|(_, entry)| entry.address).collect();
         keys.dedup();
         let by_owner = self.dice.percent(30);
-        let key = |at: &Address| at.account.filter(|_| !by_owner).unwrap_or(at.owner);
+        let key =
+            |at: &Address| self.snapshot.record(*at).key.filter(|_| !by_owner).unwrap_or(at.owner);
         body.sign(keys.iter().map(|address| self.cast.secret(key(address))))
     }
 

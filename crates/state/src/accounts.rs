@@ -9,6 +9,7 @@ use headwater_format::{
     Account, AccountProof, Address, Body, EntryId, HeadId, Header, HeaderVersion, Neighbour,
     TransferId, account_path, decode, encode,
 };
+use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
 
 use self::tree::Tree;
@@ -29,7 +30,17 @@ impl Records {
     }
 
     pub fn or_initial(&self, address: &Address) -> Account {
-        self.get(address).unwrap_or_else(|| Account::initial(address))
+        let first = Account::initial(address);
+        match self.get(address) {
+            Some(record) if mutant("first-key-still-spends") => {
+                Account { key: first.key, ..record }
+            }
+            Some(record) if mutant("first-tip-still-spends") => {
+                Account { last: first.last, ..record }
+            }
+            Some(record) if mutant("ignore-bindings") => Account { book: None, ..record },
+            record => record.unwrap_or(first),
+        }
     }
 
     /// Whether its first input is the present tip of its book, or key entry of its account.
@@ -105,7 +116,7 @@ impl Accounts {
         changed.dedup();
         let leaf = |account: &Address| Neighbour {
             path: account_path(self.head, account),
-            record: self.records.or_initial(account).digest(),
+            record: self.records.0[account].digest(),
         };
         self.tree.update(changed.iter().map(leaf).collect());
         if let HeaderVersion::V3 { accounts, .. } = &mut header.version {
@@ -134,7 +145,7 @@ impl Accounts {
         let (records, listed) = self.frozen.as_mut()?;
         let end = (records.0.size() as u32).min(*listed + PIECE_RECORDS);
         let accounts = (std::mem::replace(listed, end)..end).map(|at| self.oldest_first[at]);
-        let piece: Vec<_> = accounts.map(|it| (it, records.or_initial(&it))).collect();
+        let piece: Vec<_> = accounts.map(|it| (it, records.0[&it])).collect();
         (!piece.is_empty()).then(|| encode(&piece))
     }
 

@@ -1,5 +1,6 @@
 //! The format through its public interface. Most tables of cases are also written to `vectors/`.
 
+mod accounts;
 mod addresses;
 mod fixture;
 mod heads;

@@ -86,6 +86,26 @@ fn linked() -> Receipt {
     Chain { uncertified: vec![7], ..recent() }.held([8; 3])
 }
 
+/// Under a header of version 3, and under one of version 2 that such a header follows.
+pub fn of_version_3() -> [Receipt; 2] {
+    let mut upgraded = Chain { uncertified: vec![7], ..Chain::new(header_v2(), 7) };
+    for number in [8, 9] {
+        let mut header = upgraded.headers.last().unwrap().clone();
+        header.begin_round(&RoundInputs { number, ..round(true) }, 3);
+        upgraded.headers.push(header);
+    }
+    [Chain::new(crate::accounts::header_v3(), 9).held([7, 9, 8]), upgraded.held([8, 9, 8])]
+}
+
+#[test]
+fn receipts_verify_in_version_3_and_across_the_upgrade_to_it() {
+    for receipt in of_version_3() {
+        let read: Receipt =
+            serde_json::from_str(&serde_json::to_string(&receipt).unwrap()).unwrap();
+        assert_eq!(read.verify(&manifest(), None), Ok(7));
+    }
+}
+
 /// Each with the header that the head settled on, if the verifier knows one. The valid ones prove
 /// snapshot 7.
 pub fn cases() -> Vec<(Case<Receipt, BadReceipt>, Option<Header>)> {

@@ -7,7 +7,7 @@ use headwater_format::*;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
-use crate::{addresses, heads, signatures, transfers};
+use crate::{accounts, addresses, heads, signatures, transfers};
 
 /// Cases at the size limits would swamp the files.
 const LARGEST_CASE_BYTES: usize = 1024;
@@ -157,6 +157,56 @@ fn head_v2() {
     pin("head_v2", vectors);
 }
 
+#[test]
+fn accounts() {
+    let head = header().head;
+    let sub_accounts = accounts::sub_accounts().map(|it| {
+        json!({ "owner": it.owner, "account": it.account, "number": it.number, "bytes": bytes(&it),
+            "text": it, "named": it.named(head) })
+    });
+    let records = accounts::records().into_iter().map(|(address, record)| {
+        json!({ "address": address, "record": record, "bytes": bytes(&record), "digest": record.digest(),
+            "path": account_path(head, &address), "key_entry": EntryId::of_key(head, &address, record.rekeys),
+            "tip": EntryId::of_tip(head, &address, record.last) })
+    });
+    let (valid, invalid): (Vec<_>, _) =
+        accounts::cases().into_iter().partition(|it| it.expected.is_ok());
+    let invalid = invalid.iter().map(|Case { name, value, expected }| {
+        json!({ "name": name, "bytes": bytes(value), "id": value.id(), "error": error(expected) })
+    });
+    let undecodable = accounts::undecodable_entries();
+    let vectors = json!({
+        "head_id": head,
+        "keys": accounts::SIGNERS.map(key).map(key_pair),
+        "sub_accounts": sub_accounts,
+        "records": array(records),
+        "height": accounts::HEIGHT,
+        "unspent": accounts::unspent().map(|(id, entry)| json!({ "id": id, "entry": entry, "bytes": bytes(&entry) })),
+        "valid": array(valid.iter().map(|case| transfer(case.name, &case.value))),
+        "invalid": array(invalid),
+        "undecodable_entries": undecodable.map(|(name, raw)| json!({ "name": name, "bytes": hex::encode(raw) })),
+    });
+    pin("accounts", vectors);
+}
+
+#[test]
+fn head_v3() {
+    let headers = [accounts::header_v3(), accounts::with_asset(5)].map(|header| {
+        json!({ "header": header, "bytes": bytes(&header), "summary": header.summary(), "hash": header.hash() })
+    });
+    let proofs = accounts::proofs().into_iter().map(|Case { name, value: (address, proof), expected }| {
+        json!({ "name": name, "address": address, "proof": proof, "error": error(&expected) })
+    });
+    let vectors = json!({
+        "manifest": manifest(),
+        "headers": headers,
+        "header_proof": HeaderProof::new(&[], &certify(accounts::header_v3())),
+        "account_proofs": array(proofs),
+        "receipts": crate::receipts::of_version_3(),
+    });
+    pin("head_v3", vectors);
+}
+
 fn certificate(Case { name, value, expected }: Case<Certificate, BadCertificate>) -> Value {
     json!({ "name": name, "certificate": value, "bytes": bytes(&value), "error": error(&expected) })
 }
@@ -175,9 +225,11 @@ fn receipts() {
 
 #[test]
 fn round() {
-    for (name, inputs) in
-        [("round", crate::fixture::round(false)), ("round_v2", crate::fixture::round(true))]
-    {
+    for (name, inputs) in [
+        ("round", crate::fixture::round(false)),
+        ("round_v2", crate::fixture::round(true)),
+        ("round_v3", accounts::round_v3()),
+    ] {
         pin(
             name,
             json!({ "head_id": header().head, "bytes": bytes(&inputs), "digest": inputs.digest() }),

@@ -1,5 +1,6 @@
 //! Scripted faults and random seeds. The world checks the promises at every step of each.
 
+mod accounts;
 mod answers;
 mod assertions;
 mod closers;

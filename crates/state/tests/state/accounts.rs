@@ -1,6 +1,7 @@
 //! Keys, books and sub-accounts.
 
 use headwater_format::*;
+use headwater_mutants::with_mutant;
 use headwater_state::{Objection, OwnLane, State, check_transfers};
 
 use crate::fixture::*;
@@ -259,4 +260,10 @@ fn a_round_of_version_2_takes_new_bytes_for_no_transfer_even_if_they_are_forged(
     assert_eq!((header.version_number(), inputs.forged), (2, vec![]));
     assert_eq!(results.ids, [NONE; 2]);
     assert_eq!(results.skipped, [0, 1].map(|at| (at, Flaw::Undecodable.into())));
+}
+
+#[test]
+fn the_loss_of_that_rule_is_noticed() {
+    let test = a_round_of_version_2_takes_new_bytes_for_no_transfer_even_if_they_are_forged;
+    assert!(with_mutant("new-bytes-in-old-rounds", test).is_none());
 }
