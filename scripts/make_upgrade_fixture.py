@@ -81,6 +81,7 @@ class Network:
     def start(self, name: str, arguments: str, folder: str = ".") -> None:
         """In a firm's folder, a command talks to that firm's node."""
         variables = {"HEADWATER_LEDGER_URL": self.url("ledger")}
+        variables["HEADWATER_MANIFEST"] = str(self.root / "manifest.json")
         if folder in FIRMS:
             variables |= {"HEADWATER_URL": self.url(folder), "HEADWATER_TOKEN_FILE": "admin.token"}
         with (

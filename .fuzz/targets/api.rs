@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use headwater_api::{ClientFrame, Confirmation, HexTransfer, PaymentsQuery, submit_frames};
-use headwater_format::{Address, Receipt, Transfer, decode, encode};
+use headwater_format::{AccountReceipt, Address, Receipt, Transfer, decode, encode};
 
 fn check_json(bytes: &[u8]) {
     if let Ok(transfer) = serde_json::from_slice::<Transfer>(bytes) {
@@ -11,6 +11,10 @@ fn check_json(bytes: &[u8]) {
     }
     if let Ok(receipt) = serde_json::from_slice::<Receipt>(bytes) {
         assert!(receipt.verify(&headwater_fuzz::HEAD.manifest, None).is_err());
+    }
+    if let Ok(receipt) = serde_json::from_slice::<AccountReceipt>(bytes) {
+        let account = Address::owner_only(Default::default());
+        assert!(receipt.verify(&headwater_fuzz::HEAD.manifest, &account, None).is_err());
     }
     let _ = serde_json::from_slice::<HexTransfer>(bytes);
     let _ = serde_json::from_slice::<Confirmation>(bytes);
@@ -27,8 +31,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(address.to_string().parse(), Ok(address));
     }
     check_json(bytes);
-    let sample: Transfer = decode(&headwater_fuzz::sample_transfer()).unwrap();
-    let mut edited = serde_json::to_vec(&sample).unwrap();
-    headwater_fuzz::edit(&mut edited, bytes);
-    check_json(&edited);
+    for sample in headwater_fuzz::sample_transfers() {
+        let mut edited = serde_json::to_vec(&decode::<Transfer>(&sample).unwrap()).unwrap();
+        headwater_fuzz::edit(&mut edited, bytes);
+        check_json(&edited);
+    }
 });

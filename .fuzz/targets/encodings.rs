@@ -1,8 +1,10 @@
-//! Whatever is signed or hashed has one encoding, in either version, and checking it never panics.
+//! Whatever is signed or hashed has one encoding, in every version, and checking it never panics.
 #![no_main]
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Header, Hold, Receipt, Round, Seal, decode, encode};
+use headwater_format::{
+    AccountProof, Address, Certificate, Entry, Header, Hold, Receipt, Round, Seal, decode, encode,
+};
 use headwater_fuzz::HEAD;
 use headwater_marks::{Contact, Memory};
 
@@ -19,6 +21,9 @@ fn first<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let (manifest, head) = (&HEAD.manifest, HEAD.manifest.head_id());
     first::<Header>(bytes).map(|header| header.hash());
+    first::<Entry>(bytes);
+    first::<(Address, AccountProof, Header)>(bytes)
+        .map(|(account, proof, header)| proof.verify_under(&header, &account));
     first::<Seal>(bytes).map(|seal| seal.digest(head));
     first::<Hold>(bytes).map(|hold| hold.claim(head, manifest.members[0].keys.head));
     first::<Round>(bytes).map(|round| round.inputs.digest());

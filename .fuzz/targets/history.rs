@@ -3,16 +3,16 @@
 
 use std::sync::LazyLock;
 
-use headwater_format::{SealVersion, 
+use headwater_format::{
     Address, AppliedRound, Body, Chunk, Entry, EntryId, EventKind, HeadEvent, Output, Parcel, Seal,
-    decode, encode,
+    SealVersion, decode, encode,
 };
 use headwater_fuzz::{HEAD, edit};
 use headwater_ledger::testkit;
 use headwater_state::{State, check_transfers};
 use headwater_store::{Party, check_rounds, decode_part, encode_part, movements};
 
-/// A deposit, and a payment in each round. The first two rounds are of version 1.
+/// A deposit, and a payment in each round. There are two rounds of each version.
 static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
     let (key, mut state) = (testkit::key("payer", 0), State::new(&HEAD.manifest, 0));
     let (address, id) = (Address::owner_only(key.public()), Default::default());
@@ -25,7 +25,11 @@ static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
         let (chunks, checked) = (Chunk::pack([&bytes[..]]), check_transfers([&bytes[..]]));
         let seal = Seal {
             round,
-            version: if round > 2 { SealVersion::V2(Default::default()) } else { SealVersion::V1 },
+            version: match round {
+                ..=2 => SealVersion::V1,
+                3..=4 => SealVersion::V2(Default::default()),
+                _ => SealVersion::V3(Default::default()),
+            },
             chunks: chunks.iter().map(Chunk::hash).collect(),
             clock_ms: 0,
             final_height: 1,
@@ -35,7 +39,7 @@ static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
         let events = vec![HeadEvent { height: 1, kind: kind.clone() }];
         AppliedRound::new(&state.execute(parcels, events, &[&checked[0]; 2]), None)
     };
-    (1..=4).map(run).collect()
+    (1..=6).map(run).collect()
 });
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

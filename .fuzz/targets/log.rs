@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::{SealVersion, Chunk, Parcel, Seal, decode, encode};
+use headwater_format::{Chunk, Parcel, Seal, SealVersion, decode, encode};
 use headwater_fuzz::{HEAD, edit, sample_transfer};
 use headwater_state::{State, check_transfers};
 use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open};
@@ -25,7 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let proposals = Default::default();
         let seal = Seal {
             round,
-            version: SealVersion::V2(Default::default()),
+            version: SealVersion::V3(Default::default()),
             chunks: hashes,
             clock_ms: 0,
             final_height: 0,

@@ -11,7 +11,7 @@ fn check(bytes: &[u8]) {
     };
     assert_eq!(encode(&transfer), bytes);
     assert_eq!((transfer.id(), checked.id), (id, id));
-    if check_shape(&transfer, Venue::MainLedger).is_ok() {
+    if [Venue::MainLedger, Venue::Head].into_iter().any(|it| check_shape(&transfer, it).is_ok()) {
         let json = serde_json::to_string(&transfer).unwrap();
         assert!(serde_json::from_str::<Transfer>(&json).ok().is_none_or(|it| it == transfer));
     }
@@ -19,7 +19,8 @@ fn check(bytes: &[u8]) {
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     check(bytes);
-    let mut edited = headwater_fuzz::sample_transfer();
-    headwater_fuzz::edit(&mut edited, bytes);
-    check(&edited);
+    for mut edited in headwater_fuzz::sample_transfers() {
+        headwater_fuzz::edit(&mut edited, bytes);
+        check(&edited);
+    }
 });

@@ -27,6 +27,8 @@ pub enum Release {
     Format2,
     /// `2486352`
     V0_6,
+    /// `f4c8fd9`
+    V0_7,
 }
 
 /// What the released version did.
@@ -101,6 +103,7 @@ impl Files {
             Release::Format1 => "f09cd06.tar.gz",
             Release::Format2 => "e7cabca.tar.xz",
             Release::V0_6 => "2486352.tar.xz",
+            Release::V0_7 => "f4c8fd9.tar.xz",
         })
     }
 

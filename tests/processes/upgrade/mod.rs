@@ -20,6 +20,11 @@ macro_rules! for_each_release {
             async fn v0_6_0() -> anyhow::Result<()> {
                 super::$name(Release::V0_6).await
             }
+
+            #[tokio::test]
+            async fn v0_7_0() -> anyhow::Result<()> {
+                super::$name(Release::V0_7).await
+            }
         }
     )*};
 }
@@ -30,6 +35,7 @@ mod closed;
 mod fixture;
 mod forged;
 mod format_2;
+mod format_3;
 mod lied_to;
 mod open;
 mod pruned;

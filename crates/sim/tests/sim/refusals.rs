@@ -364,6 +364,8 @@ fn a_backup_pays_no_transfer_refused_in_a_round_that_the_peers_had_sealed_before
         // Node 2's lane is to run first.
         while (world.saved() + 1) % 3 != 2 {
             spare_the_child(&mut world)?;
+            // A checkpoint's round may follow.
+            world.run_blocks(1)?;
         }
         let (parent, child) = parent_and_child(&mut world);
         world.crash(2, false);
