@@ -538,7 +538,7 @@ components:
          head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
-         not_at_from, too_many_records,
+         old_memo, not_at_from, too_many_records,
          history_gone]
     ErrorBody:
       type: object

@@ -18,9 +18,10 @@ REASONS = {
     5: "not_yet_valid",
     7: "unpaid_list_full",
     8: "too_many_entries",
-    9: "other_book",
-    10: "not_at_from",
-    11: "too_many_records",
+    9: "old_memo",
+    10: "other_book",
+    11: "not_at_from",
+    12: "too_many_records",
 }
 
 

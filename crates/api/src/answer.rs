@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 35] = [
+const CODES: [(&str, Answer); 36] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -121,6 +121,7 @@ const CODES: [(&str, Answer); 35] = [
     ("not_yet_valid", not_applied(Invalid::NotYetValid)),
     ("unpaid_list_full", not_applied(Invalid::UnpaidListFull)),
     ("too_many_entries", not_applied(Invalid::TooManyEntries)),
+    ("old_memo", not_applied(Invalid::OldMemo)),
     ("other_book", not_applied(Invalid::OtherBook)),
     ("not_at_from", not_applied(Invalid::NotAtFrom)),
     ("too_many_records", not_applied(Invalid::TooManyRecords)),

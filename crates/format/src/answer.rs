@@ -63,7 +63,7 @@ impl Invalid {
 impl Refusal {
     /// Whether sending the same bytes again can help.
     pub fn can_retry(self) -> bool {
-        !matches!(self, Self::Invalid(reason) if reason.blames_witnesses())
+        !matches!(self, Self::Invalid(reason) if reason.blames_witnesses() || reason == Invalid::OldMemo)
     }
 }
 

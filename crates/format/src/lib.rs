@@ -23,6 +23,7 @@ mod keys;
 pub mod limits;
 mod manifest;
 pub mod merkle;
+mod old_memo;
 mod operation;
 mod receipt;
 mod round;

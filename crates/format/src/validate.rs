@@ -44,6 +44,8 @@ pub enum Invalid {
     UnpaidListFull,
     #[error("this member has used its room for entries: spend as many as the transfer makes")]
     TooManyEntries,
+    #[error("it has a memo of a wallet before release 0.8.0; upgrade that wallet or command")]
+    OldMemo,
     #[error("it names an account that is bound to another book, or opens a closed book again")]
     OtherBook,
     #[error("the link spends an entry that is not at its `from` address")]
