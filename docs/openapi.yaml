@@ -60,7 +60,7 @@ paths:
     get:
       operationId: receipt
       summary: Get the proof that a transfer was saved
-      description: A token with `accounts` gets it only for a transfer that paid or spent from one of them.
+      description: A token with `accounts` gets it only for a transfer that paid, spent from or rekeyed one of them.
       x-scope: read
       parameters: [{ $ref: "#/components/parameters/id" }]
       responses:
@@ -96,10 +96,11 @@ paths:
   /v1/addresses/{address}/balance:
     get:
       operationId: balance
-      summary: Get the balance of exactly this address
+      summary: Get the balance of an account or a sub-account
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/address"
+        - $ref: "#/components/parameters/subAccounts"
       responses:
         "200":
           description: The balance
@@ -122,17 +123,58 @@ paths:
   /v1/addresses/{address}/payments:
     get:
       operationId: addressPayments
-      summary: Follow the payments of exactly this address
+      summary: Follow the payments of an account or a sub-account
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/address"
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/subAccounts"
       responses:
         "200":
           description: One page
           content: { application/json: { schema: { $ref: "#/components/schemas/Payments" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/account:
+    get:
+      operationId: account
+      summary: Get an account's record, with proof that a saved snapshot has it
+      description: A sub-account has its account's record.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+      responses:
+        "200":
+          description: The record as of the read barrier, or the proof that there is none
+          content: { application/json: { schema: { $ref: "#/components/schemas/AccountReceipt" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/links:
+    get:
+      operationId: links
+      summary: List the links of this account's book, oldest first
+      description: >-
+        It fails with `pruned` if the next link is in history that is gone, and with `not_found` if
+        the book does not have `after`.
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - name: after
+          in: query
+          description: The id of the last link that you have. With neither this nor `from`, the book's start.
+          schema: { $ref: "#/components/schemas/Bytes32" }
+        - name: from
+          in: query
+          description: A snapshot number. The page starts with the first link in it or after it.
+          schema: { $ref: "#/components/schemas/Count" }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000, default: 10000 } }
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One page, in Borsh if that is the one type accepted
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Links" } }
+            application/octet-stream: {}
         default: { $ref: "#/components/responses/Error" }
   /v1/owners/{owner}/balance:
     get:
@@ -155,6 +197,7 @@ paths:
         - $ref: "#/components/parameters/owner"
         - $ref: "#/components/parameters/pageAfter"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/subAccounts"
       responses:
         "200":
           description: One page
@@ -170,6 +213,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/subAccounts"
       responses:
         "200":
           description: One page
@@ -196,6 +240,7 @@ paths:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/subAccounts"
       responses:
         "200":
           description: One page
@@ -444,6 +489,11 @@ components:
       in: query
       description: How long to wait if there is nothing yet.
       schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+    subAccounts:
+      name: sub_accounts
+      in: query
+      description: Covers sub-accounts too. Without it, a feed also shows other parties' sub-accounts as their accounts.
+      schema: { type: boolean, default: false }
     pageAfter:
       name: after
       in: query
@@ -495,6 +545,29 @@ components:
         fee: { $ref: "#/components/schemas/Amount" }
         valid_from: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         valid_until: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        operation:
+          description: In a head, either a `rekey` or a `link`.
+          type: object
+          minProperties: 1
+          maxProperties: 1
+          additionalProperties: false
+          properties:
+            rekey: { $ref: "#/components/schemas/Rekey" }
+            link: { $ref: "#/components/schemas/Link" }
+    Rekey:
+      type: object
+      required: [account]
+      properties:
+        account: { $ref: "#/components/schemas/Address" }
+        key: { oneOf: [{ $ref: "#/components/schemas/Bytes32" }, { type: "null" }] }
+        book: { oneOf: [{ $ref: "#/components/schemas/Address" }, { type: "null" }] }
+    Link:
+      type: object
+      required: [book, from]
+      properties:
+        book: { $ref: "#/components/schemas/Address" }
+        from: { $ref: "#/components/schemas/Address" }
+        note: { $ref: "#/components/schemas/Hex" }
     Output:
       type: object
       required: [amount, address]
@@ -556,6 +629,7 @@ components:
         history_from_ms: { $ref: "#/components/schemas/Count" }
         head: { $ref: "#/components/schemas/Bytes32", description: "With `conflict`: its own head, if the request named another." }
         answer: { $ref: "#/components/schemas/Answer" }
+        resume_from: { type: string, description: "A `from` with which a feed can go on, if the one given cannot be used." }
     ErrorCode:
       description: Why a request failed.
       type: string
@@ -708,9 +782,10 @@ components:
         [version, head, number, previous, inputs, transfer_count, transfers_root, ledger_height,
          time_ms, member_totals, other_owners, deposits, withdrawals, checkpoint, last]
       properties:
-        version: { type: integer, enum: [1, 2] }
-        manifest: { $ref: "#/components/schemas/Bytes32", description: Only in version 2. }
-        record: { $ref: "#/components/schemas/Bytes32", description: Only in version 2. }
+        version: { type: integer, enum: [1, 2, 3] }
+        manifest: { $ref: "#/components/schemas/Bytes32", description: Not in version 1. }
+        record: { $ref: "#/components/schemas/Bytes32", description: Not in version 1. }
+        accounts: { $ref: "#/components/schemas/Bytes32", description: "From version 3 on, the root of the accounts' records." }
         time_fall:
           description: Only in version 2, once the head's time has fallen.
           type: object
@@ -769,17 +844,63 @@ components:
         index: { $ref: "#/components/schemas/Count" }
         salt: { $ref: "#/components/schemas/Bytes32" }
         proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
-        links: { type: array, items: { $ref: "#/components/schemas/Link" } }
-        certificate:
-          type: object
-          required: [header, signatures]
-          properties:
-            header: { $ref: "#/components/schemas/Link" }
-            signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
-        later: { type: array, items: { $ref: "#/components/schemas/Link" } }
+        links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
+        certificate: { $ref: "#/components/schemas/SignedHeader" }
+        later: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
-    Link:
-      description: A version 1 header, a version 2 header's public part, or its summary's digest.
+    SignedHeader:
+      type: object
+      required: [header, signatures]
+      properties:
+        header: { $ref: "#/components/schemas/HeaderLink" }
+        signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+    AccountReceipt:
+      description: The fields after `account` are as in a receipt.
+      type: object
+      required: [account, links, certificate, holds]
+      properties:
+        account: { $ref: "#/components/schemas/AccountProof" }
+        links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
+        certificate: { $ref: "#/components/schemas/SignedHeader" }
+        later: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
+        holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+    AccountProof:
+      type: object
+      required: [record, siblings, salt]
+      properties:
+        record: { oneOf: [{ $ref: "#/components/schemas/Account" }, { type: "null" }] }
+        neighbour:
+          type: object
+          required: [path, record]
+          properties:
+            path: { $ref: "#/components/schemas/Bytes32" }
+            record: { $ref: "#/components/schemas/Bytes32" }
+        siblings: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        salt: { $ref: "#/components/schemas/Bytes32" }
+    Account:
+      type: object
+      required: [key, rekeys, book, last]
+      properties:
+        key: { oneOf: [{ $ref: "#/components/schemas/Bytes32" }, { type: "null" }] }
+        rekeys: { $ref: "#/components/schemas/Count" }
+        book: { oneOf: [{ $ref: "#/components/schemas/Address" }, { type: "null" }] }
+        last: { $ref: "#/components/schemas/Bytes32" }
+    Links:
+      type: object
+      required: [links, caught_up]
+      properties:
+        links: { type: array, items: { $ref: "#/components/schemas/SavedLink" } }
+        caught_up: { type: boolean }
+    SavedLink:
+      type: object
+      required: [snapshot, time_ms, first_withdrawal, body]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        time_ms: { $ref: "#/components/schemas/Count" }
+        first_withdrawal: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+        body: { $ref: "#/components/schemas/Body" }
+    HeaderLink:
+      description: A version 1 header, a later header's public part, or its summary's digest.
       oneOf:
         - { $ref: "#/components/schemas/Header" }
         - { $ref: "#/components/schemas/PublicHeader" }
@@ -799,6 +920,7 @@ components:
         transfers_root: { $ref: "#/components/schemas/Bytes32" }
         totals_root: { $ref: "#/components/schemas/Bytes32" }
         hidden: { $ref: "#/components/schemas/Bytes32" }
+        accounts: { $ref: "#/components/schemas/Bytes32" }
     Hold:
       type: object
       required: [number, signature]

@@ -1,3 +1,4 @@
+use std::collections::HashMap;
 use std::fmt::Write;
 use std::path::PathBuf;
 
@@ -5,7 +6,7 @@ use anyhow::{Context, Result};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PageQuery};
 use headwater_files::read_key;
-use headwater_format::{Address, HeadAddress, PublicKey};
+use headwater_format::{Address, Entry, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::Holding;
 use serde_json::json;
@@ -24,6 +25,9 @@ pub struct Args {
     owner: Option<PublicKey>,
     #[command(flatten)]
     accounts: OwnAccounts,
+    /// Add the account's sub-accounts to it. With --owner they always count, and this lists each.
+    #[arg(long, conflicts_with = "on_ledger")]
+    sub_accounts: bool,
     /// Look on the main ledger, not in the head.
     #[arg(long)]
     on_ledger: bool,
@@ -38,7 +42,7 @@ pub struct Args {
 
 pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(owner) = args.owner {
-        return super::block_on(of_owner(args.node.client()?, owner, &args.accounts, out));
+        return super::block_on(of_owner(args.node.client()?, owner, &args, out));
     }
     let address = match args.address {
         Some(address) => address,
@@ -54,22 +58,32 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     let client = args.node.client()?;
     let balance = super::block_on(async {
-        let head = client.manifest().await?.head_id();
-        Ok(client.balance(&address.in_head(head)?).await?)
+        let address = address.in_head(client.manifest().await?.head_id())?;
+        Ok(match args.sub_accounts {
+            true => client.account_balance(&address).await?,
+            false => client.balance(&address).await?,
+        })
     })?;
     let (amount, entries, snapshot) = (balance.amount, balance.entries, balance.snapshot);
     out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
     Ok(())
 }
 
-async fn of_owner(client: Client, owner: PublicKey, own: &OwnAccounts, out: Output) -> Result<()> {
+async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) -> Result<()> {
     let head = client.manifest().await?.head_id();
-    let holder = own.holders(&[owner], head)?.remove(0);
+    let holder = args.accounts.holders(&[owner], head)?.remove(0);
     let total = client.owner_balance(&owner).await?;
-    let (mut accounts, mut after) = (Vec::new(), None);
+    let (mut accounts, mut places, mut after) = (Vec::new(), HashMap::new(), None);
     loop {
-        let page = client.accounts(&owner, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
-        accounts.extend(page.accounts);
+        let page = client.all_accounts(&owner, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
+        for Entry { amount, address, .. } in page.accounts {
+            let address = if args.sub_accounts { address } else { address.account() };
+            let place = *places.entry(address).or_insert_with(|| {
+                accounts.push(Entry::new(0, address));
+                accounts.len() - 1
+            });
+            accounts[place].amount = accounts[place].amount.saturating_add(amount);
+        }
         after = page.next;
         if after.is_none() {
             break;

@@ -27,6 +27,9 @@ pub struct Args {
     /// A file of more such addresses, one on each line.
     #[arg(long, value_name = "FILE")]
     addresses_file: Option<PathBuf>,
+    /// Count each account's sub-accounts in its statement.
+    #[arg(long)]
+    sub_accounts: bool,
     /// This public key's plain address and its --account addresses, as one statement. It can be repeated.
     #[arg(long, value_name = "PUBLIC_KEY")]
     owner: Vec<PublicKey>,
@@ -110,8 +113,8 @@ async fn write(
     };
     let statement = Statement::new(source, args.from, args.to).await?;
     let (head, list) = (statement.head(), args.addresses_file.as_deref());
-    let addresses =
-        listed::addresses(&args.addresses, list, head)?.into_iter().map(Holder::address);
+    let holder = if args.sub_accounts { Holder::account } else { Holder::address };
+    let addresses = listed::addresses(&args.addresses, list, head)?.into_iter().map(holder);
     let holders: Vec<_> = addresses.chain(args.accounts.holders(&args.owner, head)?).collect();
     ensure!(!holders.is_empty(), "--addresses-file has no address");
     let given = Given { own: args.opening_balance, others: args.opening_others_balance };

@@ -60,6 +60,28 @@ pub struct PageQuery {
     pub limit: Option<usize>,
 }
 
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BalanceQuery {
+    /// Adds the account's sub-accounts' money to its own.
+    #[serde(default)]
+    pub sub_accounts: bool,
+}
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccountsQuery {
+    /// The previous page's `next`.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub after: Option<u128>,
+    pub limit: Option<usize>,
+    /// Lists sub-accounts too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sub_accounts: bool,
+}
+
 #[serde_as]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unspent {
@@ -83,7 +105,7 @@ pub struct Entries {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accounts {
     pub snapshot: u64,
-    /// The balance of each of the owner's addresses.
+    /// The balance of each address that has money.
     pub accounts: Vec<Entry>,
     /// None on the last page.
     #[serde_as(as = "Option<DisplayFromStr>")]

@@ -136,6 +136,12 @@ impl Client {
         self.json(self.get(&format!("/v1/addresses/{address}/balance"))).await
     }
 
+    /// The account's money together with its sub-accounts'.
+    pub async fn account_balance(&self, account: &Address) -> Result<Balance, Error> {
+        let query = BalanceQuery { sub_accounts: true };
+        self.json(self.get(&format!("/v1/addresses/{account}/balance")).query(&query)).await
+    }
+
     /// The record of this address's account. Not yet verified: see [`AccountReceipt::verify`].
     pub async fn account(&self, address: &Address) -> Result<AccountReceipt, Error> {
         self.json(self.get(&format!("/v1/addresses/{address}/account"))).await
@@ -151,6 +157,16 @@ impl Client {
 
     pub async fn accounts(&self, owner: &PublicKey, page: PageQuery) -> Result<Accounts, Error> {
         self.json(self.get(&format!("/v1/owners/{owner}/accounts")).query(&page)).await
+    }
+
+    /// As [`Self::accounts`], with their sub-accounts.
+    pub async fn all_accounts(
+        &self,
+        owner: &PublicKey,
+        page: PageQuery,
+    ) -> Result<Accounts, Error> {
+        let query = AccountsQuery { after: page.after, limit: page.limit, sub_accounts: true };
+        self.json(self.get(&format!("/v1/owners/{owner}/accounts")).query(&query)).await
     }
 
     pub async fn fanout_page(&self, owner: &PublicKey) -> Result<FanoutPage, Error> {

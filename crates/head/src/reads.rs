@@ -225,6 +225,10 @@ impl Reads {
         while let Some(mut read) = self.waiting.pop_front_if(is_ready) {
             read.has_passed_barrier = true;
             match (read.transfer(), read.value.take()) {
+                (None, Some((snapshot, ReadValue::Proof(proof)))) => {
+                    let (at, holds) = (horizon, from.holds.to_vec());
+                    self.ask_history(read, Lookup::Account { proof, snapshot, at, holds }, out);
+                }
                 (None, Some((snapshot, value))) => {
                     out.reply(read.ticket, Reply::Read { snapshot, value });
                 }
@@ -291,7 +295,11 @@ impl Reads {
         let holds = matches!(read.request, Request::Receipt { .. }).then(|| from.holds.to_vec());
         let (bytes, skipped) = from.promised.find(&id).unzip();
         let (bytes, skipped) = (bytes.or(read.bytes.clone()), skipped.flatten());
-        let lookup = Lookup { id, bytes, skipped, at: from.evidence.horizon, holds };
+        let lookup = Lookup::Transfer { id, bytes, skipped, at: from.evidence.horizon, holds };
+        self.ask_history(read, lookup, out);
+    }
+
+    fn ask_history(&mut self, read: Read, lookup: Lookup, out: &mut Outbox) {
         self.lookups_made += 1;
         self.looking_up.insert(self.lookups_made, read);
         out.run(Task::Lookup { read: self.lookups_made, lookup });
@@ -310,7 +318,7 @@ impl Reads {
         };
         let answer = match found {
             Ok(Err(answer)) => answer,
-            Ok(receipt) => return out.reply(read.ticket, Reply::Receipt(receipt)),
+            Ok(Ok(proven)) => return out.reply(read.ticket, proven),
             Err(error) => {
                 return out.reply(read.ticket, Reply::Failed(Failure::Disk(error.to_string())));
             }

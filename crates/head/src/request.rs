@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::{Horizon, Status};
 use headwater_format::{
-    Address, Answer, Certificate, Entry, EntryId, Page, PublicKey, Receipt, TransferId,
+    Account, AccountProof, AccountReceipt, Address, Answer, Certificate, Entry, EntryId, Page,
+    PublicKey, Receipt, TransferId,
 };
 
 /// Chosen by the caller, and returned with the answer or reply.
@@ -16,7 +17,7 @@ pub type Ticket = u64;
 pub struct Sender {
     /// It has no more waiting than its share, so an overload is not of its making.
     pub is_within_share: bool,
-    /// If given, its transfers may spend only at these addresses.
+    /// If given, its transfers may spend only at these addresses, and their sub-accounts.
     pub only_at: Option<Arc<[Address]>>,
 }
 
@@ -40,6 +41,7 @@ pub enum Request {
         owner: PublicKey,
         after: Option<u64>,
         limit: usize,
+        sub_accounts: bool,
     },
     /// Oldest first. `after` is the previous reply's `next`.
     Entries {
@@ -79,6 +81,18 @@ pub enum Request {
     Horizon {
         until_ms: u64,
     },
+    /// The balance of `account` together with its sub-accounts'.
+    AccountBalance {
+        account: Address,
+    },
+    /// What holds for the account of each of these, whether or not it has a record.
+    Records {
+        addresses: Vec<Address>,
+    },
+    /// The record of this address's account, with proof.
+    Account {
+        address: Address,
+    },
 }
 
 impl Request {
@@ -110,17 +124,31 @@ pub enum Reply {
     Horizon(Horizon),
     /// It has taken effect but could not be made durable, so a restart or one lost disk may undo it.
     AcceptedForNow,
+    /// None if the headers that prove it are not at hand.
+    Account(Option<Box<AccountReceipt>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadValue {
     Barrier,
-    Balance { amount: u64, entries: u64 },
+    Balance {
+        amount: u64,
+        entries: u64,
+    },
     OwnerTotal(u64),
-    Accounts { accounts: Vec<Entry>, next: Option<u64> },
-    Entries { entries: Vec<(EntryId, u64)>, next: Option<u64> },
+    Accounts {
+        accounts: Vec<Entry>,
+        next: Option<u64>,
+    },
+    Entries {
+        entries: Vec<(EntryId, u64)>,
+        next: Option<u64>,
+    },
     Holders(Vec<Option<Address>>),
     Page(Option<Page>),
+    Records(Vec<Account>),
+    /// Never sent: the reply is a [`Reply::Account`] that is made from it.
+    Proof(Box<AccountProof>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

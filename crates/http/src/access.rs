@@ -171,9 +171,13 @@ impl Grant {
         self.accounts.as_ref()
     }
 
+    /// A token that has an account has its sub-accounts too.
+    pub fn covers(&self, address: &Address) -> bool {
+        self.accounts().is_none_or(|own| own.contains(address) || own.contains(&address.account()))
+    }
+
     pub fn require_account(&self, address: &Address) -> Result<()> {
-        let is_allowed = self.accounts().is_none_or(|accounts| accounts.contains(address));
-        if is_allowed { Ok(()) } else { Err(Problem::beyond_accounts()) }
+        if self.covers(address) { Ok(()) } else { Err(Problem::beyond_accounts()) }
     }
 
     /// Whether it may be the first to use this payment id.

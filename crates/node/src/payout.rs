@@ -31,7 +31,8 @@ async fn write(backend: &Backend, member: usize) -> Result<()> {
     let header = &settled.certificate.header;
     let (mut accounts, mut after) = (Vec::new(), None);
     loop {
-        let reply = ask(backend, Request::Accounts { owner, after, limit: PAGE_ACCOUNTS }).await?;
+        let request = Request::Accounts { owner, after, limit: PAGE_ACCOUNTS, sub_accounts: true };
+        let reply = ask(backend, request).await?;
         let Reply::Read { snapshot, value: ReadValue::Accounts { accounts: page, next } } = reply
         else {
             bail!("the member cannot list its accounts at the final snapshot");

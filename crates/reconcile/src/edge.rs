@@ -93,6 +93,7 @@ pub enum Signed {
 pub struct Written {
     head: HeadId,
     owner: Option<PublicKey>,
+    #[serde(alias = "account")]
     address: Option<String>,
     opening: Edge,
     movements: Vec<Movement>,

@@ -6,8 +6,9 @@ use anyhow::{Result, bail};
 use headwater_format::{Address, PublicKey};
 use headwater_store::Party;
 
-/// One address, or an owner. Anyone can make an address from an owner's key and an account key of
-/// their own, and spend from it. So an owner has only its plain address and the accounts it lists.
+/// One address, an account with its sub-accounts, or an owner. Anyone can make an address from an
+/// owner's key and an account key of their own, and spend from it. So an owner has only its plain
+/// address and the accounts it lists, each with its sub-accounts.
 pub struct Holder {
     party: Party,
     own: HashSet<Address>,
@@ -18,6 +19,14 @@ impl Holder {
         Self { party: Party::Address(address), own: [address].into() }
     }
 
+    /// With its sub-accounts, unless it is one itself.
+    pub fn account(account: Address) -> Self {
+        match account.is_sub_account() {
+            true => Self::address(account),
+            false => Self { party: Party::Account(account), own: [account].into() },
+        }
+    }
+
     /// Gives each of `accounts` to its owner.
     pub fn owners(owners: &[PublicKey], accounts: &[Address]) -> Result<Vec<Self>> {
         if let Some(stray) = accounts.iter().find(|it| !owners.contains(&it.owner)) {
@@ -25,7 +34,8 @@ impl Holder {
         }
         let holder = |&owner: &PublicKey| {
             let listed = accounts.iter().copied().filter(|it| it.owner == owner);
-            let own = listed.chain([Address::owner_only(owner)]).collect();
+            // Whoever has the key of one sub-account has the key of all.
+            let own = listed.map(Address::account).chain([Address::owner_only(owner)]).collect();
             Self { party: Party::Owner(owner), own }
         };
         Ok(owners.iter().map(holder).collect())
@@ -37,7 +47,16 @@ impl Holder {
     }
 
     pub fn owns(&self, address: &Address) -> bool {
-        self.own.contains(address)
+        self.own_entry(address).is_some()
+    }
+
+    /// The one of [`Self::own`] whose balance counts this address.
+    pub(crate) fn own_entry(&self, address: &Address) -> Option<&Address> {
+        self.own.get(&if self.counts_sub_accounts() { address.account() } else { *address })
+    }
+
+    pub(crate) fn counts_sub_accounts(&self) -> bool {
+        !matches!(self.party, Party::Address(_))
     }
 
     pub(crate) fn own(&self) -> impl Iterator<Item = &Address> {

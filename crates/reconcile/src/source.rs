@@ -135,9 +135,10 @@ impl Source {
         last: u64,
     ) -> Result<(Vec<RangeInclusive<u64>>, u64)> {
         let from = Some((after + 1).to_string());
-        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), ..Default::default() };
+        let sub_accounts = !matches!(party, Party::Address(_));
+        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None, sub_accounts };
         let page = match (self, party) {
-            (Self::Member(client), Party::Address(it)) => {
+            (Self::Member(client), Party::Address(it) | Party::Account(it)) => {
                 once_here(|| client.payments(&it, &query)).await?
             }
             (Self::Member(client), Party::Owner(it)) => {

@@ -205,7 +205,7 @@ impl Statement {
         };
         let own = given.own.with_context(|| lacks("--opening-balance"))?.into();
         let others = match (party, stated) {
-            (Party::Address(_), _) => 0,
+            (Party::Address(_) | Party::Account(_), _) => 0,
             (_, Some(total)) => total - own,
             _ => given.others.with_context(|| lacks("--opening-others-balance"))?.into(),
         };
@@ -216,7 +216,10 @@ impl Statement {
     async fn count_back(&self, client: &Client, holder: &Holder) -> Result<Holding> {
         let (mut own, mut read_at) = (0, HashMap::new());
         for address in holder.own() {
-            let now = client.balance(address).await?;
+            let now = match holder.counts_sub_accounts() {
+                true => client.account_balance(address).await?,
+                false => client.balance(address).await?,
+            };
             own += i128::from(now.amount);
             read_at.insert(address, now.snapshot);
         }
@@ -228,7 +231,8 @@ impl Statement {
             _ => (own, last),
         };
         let undo = |number, address: &Address, change| {
-            own -= if read_at.get(address).is_some_and(|at| number <= *at) { change } else { 0 };
+            let at = holder.own_entry(address).and_then(|own| read_at.get(own));
+            own -= if at.is_some_and(|at| number <= *at) { change } else { 0 };
             total -= if number <= total_at { change } else { 0 };
         };
         self.changes(holder.party(), &self.opening.0, last.max(total_at), undo).await?;

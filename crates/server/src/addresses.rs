@@ -11,6 +11,8 @@ use crate::app::App;
 use crate::extract::{Body, Path};
 use crate::problem::{Problem, Result};
 
+const OPERATIONS_ADDRESSES: [&str; 4] = ["rekey/account", "rekey/book", "link/book", "link/from"];
+
 /// The address in a route's path.
 pub struct PathAddress(pub Address);
 
@@ -27,13 +29,17 @@ fn in_head(address: HeadAddress, head: HeadId) -> Result<Address> {
     address.in_head(head).map_err(|other| Problem::bad_request(other.to_string()))
 }
 
-/// Its outputs may name this head. What is signed is always the plain address.
+/// Its addresses may name this head. What is signed is always the plain address.
 pub fn json_transfer(body: &Body, head: HeadId) -> Result<Transfer> {
     body.json().or_else(|problem| {
         let (mut json, mut is_changed) = (body.json::<Value>()?, false);
-        let outputs = json.pointer_mut("/body/outputs").and_then(Value::as_array_mut);
-        for text in outputs.into_iter().flatten().filter_map(|output| output.get_mut("address")) {
-            if let Some(address) = text.as_str().and_then(|text| text.parse().ok()) {
+        let outputs = json.pointer("/body/outputs").and_then(Value::as_array).map_or(0, Vec::len);
+        let outputs = (0..outputs).map(|index| format!("/body/outputs/{index}/address"));
+        let others = OPERATIONS_ADDRESSES.map(|field| format!("/body/operation/{field}"));
+        for place in outputs.chain(others) {
+            if let Some(text) = json.pointer_mut(&place)
+                && let Some(address) = text.as_str().and_then(|text| text.parse().ok())
+            {
                 let plain = in_head(address, head)?.to_string();
                 is_changed |= *text != plain;
                 *text = plain.into();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use headwater_api::{ApiError, ErrorCode, Status, name_of};
-use headwater_format::{Answer, Certificate, HeadId, Refusal, TransferId};
+use headwater_format::{Account, Address, Answer, Certificate, HeadId, Refusal, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::{Database, old_reads_of_this_thread};
@@ -143,6 +143,15 @@ impl App {
 
     pub async fn barrier(&self) -> Result<u64> {
         self.read(Request::Barrier, |snapshot, _| Some(snapshot)).await
+    }
+
+    /// What holds for each address's account, and the snapshot that it is true of.
+    pub async fn records(&self, addresses: Vec<Address>) -> Result<(u64, Vec<Account>)> {
+        self.read(Request::Records { addresses }, |snapshot, value| {
+            let ReadValue::Records(records) = value else { return None };
+            Some((snapshot, records))
+        })
+        .await
     }
 
     pub async fn status(&self) -> Result<Status> {

@@ -125,11 +125,14 @@ impl Budget {
     /// A turn to put `question` to the member.
     pub async fn question(&self, question: &Question) -> OwnedSemaphorePermit {
         match question {
-            Question::Barrier | Question::Balance { .. } | Question::OwnerTotal { .. } => {
-                take(&self.questions, 1).await
-            }
+            Question::Barrier
+            | Question::Balance { .. }
+            | Question::AccountBalance { .. }
+            | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
             Question::Accounts { .. }
             | Question::Entries { .. }
+            | Question::Records { .. }
+            | Question::Account { .. }
             | Question::Holders { .. }
             | Question::Page { .. }
             | Question::Lookup { .. }

@@ -2,9 +2,14 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use headwater_api::{ApiError, ErrorCode, History, SavedRound, Snapshots};
-use headwater_format::Certificate;
+use axum::Json;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use borsh::BorshSerialize;
+use headwater_api::{ApiError, BINARY, ErrorCode, History, SavedRound, Snapshots};
+use headwater_format::{Certificate, encode};
 use headwater_store::{Database, HistoryError};
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use crate::app::App;
@@ -12,6 +17,10 @@ use crate::problem::{Problem, Result};
 
 /// A reply stops growing at this many ids.
 const MAX_HISTORY_IDS: usize = 50_000;
+/// Past this, the head is stalled, and a feed serves what it has without claiming that it is all.
+pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A waiting reader looks at a busy head's snapshots in batches, not one by one.
+const RESCAN_PAUSE: Duration = Duration::from_millis(5);
 const GAP_WAIT: Duration = Duration::from_secs(5);
 const DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
 const DOWNLOAD_POLL: Duration = Duration::from_millis(20);
@@ -94,6 +103,25 @@ impl App {
         };
         let is_lacking = |read: &_| matches!(read, Err(HistoryError::NotHereYet));
         self.patiently(read, is_lacking).await?.map_err(lack)
+    }
+
+    /// For a feed that has read all before snapshot `next`.
+    pub async fn wait_for_more(&self, next: u64, wait: Duration) {
+        sleep(RESCAN_PAUSE).await;
+        self.wait_past(next.saturating_sub(1), wait).await;
+    }
+
+    /// In Borsh, if the request asks for that.
+    pub async fn json_or_binary<T: Serialize + BorshSerialize + Send + 'static>(
+        &self,
+        headers: &HeaderMap,
+        reply: T,
+    ) -> Result<Response> {
+        let is_binary = headers.get(header::ACCEPT).is_some_and(|kind| kind == BINARY);
+        self.off_thread(move || {
+            Ok(if is_binary { encode(&reply).into_response() } else { Json(reply).into_response() })
+        })
+        .await
     }
 
     /// Asks again while the answer lacks history that is on its way from the object store.

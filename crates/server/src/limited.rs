@@ -3,6 +3,7 @@
 mod answers;
 pub mod cursors;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::extract::{MatchedPath, Request};
@@ -11,6 +12,7 @@ use headwater_api::NodeStatus;
 use headwater_format::{Address, HeadAddress, Transfer, decode};
 
 use crate::access::Grant;
+use crate::app::App;
 use crate::extract::Path;
 use crate::problem::{Problem, Result};
 use crate::submit::OnlyAt;
@@ -47,17 +49,30 @@ pub async fn keep_to_accounts(
     Ok(next.run(request).await)
 }
 
-/// Those of the token's addresses that this transfer's witnesses could spend at. One key can spend
-/// at many addresses, so the member has to hold the inputs to these.
-pub fn may_spend_at(grant: &Grant, transfer: &[u8]) -> Result<OnlyAt> {
+/// The addresses to which the member must hold this transfer's inputs, as one key can spend at
+/// many. It fails unless the transfer names only the token's accounts, and only their keys signed.
+///
+/// A key that has been replaced may pass here. The member refuses it, as it would for any token.
+pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<OnlyAt> {
     let Some(accounts) = grant.accounts() else { return Ok(None) };
-    let key_of = |address: &Address| address.account.unwrap_or(address.owner);
-    let witnesses = decode::<Transfer>(transfer).map(|it| it.witnesses).unwrap_or_default();
-    if !witnesses.iter().all(|by| accounts.iter().any(|own| key_of(own) == by.key)) {
-        return Err(Problem::beyond_accounts());
+    let listed: Arc<[Address]> = accounts.iter().copied().collect();
+    let Ok(Transfer { body, witnesses }) = decode(transfer) else { return Ok(Some(listed)) };
+    let mut named = body.chained_account().into_iter().chain(body.link().map(|link| link.from));
+    named.try_for_each(|address| grant.require_account(&address))?;
+    let mut strangers: BTreeSet<_> = witnesses.iter().map(|by| by.key).collect();
+    if let Some(rekey) = body.rekey() {
+        strangers.remove(&rekey.account.owner);
     }
-    let is_witnessed = |own: &&Address| witnesses.iter().any(|by| own.is_spendable_by(&by.key));
-    Ok(Some(accounts.iter().filter(is_witnessed).copied().collect()))
+    for address in accounts {
+        strangers.remove(&address.account.unwrap_or(address.owner));
+    }
+    // Only the state knows a key that a `Rekey` has set.
+    if !strangers.is_empty() {
+        for (address, record) in accounts.iter().zip(app.records(listed.to_vec()).await?.1) {
+            strangers.remove(&record.key.unwrap_or(address.owner));
+        }
+    }
+    if strangers.is_empty() { Ok(Some(listed)) } else { Err(Problem::beyond_accounts()) }
 }
 
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.

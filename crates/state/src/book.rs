@@ -121,6 +121,7 @@ impl Book {
         self.charges[charge.0 as usize] += 1;
         self.entries.insert(&mut account.entries, self.hasher.key(&id.0), record);
         account.balance = account.balance.wrapping_add(amount);
+        self.sub_accounts.count(account, amount, 1);
         let owner = account.owner;
         self.add_to_total(owner, amount);
     }
@@ -130,6 +131,7 @@ impl Book {
         let account = &mut self.accounts.slots[entry.account];
         self.entries.remove(&mut account.entries, self.hasher.key(&entry.id), slot);
         account.balance = account.balance.wrapping_sub(entry.amount);
+        self.sub_accounts.count(account, entry.amount, -1);
         self.charges[entry.charge.0 as usize] -= 1;
         let owner_slot = account.owner;
         if let Some(frozen) = &mut self.frozen {

@@ -125,6 +125,11 @@ impl State {
         self.book.entries(address, after, limit)
     }
 
+    /// As [`Self::balance`], for an account together with its sub-accounts.
+    pub fn account_balance(&self, account: &Address) -> (u64, u64) {
+        self.book.account_balance(account)
+    }
+
     /// The entries of an account and then of its sub-accounts, by rising number.
     pub fn account_entries(
         &self,

@@ -4,8 +4,8 @@ use std::{io, sync::Arc};
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{
-    Answer, Body, Certificate, Flaw, Hash, Header, Hold, Invalid, Receipt, Refusal, Rejection,
-    Snapshots, Transfer, TransferId, Venue, check_shape,
+    AccountProof, AccountReceipt, Answer, Body, Certificate, Flaw, Hash, Header, HeaderProof, Hold,
+    Invalid, Receipt, Refusal, Rejection, Snapshots, Transfer, TransferId, Venue, check_shape,
 };
 use headwater_mutants::mutant;
 
@@ -135,21 +135,45 @@ impl Database {
     ) -> io::Result<Option<Receipt>> {
         let copy = self.search(at, |search| Ok(search.copies(id)?.pop()))?;
         let Some(Sighting { snapshot, body, skipped: None, .. }) = copy else { return Ok(None) };
-        let assemble = || {
-            let (header, ids) = (self.saved_header(snapshot)?, self.applied_ids(snapshot)?);
+        let receipt = self.prove(snapshot, at, |snapshots| {
+            let header = self.saved_header(snapshot).map_err(io::Error::other)?;
+            let ids = self.applied_ids(snapshot).map_err(io::Error::other)?;
             let ids = ids.into_iter().map(|id| Hash(id.0)).collect();
-            let snapshots =
-                SavedUpTo { db: self, saved: at.saved, farthest: snapshot + MOST_LINKS };
-            let receipt = Receipt::assemble(body, &header, ids, holds, &snapshots);
-            receipt.map_err(|error| error.downcast().unwrap_or_else(HistoryError::Io))
-        };
-        // After damage, the newest holds may name a header that has yet to be fetched again.
-        let proves = |receipt: &Receipt| {
-            let is_far = receipt.snapshot.links.len() as u64 >= MAX_OPEN_ROUNDS;
-            at.settled || is_far || !receipt.holds.is_empty()
-        };
-        Ok(HistoryError::if_here(assemble())?.flatten().filter(proves))
+            Receipt::assemble(body, &header, ids, holds, snapshots)
+        })?;
+        Ok(receipt.filter(|it| shows_saved(&it.snapshot, &it.holds, at)))
     }
+
+    /// For a proof under the header of the saved `snapshot`. None unless what shows that is at hand.
+    pub fn account_receipt(
+        &self,
+        proof: AccountProof,
+        snapshot: u64,
+        at: Horizon,
+        holds: Vec<Hold>,
+    ) -> io::Result<Option<AccountReceipt>> {
+        let assemble = |it: &SavedUpTo| AccountReceipt::assemble(proof, snapshot, holds, it);
+        let receipt = self.prove(snapshot, at, assemble)?;
+        Ok(receipt.filter(|it| snapshot == 0 || shows_saved(&it.snapshot, &it.holds, at)))
+    }
+
+    /// None if history lacks something that `assemble` asks for.
+    fn prove<T>(
+        &self,
+        snapshot: u64,
+        at: Horizon,
+        assemble: impl FnOnce(&SavedUpTo) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        let made =
+            assemble(&SavedUpTo { db: self, saved: at.saved, farthest: snapshot + MOST_LINKS });
+        let made = made.map_err(|error| error.downcast().unwrap_or_else(HistoryError::Io));
+        Ok(HistoryError::if_here(made)?.flatten())
+    }
+}
+
+/// After damage, the newest holds may name a header that has yet to be fetched again.
+fn shows_saved(proof: &HeaderProof, holds: &[Hold], at: Horizon) -> bool {
+    at.settled || proof.links.len() as u64 >= MAX_OPEN_ROUNDS || !holds.is_empty()
 }
 
 /// Its errors hold a [`HistoryError`].

@@ -1,10 +1,13 @@
 //! The client API and its commands, against real members.
 
+mod accounts;
 mod addresses;
 mod answers;
+mod books;
 mod offline;
 pub mod openapi;
 mod paying;
+mod sub_accounts;
 
 use std::path::PathBuf;
 

@@ -17,7 +17,7 @@ pub struct Checker {
 }
 
 impl Checker {
-    fn new(net: &Net) -> Self {
+    pub fn new(net: &Net) -> Self {
         let plan = net.plan().member(member(0));
         Self::of(include_str!("../../../docs/openapi.yaml"), plan.api_url(), plan.token.clone())
     }

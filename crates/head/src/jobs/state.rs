@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, HeadEvent, Header, Parcel};
+use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Room, State};
 use headwater_store::Database;
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -17,6 +17,8 @@ use super::load::Executed;
 use crate::request::{ReadValue, Request};
 
 const MAX_PAGE_ITEMS: usize = 1_000;
+/// About the depth of the records' tree.
+const PROOF_COST: usize = 20;
 
 /// Each load makes a new one, so a job that was handed the old one changes nothing that counts.
 pub(crate) type SharedState = Arc<RwLock<State>>;
@@ -130,9 +132,11 @@ fn page_size(limit: usize) -> usize {
 /// About how many records it takes to answer. Zero if it asks nothing of the state.
 pub(crate) fn read_cost(request: &Request) -> usize {
     match *request {
-        Request::Balance { .. } | Request::OwnerTotal { .. } => 1,
+        Request::Balance { .. } | Request::OwnerTotal { .. } | Request::AccountBalance { .. } => 1,
         Request::Accounts { limit, .. } | Request::Entries { limit, .. } => page_size(limit),
         Request::Holders { ref entries } => entries.len().max(1),
+        Request::Records { ref addresses } => addresses.len().max(1),
+        Request::Account { .. } => PROOF_COST,
         Request::Page { .. } => headwater_format::limits::PAGE_OWNERS,
         _ => 0,
     }
@@ -145,8 +149,9 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
             ReadValue::Balance { amount, entries }
         }
         Request::OwnerTotal { owner } => ReadValue::OwnerTotal(state.owner_total(&owner)),
-        Request::Accounts { owner, after, limit } => {
-            let (accounts, next) = state.accounts(&owner, after, page_size(limit));
+        Request::Accounts { owner, after, limit, sub_accounts } => {
+            let list = if sub_accounts { State::addresses } else { State::accounts };
+            let (accounts, next) = list(state, &owner, after, page_size(limit));
             ReadValue::Accounts { accounts, next }
         }
         Request::Entries { address, after, limit } => {
@@ -157,6 +162,15 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
             ReadValue::Holders(entries.iter().map(|id| Some(state.entry(id)?.address)).collect())
         }
         Request::Page { owner } => ReadValue::Page(state.page_of(&owner)),
+        Request::AccountBalance { account } => {
+            let (amount, entries) = state.account_balance(&account);
+            ReadValue::Balance { amount, entries }
+        }
+        Request::Records { ref addresses } => {
+            let record = |it| state.record(it).unwrap_or(Account::initial(it));
+            ReadValue::Records(addresses.iter().map(record).collect())
+        }
+        Request::Account { address } => ReadValue::Proof(Box::new(state.account_proof(&address))),
         _ => ReadValue::Barrier,
     }
 }

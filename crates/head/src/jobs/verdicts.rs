@@ -4,11 +4,11 @@ use std::io;
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Flaw, Hold, Invalid, Receipt, Refusal, Rejection, Transfer, TransferId,
+    AccountProof, Answer, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
 };
 use headwater_store::{Database, Horizon};
 
-use crate::request::Ticket;
+use crate::request::{Reply, Ticket};
 
 /// Who wants a list of verdicts.
 pub(crate) enum Asker {
@@ -69,27 +69,39 @@ impl Question {
     }
 }
 
-pub(crate) struct Lookup {
-    pub id: TransferId,
-    pub bytes: Option<Bytes>,
-    /// Why a saved round skipped those bytes.
-    pub skipped: Option<Invalid>,
-    pub at: Horizon,
-    /// Given if a receipt is wanted.
-    pub holds: Option<Vec<Hold>>,
+/// A read that needs history.
+pub(crate) enum Lookup {
+    Transfer {
+        id: TransferId,
+        bytes: Option<Bytes>,
+        /// Why a saved round skipped those bytes.
+        skipped: Option<Invalid>,
+        at: Horizon,
+        /// Given if a receipt is wanted.
+        holds: Option<Vec<Hold>>,
+    },
+    /// Shows that `snapshot`, under whose header the proof is, has been saved.
+    Account { proof: Box<AccountProof>, snapshot: u64, at: Horizon, holds: Vec<Hold> },
 }
 
-/// A receipt, or else what a look-up says.
-pub(crate) type LookupResult = Result<Box<Receipt>, Answer>;
+/// A reply with a proof, or else what a look-up says.
+pub(crate) type LookupResult = Result<Reply, Answer>;
 
 impl Lookup {
     pub(super) fn run(self, db: &Database) -> io::Result<LookupResult> {
-        let Self { id, bytes, skipped, at, holds } = self;
-        if let Some(holds) = holds
-            && let Some(receipt) = db.receipt(id, at, holds)?
-        {
-            return Ok(Ok(Box::new(receipt)));
+        match self {
+            Self::Transfer { id, bytes, skipped, at, holds } => {
+                if let Some(holds) = holds
+                    && let Some(receipt) = db.receipt(id, at, holds)?
+                {
+                    return Ok(Ok(Reply::Receipt(Ok(Box::new(receipt)))));
+                }
+                db.verdict(id, bytes.as_deref(), skipped, at).map(Err)
+            }
+            Self::Account { proof, snapshot, at, holds } => {
+                let receipt = db.account_receipt(*proof, snapshot, at, holds)?;
+                Ok(Ok(Reply::Account(receipt.map(Box::new))))
+            }
         }
-        db.verdict(id, bytes.as_deref(), skipped, at).map(Err)
     }
 }

@@ -3,7 +3,6 @@
 //! Anyone can work out the ids of a transfer's entries, and name them as inputs. The true answer
 //! would say which transfer spent each, or whether a guess at its amount is right.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,17 +22,15 @@ use crate::submit_one::await_answer;
 /// Past this the token is told `unknown`, and asks again.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-type Accounts = BTreeSet<Address>;
-
 /// The answer as it would be if other accounts' entries had never existed. The member has judged
 /// the transfer without the unspent ones, but history and a final state still show them.
 pub async fn mask_answer(app: &Arc<App>, grant: &Grant, transfer: &[u8], truth: Answer) -> Answer {
-    let (Some(accounts), Answer::Rejected(_)) = (grant.accounts(), truth) else { return truth };
+    let (Some(_), Answer::Rejected(_)) = (grant.accounts(), truth) else { return truth };
     let Ok(mut transfer) = decode::<Transfer>(transfer) else { return truth };
     let masking = async {
         let mut answer = truth;
         loop {
-            let others = others_entries(app, accounts, &transfer.body.inputs, answer).await?;
+            let others = others_entries(app, grant, &transfer.body.inputs, answer).await?;
             if others.is_empty() {
                 return Ok::<_, Problem>(answer);
             }
@@ -74,9 +71,11 @@ pub async fn mask_lookup(app: &App, grant: &Grant, answer: Answer) -> Result<Ans
 }
 
 pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) -> Result<()> {
-    let Some(accounts) = grant.accounts() else { return Ok(()) };
-    let is_paid = receipt.transfer.as_ref().is_some_and(|body| pays(body, accounts));
-    if !is_paid && !saved_transfer(app, accounts, receipt.id).await?.1 {
+    if grant.accounts().is_none() {
+        return Ok(());
+    }
+    let is_named = receipt.transfer.as_ref().is_some_and(|body| names_own(body, grant));
+    if !is_named && !saved_transfer(app, grant, receipt.id).await?.1 {
         return Err(Problem::beyond_accounts());
     }
     if receipt.salt.is_none() {
@@ -90,13 +89,13 @@ pub async fn require_own_receipt(app: &App, grant: &Grant, receipt: &Receipt) ->
 /// Those of `inputs` that are another account's, and that `answer` rests on.
 async fn others_entries(
     app: &App,
-    accounts: &Accounts,
+    grant: &Grant,
     inputs: &[EntryId],
     answer: Answer,
 ) -> Result<Vec<EntryId>> {
     match answer {
         Answer::Rejected(Rejection::Spent { by }) => {
-            let (rival, is_own) = saved_transfer(app, accounts, by).await?;
+            let (rival, is_own) = saved_transfer(app, grant, by).await?;
             Ok(rival.inputs.into_iter().filter(|it| !is_own && inputs.contains(it)).collect())
         }
         // Where history is gone, only an unspent input proves this.
@@ -104,7 +103,7 @@ async fn others_entries(
             app.read(Request::Holders { entries: inputs.into() }, |_, value| {
                 let ReadValue::Holders(holders) = value else { return None };
                 let is_others =
-                    |holder: &Option<Address>| holder.is_some_and(|it| !accounts.contains(&it));
+                    |holder: &Option<Address>| holder.is_some_and(|it| !grant.covers(&it));
                 Some(
                     inputs
                         .iter()
@@ -120,8 +119,8 @@ async fn others_entries(
     }
 }
 
-/// A saved transfer's body, and whether it pays one of the accounts or spends from one.
-async fn saved_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Result<(Body, bool)> {
+/// A saved transfer's body, and whether it names one of the accounts or spends from one.
+async fn saved_transfer(app: &App, grant: &Grant, id: TransferId) -> Result<(Body, bool)> {
     let lacking = || {
         let message = "the history that shows whose that transfer is is not here: ask again";
         Problem::new(ErrorCode::NotHereYet, message)
@@ -131,11 +130,14 @@ async fn saved_transfer(app: &App, accounts: &Accounts, id: TransferId) -> Resul
         Ok(db.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
     });
     let found = found.await?.ok_or_else(lacking)?;
-    let is_own = pays(&found.transfer.body, accounts)
-        || found.debits.iter().any(|it| accounts.contains(&it.address));
+    let is_own = names_own(&found.transfer.body, grant)
+        || found.debits.iter().any(|it| grant.covers(&it.address));
     Ok((found.transfer.body, is_own))
 }
 
-fn pays(body: &Body, accounts: &Accounts) -> bool {
-    body.outputs.iter().any(|output| accounts.contains(&output.address))
+/// A link's book does not count, as it may have other accounts' payments.
+fn names_own(body: &Body, grant: &Grant) -> bool {
+    let payees = body.outputs.iter().map(|output| output.address);
+    let subject = body.link().map(|link| link.from).or(body.rekey().map(|rekey| rekey.account));
+    payees.chain(subject).any(|address| grant.covers(&address))
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
-    Accounts, Balance, Barrier, Entries, FanoutPage, Horizon, HorizonQuery, OwnerBalance,
-    PageQuery, Unspent,
+    Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
+    HorizonQuery, OwnerBalance, PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Reply, Request};
@@ -43,8 +43,16 @@ async fn horizon(State(app): Shared, Query(query): Query<HorizonQuery>) -> Resul
     .await
 }
 
-async fn balance(State(app): Shared, PathAddress(address): PathAddress) -> Result<Json<Balance>> {
-    app.read(Request::Balance { address }, |snapshot, value| {
+async fn balance(
+    State(app): Shared,
+    PathAddress(address): PathAddress,
+    Query(query): Query<BalanceQuery>,
+) -> Result<Json<Balance>> {
+    let request = match query.sub_accounts && !address.is_sub_account() {
+        true => Request::AccountBalance { account: address },
+        false => Request::Balance { address },
+    };
+    app.read(request, |snapshot, value| {
         let ReadValue::Balance { amount, entries } = value else { return None };
         Some(Json(Balance { snapshot, address, amount, entries }))
     })
@@ -88,10 +96,10 @@ async fn owner_balance(
 async fn accounts(
     State(app): Shared,
     Path(owner): Path<PublicKey>,
-    Query(PageQuery { after, limit }): Query<PageQuery>,
+    Query(AccountsQuery { after, limit, sub_accounts }): Query<AccountsQuery>,
 ) -> Result<Json<Accounts>> {
     let (after, limit) = (open_cursor(after, None)?, extract::limit(limit)?);
-    app.read(Request::Accounts { owner, after, limit }, |snapshot, value| {
+    app.read(Request::Accounts { owner, after, limit, sub_accounts }, |snapshot, value| {
         let ReadValue::Accounts { accounts, next } = value else { return None };
         Some(Json(Accounts { snapshot, accounts, next: next.map(Into::into) }))
     })

@@ -1,9 +1,11 @@
 //! Every route, and the scope that it needs.
 
+mod accounts;
 mod balances;
 mod control;
 mod funding;
 mod health;
+mod links;
 pub mod page;
 mod payments;
 mod prometheus;
@@ -28,11 +30,13 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 9] = [
+const WITH_QUERY: [&str; 11] = [
     "/horizon",
     "/transfers",
     "/entries",
     "/accounts",
+    "{address}/balance",
+    "/links",
     "/snapshots",
     "/history",
     "/rounds",
@@ -51,7 +55,9 @@ pub fn router(app: Arc<App>) -> axum::Router {
     let reads = status::routes()
         .merge(prometheus::routes())
         .merge(transfers::read_routes())
+        .merge(accounts::routes())
         .merge(balances::routes())
+        .merge(links::routes())
         .merge(snapshots::routes())
         .merge(rounds::routes())
         .merge(payments::routes())

@@ -2,26 +2,23 @@
 
 mod places;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery};
 use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use self::places::Place;
 use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
+use crate::history::BARRIER_TIMEOUT;
 use crate::problem::{Problem, Result};
 
-/// Past this, the head is stalled, and the feed serves what it has without claiming that it is all.
-const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A waiting reader looks at a busy head's snapshots in batches, not one by one.
-const RESCAN_PAUSE: Duration = Duration::from_millis(5);
 /// A page stops growing once its items list this many addresses, inputs and outputs.
 const MAX_PAGE_PARTS: usize = 10_000;
 
@@ -29,8 +26,11 @@ pub fn routes() -> Routes {
     let of_address = async |State(app): Shared,
                             Extension::<Arc<Grant>>(grant),
                             PathAddress(address),
-                            Query(query)| {
-        feed(&app, Party::Address(address), query, grant.accounts().is_some()).await
+                            Query::<PaymentsQuery>(mut query)| {
+        let is_whole = query.sub_accounts && !address.is_sub_account();
+        let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
+        query.sub_accounts |= address.is_sub_account();
+        feed(&app, party, query, grant.accounts().is_some()).await
     };
     let of_owner = async |State(app): Shared, Path(owner), Query(query)| {
         feed(&app, Party::Owner(owner), query, false).await
@@ -82,6 +82,9 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         });
         let unknown = || Problem::bad_request("this feed never gave that cursor");
         let mut found = found.await?.ok_or_else(unknown)?;
+        if !query.sub_accounts {
+            hide_sub_accounts(&mut found.movements);
+        }
         // A place that this member has yet to save comes back as it was.
         let is_counted = from.is_counted || (counts && from.cursor.snapshot <= at.saved);
         let place = move |cursor| Place { cursor, is_counted, mark: Some(own) };
@@ -92,8 +95,26 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         }
         from = place(found.next);
         if found.caught_up {
-            sleep(RESCAN_PAUSE).await;
-            app.wait_past(from.cursor.snapshot.saturating_sub(1), left).await;
+            app.wait_for_more(from.cursor.snapshot, left).await;
+        }
+    }
+}
+
+/// A reader that has not asked for them may be unable to parse their addresses, and anyone can pay
+/// it from one. So another party's sub-account shows as its account.
+fn hide_sub_accounts(movements: &mut Vec<Movement>) {
+    movements.retain(|movement| !movement.address.is_sub_account());
+    for movement in movements {
+        match &mut movement.kind {
+            MovementKind::Deposit { .. } => {}
+            MovementKind::Spent { outputs, .. } => {
+                outputs.iter_mut().for_each(|it| it.address = it.address.account());
+            }
+            MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => {
+                let mut named = BTreeSet::new();
+                from.iter_mut().for_each(|payer| *payer = payer.account());
+                from.retain(|payer| named.insert(*payer));
+            }
         }
     }
 }

@@ -1,10 +1,10 @@
 //! Saved snapshots, one at a time or from a cursor.
 
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State, routing::get};
-use headwater_api::{BINARY, ErrorCode, SnapshotsQuery};
-use headwater_format::{Certificate, encode};
+use headwater_api::{ErrorCode, SnapshotsQuery};
+use headwater_format::Certificate;
 
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
@@ -46,11 +46,7 @@ async fn history(
     let limit = extract::limit(query.limit)?;
     let (after, saved) = await_range(&app, query).await?;
     let history = app.history(after, saved, limit).await?;
-    let is_binary = headers.get(header::ACCEPT).is_some_and(|kind| kind == BINARY);
-    app.off_thread(move || {
-        Ok(if is_binary { encode(&history).into_response() } else { Json(history).into_response() })
-    })
-    .await
+    app.json_or_binary(&headers, history).await
 }
 
 /// The number to start after, and the newest saved one.

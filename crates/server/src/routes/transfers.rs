@@ -44,7 +44,7 @@ async fn submit(
 ) -> Result<Json<TransferAnswer>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
     let transfer = encoded_transfer(&headers, body, app.head)?;
-    let only_at = limited::may_spend_at(&grant, &transfer)?;
+    let only_at = limited::may_spend_at(&app, &grant, &transfer).await?;
     if grant.allow_transfers(1) == 0 {
         return Err(Problem::rate_limited("transfers_per_s"));
     }

@@ -51,6 +51,7 @@ impl Book {
                 let record = EntryRecord::new(id, amount, slot, charge);
                 self.entries.append(&mut account.entries, place.entry, record);
                 account.balance = account.balance.wrapping_add(amount);
+                self.sub_accounts.count(account, amount, 1);
                 let owner = &mut self.owners.slots[account.owner];
                 owner.total = owner.total.wrapping_add(amount);
             }

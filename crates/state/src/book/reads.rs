@@ -28,6 +28,13 @@ impl Book {
         page(entries.map(|it| (it.link.sequence, (EntryId(it.id), it.amount))), limit)
     }
 
+    pub fn account_balance(&self, account: &Address) -> (u64, u64) {
+        let name = self.find_owner(&account.owner).map(|it| (it, account.account.map(|it| it.0)));
+        let (amount, entries) = name.map_or((0, 0), |name| self.sub_accounts.total(name));
+        let own = self.balance(&account.account());
+        (own.0.wrapping_add(amount), own.1 + entries)
+    }
+
     pub fn account_entries(
         &self,
         account: &Address,

@@ -17,6 +17,8 @@ pub struct SubAccounts {
     by_number: BTreeMap<(AccountName, u32), u32>,
     /// By owner and sequence number, each plain address that comes right after a sub-account.
     run_ends: BTreeMap<(u32, u64), u32>,
+    /// The amount and the number of entries in all of an account's sub-accounts.
+    totals: BTreeMap<AccountName, (u64, u64)>,
 }
 
 fn name_of(record: &AccountRecord) -> AccountName {
@@ -55,6 +57,23 @@ impl SubAccounts {
                 false => self.run_ends.remove(&place),
             };
         }
+    }
+
+    /// Call for each entry that comes to this record's address, with 1, or that leaves it, with -1.
+    #[inline]
+    pub fn count(&mut self, record: &AccountRecord, amount: u64, sign: i64) {
+        if record.number != 0 {
+            let (sum, entries) = self.totals.entry(name_of(record)).or_default();
+            *sum = sum.wrapping_add(amount.wrapping_mul(sign.cast_unsigned()));
+            *entries = entries.wrapping_add_signed(sign);
+            if *entries == 0 {
+                self.totals.remove(&name_of(record));
+            }
+        }
+    }
+
+    pub fn total(&self, name: AccountName) -> (u64, u64) {
+        self.totals.get(&name).copied().unwrap_or_default()
     }
 
     /// The slots of an account's sub-accounts, by rising number.

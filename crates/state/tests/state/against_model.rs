@@ -39,6 +39,8 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
         with_subs.entry(address.account()).or_default().extend(entries);
     }
     for (account, entries) in with_subs {
+        let amount = entries.iter().map(|(_, entry)| entry.amount).sum();
+        assert_eq!(state.account_balance(&account), (amount, entries.len() as u64));
         assert_eq!(all_pages(|after| state.account_entries(&account, after, 2)), entries);
     }
     let mut others = model.owner_totals();

@@ -60,6 +60,11 @@ impl Head {
         Self::funded(Kind { config: TINY, version: SealVersion::V2(Salt::default()), round_ms: 2 })
     }
 
+    /// As [`Self::busy`], with links and sub-accounts.
+    pub fn of_version_3() -> Self {
+        Self::funded(Kind { config: TINY, version: SealVersion::V3(Salt::default()), round_ms: 2 })
+    }
+
     pub fn of_version_1() -> Self {
         Self::funded(Kind { config: TINY, version: SealVersion::V1, round_ms: 2 })
     }

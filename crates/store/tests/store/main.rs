@@ -1,6 +1,7 @@
 //! The store, through its public interface.
 
 mod answers;
+mod books;
 mod carried;
 mod checkpoints;
 mod damage;
