@@ -79,7 +79,7 @@ def test_after_a_rekey_only_the_new_key_pays(desk: Desk) -> None:
 
     honest = desk.client.account(desk.address)
     denial = honest.account.model_copy(update={"record": None})
-    for lie, rule in [({"account": denial}, "Record"), ({"holds": ()}, "NeedsSettlement")]:
+    for lie, rule in [({"account": denial}, "BadAccountProof"), ({"holds": ()}, "NeedsSettlement")]:
         with pytest.raises(Invalid) as caught:
             honest.model_copy(update=lie).verify(desk.manifest, desk.address)
         assert caught.value.rule == rule

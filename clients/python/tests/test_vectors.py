@@ -1,4 +1,5 @@
 import json
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -13,11 +14,14 @@ from headwater import (
     Receipt,
     SecretKey,
     Transfer,
+    accounts,
     header,
     keys,
     merkle,
     wire,
 )
+from headwater.receipt import SignedHeader
+from headwater.transfer import key_entry_id, tip_id
 
 VECTORS = Path(__file__).parents[3] / "vectors"
 
@@ -55,10 +59,16 @@ def expected_rule(case):
 ADDRESSES, TRANSFERS, SIGNATURES = load("addresses"), load("transfers"), load("signatures")
 HEAD, RECEIPTS = load("head"), load("receipts")
 HEAD_V2, RECEIPTS_V1 = load("head_v2"), load("receipts_v1")
-KEYS = {pair["key"]: SecretKey(bytes.fromhex(pair["seed"])) for pair in TRANSFERS["keys"]}
+ACCOUNTS, HEAD_V3 = load("accounts"), load("head_v3")
+KEYS = {
+    pair["key"]: SecretKey(bytes.fromhex(pair["seed"]))
+    for pair in TRANSFERS["keys"] + ACCOUNTS["keys"]
+}
 # A member finds these by looking at its entries, which a client cannot do offline.
-NEEDS_STATE = {"InputMissing", "Unbalanced", "Expired", "NotYetValid"}
-WRONG_SIGNER = {"one input not witnessed", "signed by a stranger"}
+NEEDS_STATE = {"InputMissing", "Unbalanced", "Expired", "NotYetValid", "OtherBook", "NotAtFrom"}
+WRONG_SIGNER = {"one input not witnessed", "signed by a stranger"} | {
+    case["name"] for case in ACCOUNTS["invalid"] if case["error"] == "BadWitness"
+}
 
 
 @each(ADDRESSES["valid"])
@@ -85,7 +95,7 @@ def test_invalid_address(case):
     assert broken_rule(lambda: Address(case["text"])) == case["error"]
 
 
-@each(TRANSFERS["valid"])
+@each(TRANSFERS["valid"] + ACCOUNTS["valid"])
 def test_transfer(case):
     signers = [KEYS[witness["key"]] for witness in case["transfer"]["witnesses"]]
     transfer = parse(Body, case["transfer"]["body"]).sign(*signers)
@@ -96,10 +106,10 @@ def test_transfer(case):
     assert [transfer.output_id(i) for i in range(len(transfer.body.outputs))] == case["output_ids"]
 
 
-@each(TRANSFERS["invalid"])
+@each(TRANSFERS["invalid"] + ACCOUNTS["invalid"])
 def test_invalid_transfer(case):
     data, rule = bytes.fromhex(case["bytes"]), expected_rule(case)
-    if rule == "SmallOrderKey" or case["name"] == "an operation":
+    if (rule == "SmallOrderKey" and "Rekey" not in case["name"]) or case["name"] == "an operation":
         with pytest.raises(ValueError, match=r"anyone could sign|for a head"):
             Transfer.from_bytes(data)
         return
@@ -155,7 +165,7 @@ def test_manifest(case):
     assert broken_rule(manifest.check) == expected_rule(case)
 
 
-@each(HEAD["headers"] + HEAD_V2["headers"])
+@each(HEAD["headers"] + HEAD_V2["headers"] + HEAD_V3["headers"])
 def test_header(case):
     assert parse(header.Header, case["header"]).hash == case["hash"]
 
@@ -180,6 +190,48 @@ def test_receipt(case):
 
     assert broken_rule(verify) == expected_rule(case)
     assert broken_rule(lambda: receipt.verify(manifest, "ff" * 32)) == "OtherTransfer"
+
+
+@each(HEAD_V3["receipts"])
+def test_receipt_of_version_3(case):
+    receipt = parse(Receipt, case)
+    assert json.loads(receipt.model_dump_json()) == case
+    assert receipt.verify(parse(Manifest, HEAD_V3["manifest"]), receipt.id) == 7
+
+
+@each(ACCOUNTS["sub_accounts"])
+def test_sub_account(case):
+    head, keys = ACCOUNTS["head_id"], (case["owner"], case["account"])
+    assert Address.of(*keys).sub_account(case["number"]) == case["text"]
+    assert Address.of(*keys, head, case["number"]) == case["named"]
+    assert Address(case["named"]).sub_account(0) == Address.of(*keys, head)
+    assert wire.ADDRESS.build(Address(case["named"]).in_head(head).fields).hex() == case["bytes"]
+
+
+@each(ACCOUNTS["undecodable_entries"])
+def test_undecodable_entry(case):
+    one = bytes.fromhex("01000000" + case["bytes"])
+    assert broken_rule(lambda: wire.decode(wire.ENTRIES, one, "entry")) == "Undecodable"
+
+
+@each(ACCOUNTS["records"])
+def test_record(case):
+    head, record = ACCOUNTS["head_id"], parse(accounts.Account, case["record"])
+    assert wire.ACCOUNT.build(record.model_dump()).hex() == case["bytes"]
+    assert key_entry_id(head, case["address"], record.rekeys) == case["key_entry"]
+    assert tip_id(head, case["address"], record.last) == case["tip"]
+
+
+@each(HEAD_V3["account_proofs"])
+def test_account_proof(case):
+    proof, address = parse(accounts.AccountProof, case["proof"]), case["address"]
+    assert json.loads(proof.model_dump_json()) == case["proof"]
+    whole = parse(Header, HEAD_V3["headers"][0]["header"])
+    for shown in (whole, parse(SignedHeader, HEAD_V3["header_proof"]["certificate"]).header):
+        assert broken_rule(partial(proof.verify, shown, address)) == case["error"]
+    # Earlier versions have no records.
+    old = parse(Header, HEAD_V2["headers"][0]["header"])
+    assert (broken_rule(partial(proof.verify, old, address)) is None) == (proof.record is None)
 
 
 @pytest.mark.parametrize(

@@ -64,10 +64,10 @@ export function verifyAccountProof(
   const account = subAccount(addressIn(address, header.head), 0);
   const proven = accountsDigest(header);
   if (proven === undefined) {
-    ensure(proof.record === null, "Record", NOT_PROVEN);
+    ensure(proof.record === null, "BadAccountProof", NOT_PROVEN);
   } else {
     const root = rootOf(proof, hashOf("account", PATH, [header.head, account]));
-    ensure(hashOf("accounts", PAIR, [proof.salt, root]) === proven, "Record", NOT_PROVEN);
+    ensure(hashOf("accounts", PAIR, [proof.salt, root]) === proven, "BadAccountProof", NOT_PROVEN);
   }
   // This holds for as long as the head has no record.
   const initial = { key: parseAddress(account).account, rekeys: 0, book: null, last: NO_LINK };
@@ -75,14 +75,18 @@ export function verifyAccountProof(
 }
 
 function rootOf({ record, neighbour, siblings }: AccountProof, path: string): string {
-  ensure(siblings.length <= PATH_BITS, "Record", NOT_PROVEN);
+  ensure(siblings.length <= PATH_BITS && !(record && neighbour), "BadAccountProof", NOT_PROVEN);
   const turnsOf = (hash: string) => BigInt(`0x${hash}`) >> BigInt(PATH_BITS - siblings.length);
   const turns = turnsOf(path);
   let node = EMPTY;
   if (record !== null) {
     node = hashOf("account leaf", PAIR, [path, hashOf("account record", ACCOUNT, record)]);
   } else if (neighbour !== undefined) {
-    ensure(neighbour.path !== path && turnsOf(neighbour.path) === turns, "Record", NOT_PROVEN);
+    ensure(
+      neighbour.path !== path && turnsOf(neighbour.path) === turns,
+      "BadAccountProof",
+      NOT_PROVEN,
+    );
     node = hashOf("account leaf", PAIR, [neighbour.path, neighbour.record]);
   }
   for (const [height, sibling] of siblings.entries()) {

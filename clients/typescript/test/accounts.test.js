@@ -63,7 +63,7 @@ test("after a Rekey only the new key pays", async () => {
 
   const honest = await client.account(address);
   for (const [lie, rule] of [
-    [{ account: { ...honest.account, record: null } }, "Record"],
+    [{ account: { ...honest.account, record: null } }, "BadAccountProof"],
     [{ holds: [] }, "NeedsSettlement"],
   ]) {
     assert.throws(() => hw.verifyAccount({ ...honest, ...lie }, manifest, address), { rule });

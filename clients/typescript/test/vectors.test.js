@@ -33,10 +33,27 @@ const expectedRule = ({ error }) => error && /^(?:Malformed\(|Certificate\()?(\w
 const [addresses, transfers, signatures] = ["addresses", "transfers", "signatures"].map(load);
 const [head, receipts] = ["head", "receipts"].map(load);
 const [headV2, receiptsV1] = ["head_v2", "receipts_v1"].map(load);
-const keys = new Map(transfers.keys.map(({ key, seed }) => [key, new hw.SecretKey(bytes(seed))]));
+const [accounts, headV3] = ["accounts", "head_v3"].map(load);
+const keys = new Map(
+  [...transfers.keys, ...accounts.keys].map(({ key, seed }) => [
+    key,
+    new hw.SecretKey(bytes(seed)),
+  ]),
+);
 // A member finds these by looking at its entries, which a client cannot do offline.
-const NEEDS_STATE = ["InputMissing", "Unbalanced", "Expired", "NotYetValid"];
-const WRONG_SIGNER = ["one input not witnessed", "signed by a stranger"];
+const NEEDS_STATE = [
+  "InputMissing",
+  "Unbalanced",
+  "Expired",
+  "NotYetValid",
+  "OtherBook",
+  "NotAtFrom",
+];
+const WRONG_SIGNER = [
+  "one input not witnessed",
+  "signed by a stranger",
+  ...accounts.invalid.filter((it) => it.error === "BadWitness").map((it) => it.name),
+];
 
 each("addresses", addresses.valid, ({ owner, account, text }) => {
   assert.equal(hw.addressOf(owner, account), text);
@@ -58,7 +75,7 @@ each("invalid addresses", addresses.invalid, ({ text, error }) => {
   assert.throws(() => hw.parseAddress(text), { rule: error });
 });
 
-each("transfers", transfers.valid, (one) => {
+each("transfers", [...transfers.valid, ...accounts.valid], (one) => {
   const signers = one.transfer.witnesses.map(({ key }) => keys.get(key));
   const transfer = hw.Transfer.sign(parse(format.Body, one.transfer.body), ...signers);
   transfer.check();
@@ -69,9 +86,9 @@ each("transfers", transfers.valid, (one) => {
   assert.deepEqual(outputIds, one.output_ids);
 });
 
-each("invalid transfers", transfers.invalid, (one) => {
+each("invalid transfers", [...transfers.invalid, ...accounts.invalid], (one) => {
   const [decode, rule] = [() => hw.Transfer.fromBytes(bytes(one.bytes)), expectedRule(one)];
-  if (rule === "SmallOrderKey") return assert.throws(decode, /anyone could sign/);
+  if (rule === "SmallOrderKey") return assert.throws(() => decode().check(), /anyone could sign/);
   if (one.name === "an operation") return assert.throws(decode, /for a head/);
   assert.equal(decode().id, one.id);
   const needsState = NEEDS_STATE.includes(rule) || WRONG_SIGNER.includes(one.name);
@@ -115,7 +132,7 @@ each("manifests", head.manifests, (one) => {
   assert.equal(broken, expectedRule(one));
 });
 
-each("headers", [...head.headers, ...headV2.headers], ({ header, hash }) => {
+each("headers", [...head.headers, ...headV2.headers, ...headV3.headers], ({ header, hash }) => {
   assert.equal(format.headerHash(parse(format.Header, header)), hash);
 });
 
@@ -134,6 +151,44 @@ each("receipts", [...receipts.receipts, ...receiptsV1.receipts], (one) => {
   const broken = brokenRule(() => assert.equal(verify(receipt.id), one.snapshot));
   assert.equal(broken, expectedRule(one));
   assert.throws(() => verify("ff".repeat(32)), { rule: "OtherTransfer" });
+});
+
+each("receipts of version 3", headV3.receipts, (one) => {
+  const receipt = hw.parseReceipt(JSON.stringify(one));
+  assert.deepEqual(JSON.parse(hw.receiptToJson(receipt)), one);
+  assert.equal(hw.verifyReceipt(receipt, manifestOf(headV3), receipt.id), 7);
+});
+
+each("sub-accounts", accounts.sub_accounts, ({ owner, account, number, text, named }) => {
+  assert.deepEqual(hw.parseAddress(text), { owner, account, number });
+  assert.equal(hw.subAccount(hw.addressOf(owner, account, accounts.head_id), number), named);
+  assert.equal(hw.addressIn(named, accounts.head_id), text);
+  assert.equal(hw.subAccount(text, 0), hw.addressOf(owner, account));
+});
+
+each("undecodable outputs", accounts.undecodable_entries, (one) => {
+  const around = (entry) => bytes(`01${"00".repeat(4)}01000000${entry}${"00".repeat(20)}`);
+  assert.equal(hw.Transfer.fromBytes(around(accounts.unspent[0].bytes)).body.outputs.length, 1);
+  assert.throws(() => hw.Transfer.fromBytes(around(one.bytes)), { rule: "Undecodable" });
+});
+
+each("records", accounts.records, ({ address, record, key_entry, tip }) => {
+  assert.equal(format.keyEntryId(accounts.head_id, address, record.rekeys), key_entry);
+  assert.equal(format.tipId(accounts.head_id, address, record.last), tip);
+});
+
+each("proofs of records", headV3.account_proofs, ({ address, proof, error }) => {
+  const under = (header) => () =>
+    format.verifyAccountProof(
+      parse(format.AccountProof, proof),
+      parse(format.ShownHeader, header),
+      address,
+    );
+  for (const header of [headV3.headers[0].header, headV3.header_proof.certificate.header]) {
+    assert.equal(brokenRule(under(header)), error);
+  }
+  // Earlier versions have no records.
+  assert.equal(brokenRule(under(headV2.headers[0].header)) === null, proof.record === null);
 });
 
 test("a signed number above 2^53 is read and written exactly", () => {

@@ -1,10 +1,12 @@
 """An account's record in a head, and the proof of it, which verifies offline."""
 
+from pydantic import Field
+
 from . import merkle, wire
 from .address import Address
 from .errors import require
 from .header import Header, PublicHeader
-from .model import U32, AddressField, Hex32, Model, SparseModel
+from .model import U32, AddressField, Hex32, Model
 from .proofs import Manifest
 from .receipt import SavedHeader
 from .transfer import NO_LINK
@@ -32,9 +34,9 @@ class Neighbour(Model):
     record: Hex32
 
 
-class AccountProof(SparseModel):
-    record: Account | None = None
-    neighbour: Neighbour | None = None
+class AccountProof(Model):
+    record: Account | None
+    neighbour: Neighbour | None = Field(default=None, exclude_if=lambda it: it is None)
     siblings: tuple[Hex32, ...]
     salt: Hex32
 
@@ -43,23 +45,27 @@ class AccountProof(SparseModel):
         account = Address(address).in_head(header.head).sub_account(0)
         proven = header.accounts_digest if isinstance(header, Header) else header.accounts
         if proven is None:
-            require(self.record is None, "Record", _NOT_PROVEN)
+            require(self.record is None, "BadAccountProof", _NOT_PROVEN)
         else:
             path = wire.hash_of("account", wire.ACCOUNT_PATH, [header.head, account.fields])
             digest = wire.hash_of("accounts", wire.NODE, [self.salt, self._root(path)])
-            require(digest == proven, "Record", _NOT_PROVEN)
+            require(digest == proven, "BadAccountProof", _NOT_PROVEN)
         return self.record or Account.initial(account)
 
     def _root(self, path: str) -> str:
         depth = len(self.siblings)
-        require(depth <= _PATH_BITS, "Record", _NOT_PROVEN)
+        require(
+            depth <= _PATH_BITS and not (self.record and self.neighbour),
+            "BadAccountProof",
+            _NOT_PROVEN,
+        )
         turns, node = int(path, 16) >> _PATH_BITS - depth, merkle.EMPTY
         if self.record is not None:
             record = wire.hash_of("account record", wire.ACCOUNT, self.record.model_dump())
             node = wire.hash_of("account leaf", wire.NODE, [path, record])
         elif other := self.neighbour:
             is_beside = other.path != path and int(other.path, 16) >> _PATH_BITS - depth == turns
-            require(is_beside, "Record", _NOT_PROVEN)
+            require(is_beside, "BadAccountProof", _NOT_PROVEN)
             node = wire.hash_of("account leaf", wire.NODE, [other.path, other.record])
         for height, sibling in enumerate(self.siblings):
             is_right = turns >> height & 1
