@@ -11,7 +11,8 @@ export const SubAccount = z.object({
   account: z.string(),
   sub: Count,
   address: z.string(),
-  available: Amount,
+  /** Only where it is looked up or listed, and a member has answered. */
+  available: Amount.nullish(),
   token_scope: Scope.nullable(),
   id_prefix: z.string(),
 });

@@ -50,6 +50,7 @@ interface InAccount {
 const Report = z.object({
   id: z.string().optional(),
   head: Hex32.optional(),
+  earlier_head: Hex32.optional(),
   status: z.enum(["pending", "saved", "cancelled", "failed", "stopped"]),
   final: z.boolean(),
   message: z.string(),

@@ -269,11 +269,11 @@ impl Client {
         self.head.iter().fold(request, |it, head| it.header(HEAD_HEADER, head.to_string()))
     }
 
-    fn get(&self, path: &str) -> RequestBuilder {
+    pub(crate) fn get(&self, path: &str) -> RequestBuilder {
         self.request(Method::GET, path).timeout(REPLY_TIMEOUT)
     }
 
-    fn post(&self, path: &str) -> RequestBuilder {
+    pub(crate) fn post(&self, path: &str) -> RequestBuilder {
         self.request(Method::POST, path).timeout(REPLY_TIMEOUT)
     }
 
@@ -302,7 +302,7 @@ impl Client {
     }
 
     /// A node that is cut off gives empty pages without end, so the next is asked after one.
-    async fn page<T>(
+    pub(crate) async fn page<T>(
         &self,
         request: RequestBuilder,
         most_bytes: usize,
@@ -317,7 +317,7 @@ impl Client {
     }
 }
 
-fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+pub(crate) fn from_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
     serde_json::from_slice(body).map_err(|error| error.to_string())
 }
 
@@ -325,6 +325,6 @@ fn from_binary<T: BorshDeserialize>(body: &[u8]) -> Result<T, String> {
     decode(body).map_err(|error| error.to_string())
 }
 
-fn waiting(request: RequestBuilder, wait_ms: Option<u64>) -> RequestBuilder {
+pub(crate) fn waiting(request: RequestBuilder, wait_ms: Option<u64>) -> RequestBuilder {
     request.timeout(REPLY_TIMEOUT + Duration::from_millis(wait_ms.unwrap_or(0)))
 }

@@ -1,9 +1,10 @@
-//! A client for one member's API, and a wallet on top of it.
+//! A client for one member's API, a wallet on top of it, and a client for a wallet service.
 
 mod client;
 mod error;
 mod journal;
 mod nodes;
+pub mod service;
 mod sizes;
 mod stream;
 pub mod wallet;

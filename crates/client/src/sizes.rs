@@ -10,7 +10,7 @@ const ROUND: usize = 4 * MAX_MEMBERS * MAX_PARCEL_BYTES;
 
 /// An error, a status, an exit kit, a receipt, or a page of entries or accounts.
 pub const PLAIN: usize = 1 << 20;
-/// A page of a feed, which stops at 10,000 addresses, inputs and outputs.
+/// A page of a feed, which stops at 10,000 addresses, inputs and outputs. Or a wallet's reply.
 pub const PAYMENTS: usize = 16 << 20;
 /// A page of links, which stops at 4 MiB.
 pub const LINKS: usize = 5 << 20;

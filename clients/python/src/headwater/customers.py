@@ -15,7 +15,8 @@ class SubAccount(Model):
     account: str
     sub: int
     address: AddressField
-    available: Amount
+    available: Amount | None = None
+    """Only where it is looked up or listed, and a member has answered."""
     token_scope: Scope | None
     id_prefix: str
 

@@ -56,6 +56,7 @@ class Report(Model):
 
     id: str | None = None
     head: Hex32 | None = None
+    earlier_head: Hex32 | None = None
     status: Literal["pending", "saved", "cancelled", "failed", "stopped"]
     final: bool
     message: str

@@ -1,0 +1,226 @@
+//! What a wallet service takes and gives. `docs/wallet-openapi.yaml` describes each field.
+//!
+//! Times are in RFC 3339, such as `2027-01-31T16:00:00Z`.
+
+use std::fmt;
+
+use headwater_api::ApiError;
+use headwater_format::{Address, EntryId, HeadAddress, HeadId, TransferId};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, SerializeDisplay, serde_as, skip_serializing_none};
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct Order {
+    pub id: String,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    /// A withdrawal may have none, and then goes to the account's owner.
+    pub to: Option<HeadAddress>,
+    pub reference: Option<String>,
+    /// By name. It may be left out if the token can use only one.
+    pub account: Option<String>,
+    /// Pays from that sub-account.
+    pub sub: Option<u32>,
+    /// Keep it with the order, as every resend must have the same.
+    pub created_at: Option<String>,
+    /// A height of the main ledger. If it passes first, the order fails with `expired`.
+    pub valid_until: Option<u64>,
+}
+
+impl Order {
+    pub fn new(id: impl Into<String>, amount: u64, to: impl Into<HeadAddress>) -> Self {
+        Self { id: id.into(), amount, to: Some(to.into()), ..Self::default() }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OrderStatus {
+    Pending,
+    Saved,
+    Cancelled,
+    Failed,
+    Stopped,
+}
+
+/// Until it is final, send the same order again, and never pay another way.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Report {
+    /// None in a list, for an id that this wallet was never told.
+    pub id: Option<String>,
+    pub status: OrderStatus,
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    pub code: Option<String>,
+    pub message: String,
+    pub from: Option<Address>,
+    pub sub: Option<u32>,
+    pub to: Option<Address>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub amount: Option<u64>,
+    pub reference: Option<String>,
+    /// If it ended in a head before this one, whose `transfer`, `snapshot` and `payout` these are.
+    pub earlier_head: Option<HeadId>,
+    pub transfer: Option<TransferId>,
+    pub snapshot: Option<u64>,
+    pub payout: Option<Payout>,
+}
+
+/// A saved withdrawal on the main ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+pub struct Payout {
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    pub number: Option<u64>,
+    pub entry: Option<EntryId>,
+}
+
+/// What became of one order of a batch.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(untagged)]
+pub enum BatchItem {
+    Report(Box<Report>),
+    /// The error that it would have had alone.
+    Refused {
+        id: String,
+        error: ApiError,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Page<T> {
+    /// Oldest first. A page can be empty before the end.
+    #[serde(rename = "payments", alias = "lines")]
+    pub items: Vec<T>,
+    /// The next request's `from`.
+    pub next: String,
+    pub caught_up: bool,
+}
+
+/// The sub-accounts that a feed is of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, SerializeDisplay)]
+pub enum Subs {
+    One(u32),
+    /// The account together with all of them.
+    All,
+}
+
+impl fmt::Display for Subs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::One(number) => number.fmt(f),
+            Self::All => f.write_str("all"),
+        }
+    }
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct IncomingQuery {
+    pub account: Option<String>,
+    pub sub: Option<Subs>,
+    /// A cursor, a snapshot number, or `now`. Without it, the head's start.
+    pub from: Option<String>,
+    pub wait_ms: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IncomingKind {
+    Received,
+    Deposit,
+    /// The account's own money, from a former address.
+    Sweep,
+}
+
+/// Credit each `entry` once, unless it is a sweep.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Incoming {
+    pub entry: EntryId,
+    pub account: String,
+    pub sub: Option<u32>,
+    pub kind: IncomingKind,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub from: Vec<Address>,
+    pub reference: Option<String>,
+    pub transfer: TransferId,
+    pub snapshot: u64,
+    pub time: String,
+    pub cursor: String,
+}
+
+#[skip_serializing_none]
+#[derive(Debug, Clone, Default, Serialize)]
+pub struct StatementQuery {
+    pub account: Option<String>,
+    pub sub: Option<u32>,
+    /// An earlier page's `next`, or a snapshot number. Without it, the head's start.
+    pub from: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineKind {
+    Deposit,
+    Received,
+    Paid,
+    Withdrawn,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct StatementLine {
+    pub kind: LineKind,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    /// None in a statement that does not begin at the head's start.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub balance: Option<i128>,
+    pub id: Option<String>,
+    pub parties: Vec<Address>,
+    pub reference: Option<String>,
+    pub transfer: TransferId,
+    pub snapshot: u64,
+    pub time: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Read,
+    Pay,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct SubAccount {
+    pub account: String,
+    pub sub: u32,
+    /// To hand to those who are to pay this customer.
+    pub address: HeadAddress,
+    /// Only where it is looked up or listed, and a member has answered.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub available: Option<u64>,
+    pub token_scope: Option<Scope>,
+    pub id_prefix: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct SubAccounts {
+    pub sub_accounts: Vec<SubAccount>,
+    /// The next request's `from`. None on the last page.
+    pub next: Option<u32>,
+}
+
+/// The wallet shows `token` only once. Its holder's ids must start with `id_prefix`.
+#[derive(Clone, Deserialize)]
+pub struct SubAccountToken {
+    pub token: String,
+    pub scope: Scope,
+    pub id_prefix: String,
+}
