@@ -1,12 +1,12 @@
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{MAX_LIMIT, PageQuery};
+use headwater_client::api::{Accounts, MAX_LIMIT, PageQuery, PaymentsQuery};
 use headwater_files::read_key;
-use headwater_format::{Address, Entry, HeadAddress, PublicKey};
+use headwater_format::{Address, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::Holding;
 use serde_json::json;
@@ -73,31 +73,19 @@ async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) ->
     let head = client.manifest().await?.head_id();
     let holder = args.accounts.holders(&[owner], head)?.remove(0);
     let total = client.owner_balance(&owner).await?;
-    let (mut accounts, mut places, mut after) = (Vec::new(), HashMap::new(), None);
-    loop {
-        let page = client.all_accounts(&owner, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
-        for Entry { amount, address, .. } in page.accounts {
-            let address = if args.sub_accounts { address } else { address.account() };
-            let place = *places.entry(address).or_insert_with(|| {
-                accounts.push(Entry::new(0, address));
-                accounts.len() - 1
-            });
-            accounts[place].amount = accounts[place].amount.saturating_add(amount);
-        }
-        after = page.next;
-        if after.is_none() {
-            break;
-        }
+    let mut accounts = BTreeMap::<_, i128>::new();
+    for (address, amount) in balances_at(&client, owner, total.snapshot).await? {
+        let address = if args.sub_accounts { address } else { address.account() };
+        *accounts.entry(address).or_default() += amount;
     }
     let (mut sum, mut text, mut shown) = (Holding::default(), String::new(), Vec::new());
-    for account in &accounts {
-        let (is_own, named) = (holder.owns(&account.address), account.address.named(head));
-        sum.add(is_own, account.amount.into());
+    for (address, amount) in accounts.into_iter().filter(|(_, amount)| *amount != 0) {
+        let (is_own, named) = (holder.owns(&address), address.named(head));
+        sum.add(is_own, amount);
         let note = if is_own { "" } else { "  (not listed)" };
-        writeln!(text, "{:>20}  {named}{note}", account.amount)?;
-        let mut account = json!(account);
-        (account["head_address"], account["is_own"]) = (json!(named), json!(is_own));
-        shown.push(account);
+        writeln!(text, "{amount:>20}  {named}{note}")?;
+        let amount = amount.to_string();
+        shown.push(json!({ "amount": amount, "address": address, "head_address": named, "is_own": is_own }));
     }
     if sum.others > 0 {
         let advice = "name the accounts whose keys you hold with --account";
@@ -114,6 +102,39 @@ async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) ->
     });
     out.result(&report, text);
     Ok(())
+}
+
+/// What each of an owner's addresses had at a `snapshot` that is just past. Each page of their list
+/// is of a later one, so the feed takes back what has moved since.
+async fn balances_at(
+    client: &Client,
+    owner: PublicKey,
+    snapshot: u64,
+) -> Result<impl Iterator<Item = (Address, i128)>> {
+    let (mut read, mut page) = (HashMap::new(), PageQuery { after: None, limit: Some(MAX_LIMIT) });
+    let last = loop {
+        let Accounts { snapshot, accounts, next } = client.all_accounts(&owner, page).await?;
+        read.extend(accounts.iter().map(|it| (it.address, (snapshot, i128::from(it.amount)))));
+        page.after = next;
+        if next.is_none() {
+            break snapshot;
+        }
+    };
+    let (mut from, mut is_done) = ((snapshot + 1).to_string(), last == snapshot);
+    while !is_done {
+        let (limit, sub_accounts) = (Some(MAX_LIMIT), true);
+        let query = PaymentsQuery { from: Some(from.clone()), limit, wait_ms: None, sub_accounts };
+        let moved = client.owner_payments(&owner, &query).await?;
+        for payment in &moved.payments {
+            // New addresses join the list's end, so one that it lacks was empty at the last page.
+            let (read_at, amount) = read.entry(payment.address).or_insert((last, 0));
+            *amount -= if payment.snapshot <= *read_at { payment.change() } else { 0 };
+        }
+        is_done = moved.caught_up || moved.payments.last().is_some_and(|it| it.snapshot > last);
+        ensure!(is_done || moved.next != from, "the head has stopped saving: try again");
+        from = moved.next;
+    }
+    Ok(read.into_iter().map(|(address, (_, amount))| (address, amount)))
 }
 
 async fn on_ledger(ledger: LedgerClient, address: Address, out: Output) -> Result<()> {

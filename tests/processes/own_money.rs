@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use headwater_client::wallet::Wallet;
-use headwater_format::{Address, EntryId, Output, SecretKey, Transfer};
+use headwater_format::{Address, Body, EntryId, Output, SecretKey, Transfer};
 use serde_json::Value;
 use tokio::time::{Duration, Instant};
 
@@ -122,4 +122,33 @@ async fn a_file_names_the_addresses_of_many_statements() {
     assert_eq!(std::fs::read_to_string(at.join("all.json")).unwrap().lines().count(), 200);
     std::fs::write(at.join("customers"), all + "hw1x\n").unwrap();
     assert_fails(&at, &command, "customers: line 201");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owners_balance_is_of_one_snapshot_while_money_moves_between_its_pages() {
+    let net = Net::funded(spec(2)).await;
+    let ((at, node), owner) = (place(&net), net.address(member(0)).owner);
+    let (key, desk) = (SecretKey::from_seed([1; 32]), account(&net, 1));
+    let funding = net.prepare(member(1), Output::new(5000, desk)).await.unwrap();
+    net.save(member(1), &funding).await.unwrap();
+    let (mut coin, mut left) = (EntryId::of_output(funding.id(), 0), 5000);
+    let mut spend = async |mut outputs: Vec<Output>| {
+        left -= outputs.len() as u64;
+        outputs.insert(0, Output::new(left, desk));
+        let transfer = Body::new(vec![coin], outputs).sign([&key]);
+        coin = EntryId::of_output(transfer.id(), 0);
+        net.save(member(0), &transfer).await.unwrap();
+    };
+    for hundred in 0..12 {
+        spend((1..=100).map(|it| Output::new(1, desk.sub_account(100 * hundred + it))).collect())
+            .await;
+    }
+    let command = format!("balance --owner {owner} --account {desk} {node}");
+    let reading = std::thread::spawn(move || [(); 10].map(|()| run(&at, &command)));
+    for number in (1..=1200).cycle().take(3000).take_while(|_| !reading.is_finished()) {
+        spend(vec![Output::new(1, desk.sub_account(number))]).await;
+    }
+    for balance in reading.join().unwrap() {
+        assert_eq!(["amount", "total"].map(|it| text(&balance[it])), ["1005000"; 2]);
+    }
 }

@@ -81,6 +81,17 @@ pub struct Payment {
     pub kind: PaymentKind,
 }
 
+impl Payment {
+    /// What this adds to the address's balance in the head.
+    pub fn change(&self) -> i128 {
+        match self.kind {
+            PaymentKind::Spent { .. } => -i128::from(self.amount),
+            PaymentKind::Withdrawal { .. } => 0,
+            _ => self.amount.into(),
+        }
+    }
+}
+
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
