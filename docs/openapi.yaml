@@ -608,7 +608,7 @@ components:
         [undecodable, wrong_version, input_count, repeated_input, output_count, zero_amount,
          amount_overflow, small_order_key, long_reference, empty_interval, not_for_head,
          not_for_main_ledger, too_many_withdrawals, unbalanced, input_spent, expired,
-         head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
+         input_never_made, head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
          old_memo, not_at_from, too_many_records,

@@ -63,6 +63,8 @@ def _is_proven(truth: Truth, told: Told) -> bool:
         return len(inputs) == len(body["inputs"]) and sum(entry.amount for entry in inputs) != paid
     if code == "expired":
         return body["valid_until"] is not None and body["valid_until"] < truth.headers[truth.last]["ledger_height"]
+    if code == "input_never_made":
+        return len(inputs) < len(body["inputs"])
     if code == "head_settled":
         return any(ending["t"] < told.answered for ending in truth.record["ending"])
     return code in flaws_of(body)
@@ -157,8 +159,11 @@ def none_is_dropped(truth: Truth) -> Iterator[str]:
 
 
 def pending_is_followed_up(truth: Truth) -> Iterator[str]:
-    """On a WebSocket, only a group's node may give up: after long with no leader, or once the head has ended."""
+    """No refusal follows. Only a group's node may give up: after long with no leader, or once the head has ended."""
     pending = {told.sent["tag"] for told in _told(truth, "pending") if told.sent}
+    for told in () if truth.record["upgrade"] else _told(truth, "refused"):
+        if told.sent and told.sent["stream"] is not None and told.sent["tag"] in pending:
+            yield f"{told}, after it had said pending"
     for told in _told(truth, "unknown"):
         if told.sent and told.sent["tag"] in pending:
             has_ended = any(ending["t"] < told.answered for ending in truth.record["ending"])

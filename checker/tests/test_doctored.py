@@ -73,7 +73,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("rejected_is_proven", "the wrong spender", {"answer/2/answer/spent_by": WITHDRAWAL}),
     *(
         ("rejected_is_proven", f"{code} guessed", {"answer/3/answer": {"outcome": "rejected", "code": code}})
-        for code in ("expired", "unbalanced", "head_settled", "zero_amount")
+        for code in ("expired", "unbalanced", "input_never_made", "head_settled", "zero_amount")
     ),
     ("refused_has_no_effect", "saved after all", {"answer/0/answer": {"outcome": "refused", "code": "busy"}}),
     *(

@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 36] = [
+const CODES: [(&str, Answer); 37] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -108,6 +108,7 @@ const CODES: [(&str, Answer); 36] = [
     ("unbalanced", Answer::Rejected(Rejection::Unbalanced)),
     ("expired", Answer::Rejected(Rejection::Expired)),
     ("head_settled", Answer::Rejected(Rejection::Settled)),
+    ("input_never_made", Answer::Rejected(Rejection::InputNeverMade)),
     ("busy", Answer::Refused(Refusal::Busy)),
     ("stalled", Answer::Refused(Refusal::Stalled)),
     ("catching_up", Answer::Refused(Refusal::CatchingUp)),
@@ -202,7 +203,8 @@ mod tests {
         });
         let by = TransferId([7; 32]);
         // These two are rejections, never refusals.
-        let impossible = [not_applied(Invalid::Unbalanced), not_applied(Invalid::Expired)];
+        let impossible =
+            [Invalid::Unbalanced, Invalid::Expired, Invalid::InputNeverMade].map(not_applied);
         short
             .filter(|answer| !impossible.contains(answer))
             .chain([Answer::Saved { snapshot: 9 }, Answer::Rejected(Rejection::Spent { by })])

@@ -32,6 +32,8 @@ pub enum Rejection {
     Expired,
     #[error("the head settled without it")]
     Settled,
+    #[error("the transfer that would have made one of its inputs was rejected")]
+    InputNeverMade,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -44,7 +46,7 @@ pub enum Refusal {
     CatchingUp,
     #[error("the head is ending; send it again once it has settled to learn its outcome")]
     Closing,
-    /// Never `Malformed`, `Unbalanced` or `Expired`: those are rejections.
+    /// Never `Malformed`, `Unbalanced`, `Expired` or `InputNeverMade`: those are rejections.
     #[error("{0}")]
     Invalid(Invalid),
     #[error("the history that would tell its outcome is not here yet; ask again, or ask another")]
@@ -84,6 +86,7 @@ impl Answer {
             Invalid::Malformed(flaw) => Self::Rejected(Rejection::Malformed(flaw)),
             Invalid::Unbalanced => Self::Rejected(Rejection::Unbalanced),
             Invalid::Expired => Self::Rejected(Rejection::Expired),
+            Invalid::InputNeverMade => Self::Rejected(Rejection::InputNeverMade),
             other => Self::Refused(Refusal::Invalid(other)),
         }
     }

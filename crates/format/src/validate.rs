@@ -52,6 +52,9 @@ pub enum Invalid {
     NotAtFrom,
     #[error("this member has used its room for account records: send it to another member")]
     TooManyRecords,
+    /// No round gives this reason. A member notes it of a transfer that it had called `pending`.
+    #[error("the transfer that would have made one of its inputs was rejected")]
+    InputNeverMade,
 }
 
 /// A fault in the body itself: no transfer with this id can ever be valid.

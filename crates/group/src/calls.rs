@@ -298,12 +298,10 @@ impl Calls {
             }
             // "Refused" says that this submission did nothing, which a later leader cannot know.
             let is_turned_away = match answer {
-                // Only a `pending` copy is in the log, where each leader sees it. Even that may lack
-                // an input only because the transfer before it was turned away.
+                // One that is in the log is never refused. Another may lack an input only because
+                // the transfer before it was turned away.
                 Answer::Refused(it @ Refusal::Invalid(_)) => {
-                    let is_unseen = !*is_pending && !mutant("refuse-a-resend-for-its-input");
-                    it.can_retry()
-                        && (is_unseen || self.retries.first().is_some_and(|first| *first < ticket))
+                    *is_pending || (it.can_retry() && !mutant("refuse-a-resend-for-its-input"))
                 }
                 Answer::Refused(_) => true,
                 _ => false,
@@ -443,14 +441,13 @@ mod tests {
         assert_eq!(with_mutant("give-up-on-a-working-leader", || given_up_ms(true)), Some(2_500));
     }
 
-    /// Whether a transfer that the second leader has called `pending` outlasts the first one's refusal.
+    /// Whether a transfer that the second leader has been given outlasts the first one's refusal.
     fn outlasts_a_late_refusal() -> bool {
         let (mut calls, out) = (Calls::new(Tuning::default()), &mut Dispatch::default());
         let [old, new] = [1, 2].map(|it| Route::Mate { link: it, term: it });
         calls.submit(vec![(0, Bytes::new())], Sender::default(), out);
         [old, new].into_iter().for_each(|route| _ = calls.send(Some(route), out));
-        calls.on_mates_answers(new, vec![(0, Answer::Pending)], out);
-        calls.on_mates_answers(old, vec![(0, Answer::for_invalid(Invalid::InputMissing))], out);
+        calls.on_mates_answers(old, vec![(0, Answer::for_invalid(Invalid::BadWitness))], out);
         calls.has_transfers()
     }
 

@@ -199,8 +199,7 @@ impl Content {
             word_ms,
             successions,
             pending_after: _,
-            pending_since_doubt,
-            pending_at,
+            refusable,
             group: _,
             is_damaged: _,
             repairs: _,
@@ -216,9 +215,7 @@ impl Content {
         records.extend(owed.map(Record::Publish));
         records.extend(marks.map(Record::Marks));
         records.push(Record::Postponed(postponed));
-        // After the holds and the doubt, which both change it.
-        records.push(Record::PendingSinceDoubt(pending_since_doubt));
-        records.push(Record::PendingAt { replaces: true, chunks: pending_at });
+        records.push(Record::Refusable(refusable));
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
@@ -256,10 +253,7 @@ impl Content {
             Record::Marks(marks) => new_if(Some(&*marks) != facts.marks.as_ref()),
             Record::Publish(least) => new_if(Some(*least) > facts.least_to_publish),
             Record::Postponed(postponed) => new_if(*postponed != facts.postponed),
-            Record::PendingSinceDoubt(all) => new_if(*all != facts.pending_since_doubt),
-            Record::PendingAt { replaces, chunks } => {
-                new_if(!*replaces || *chunks != facts.pending_at)
-            }
+            Record::Refusable(all) => new_if(*all != facts.refusable),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),

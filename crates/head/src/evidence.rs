@@ -60,9 +60,9 @@ impl<'a> Evidence<'a> {
         Evidence { state, horizon, final_height, is_state_current, is_upgraded, is_state_final }
     }
 
-    /// What to judge these transfers by. None with no current state.
+    /// What to judge these transfers by. None while the state is being loaded.
     pub fn excerpt(&self, transfers: &[&Checked]) -> Option<Excerpt> {
-        self.state.filter(|_| self.is_state_current).map(|state| state.read().excerpt(transfers))
+        self.state.map(|state| state.read().excerpt(transfers))
     }
 
     /// For each transfer: if so, it was never applied, and history need not be searched for it.

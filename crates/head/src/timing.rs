@@ -80,6 +80,9 @@ pub const SETTLE_PATIENCE_US: u64 = 10_000_000;
 pub const PING_AGAIN_US: u64 = 100_000;
 /// History is asked this often about a transfer that it cannot decide yet.
 pub const ASK_AGAIN_US: u64 = 500_000;
+/// Logged transfers that fail are screened again at most this often, and later by this for each.
+pub const REVIEW_GAP_US: u64 = 20_000;
+pub const REVIEW_SHARE_US: u64 = 50;
 /// Longer than a ping takes across the world.
 pub const ROUND_AFTER_US: u64 = 500_000;
 

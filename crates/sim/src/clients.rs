@@ -1,5 +1,7 @@
 //! Clients and operators: what they ask of the members.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use headwater_format::{Answer, Entry, Transfer, encode};
 use headwater_head::{Event, Reply, Request, Status, Ticket};
@@ -29,6 +31,11 @@ impl World {
         for bytes in transfers.into_iter().map(Bytes::from) {
             self.tickets += 1;
             let head = &mut self.heads[self.nodes[node].head];
+            if let Ok((id, transfer)) = Transfer::decode_with_id(&bytes) {
+                let transfer = Rc::new(transfer);
+                let made = transfer.body.made_entries(head.id, id);
+                head.model.makers.extend(made.map(|entry| (entry, transfer.clone())));
+            }
             head.history.submit(
                 self.tickets,
                 node,
@@ -192,7 +199,7 @@ impl World {
             Answer::Saved { snapshot } => self.on_saved(node, snapshot)?,
             Answer::Pending => self.check_pending_is_durable(node, ticket)?,
             Answer::Unknown => self.check_may_give_up(node, ticket)?,
-            _ => self.check_refusal_is_durable(node, ticket, answer)?,
+            _ => {}
         }
         self.judge(node, |history, truth| history.answer(ticket, answer, truth))
     }

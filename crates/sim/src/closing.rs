@@ -1,7 +1,7 @@
-//! Watches what a close that a member starts by itself, and a refusal after `pending`, rest on.
+//! Watches what a close that a member starts by itself rests on.
 
-use headwater_format::{Answer, decode};
-use headwater_head::{CloseReason, Reply, Request, Ticket};
+use headwater_format::decode;
+use headwater_head::{CloseReason, Reply, Request};
 
 use crate::Verdict;
 use crate::world::World;
@@ -113,26 +113,5 @@ impl World {
         }
         let is_closed = |world: &Self| world.phase(0) != Some(headwater_format::Phase::Open);
         self.run_until(LONGEST_POSTPONEMENT + STALE_VIEW_BLOCKS, is_closed).map(drop)
-    }
-
-    /// Or a restart would offer the transfer again.
-    pub(crate) fn check_refusal_is_durable(
-        &self,
-        node: usize,
-        ticket: Ticket,
-        answer: Answer,
-    ) -> Verdict {
-        let head = &self.heads[self.nodes[node].head];
-        let sent = &head.history.submissions[&ticket];
-        let copies = || head.history.submissions.values().filter(|it| it.id() == sent.id()).count();
-        if !sent.was_pending || !matches!(answer, Answer::Refused(_)) || copies() > 1 {
-            return Ok(());
-        }
-        let has_ended = self.is_kept(node, |it| {
-            it.facts.pending.iter().flat_map(|it| it.transfers()).all(|it| it != sent.bytes)
-        });
-        let is_over = self.phase(self.nodes[node].head) != Some(headwater_format::Phase::Open);
-        require!(P4, has_ended || is_over, "ticket {ticket} was refused, and is still on disk");
-        Ok(())
     }
 }

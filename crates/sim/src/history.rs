@@ -161,12 +161,8 @@ impl History {
             require!(P4, fits, "bytes that are no transfer got {answer:?}");
             return Ok(());
         };
-        let dropped = matches!(answer, Answer::Refused(why) if !matches!(why, Refusal::Invalid(_)));
-        require!(
-            P4,
-            !(sent.was_pending && dropped),
-            "ticket {ticket} was pending, then {answer:?}"
-        );
+        let is_dropped = sent.was_pending && matches!(answer, Answer::Refused(_));
+        require!(P4, !is_dropped, "ticket {ticket} was pending, then {answer:?}");
         let is_genuine = transfer.claims(transfer.id()).all(|claim| claim.is_valid());
         let is_conclusive = match answer {
             Answer::Unknown => sent.sent_us >= truth.timed_out_before_us,
@@ -256,6 +252,16 @@ impl Truth<'_> {
         Ok(())
     }
 
+    /// Its own client may have gone before it was told.
+    fn can_never_be_saved(&self, transfer: &Transfer) -> bool {
+        let rivals = transfer.body.inputs.iter().filter_map(|it| self.model.spent_by.get(it));
+        let others = [Rejection::Unbalanced, Rejection::Expired, Rejection::InputNeverMade];
+        let mut reasons = rivals.map(|&by| Rejection::Spent { by }).chain(others);
+        !self.model.saved_in.contains_key(&transfer.id())
+            && (self.model.rejected.contains(&transfer.id())
+                || reasons.any(|why| self.proves(transfer, why)))
+    }
+
     fn proves(&self, transfer: &Transfer, why: Rejection) -> bool {
         let (body, model) = (&transfer.body, &*self.model);
         match why {
@@ -274,6 +280,10 @@ impl Truth<'_> {
             }
             Rejection::Expired => {
                 body.valid_until.is_some_and(|last| last < model.last_saved().header.ledger_height)
+            }
+            Rejection::InputNeverMade => {
+                let mut makers = body.inputs.iter().filter_map(|input| model.makers.get(input));
+                makers.any(|maker| self.can_never_be_saved(maker))
             }
             Rejection::Settled => self.settled.is_some(),
         }
@@ -321,6 +331,7 @@ fn path_of(answer: Answer) -> &'static str {
         Answer::Rejected(Rejection::Unbalanced) => "answer: rejected, unbalanced",
         Answer::Rejected(Rejection::Spent { .. }) => "answer: rejected, spent",
         Answer::Rejected(Rejection::Expired) => "answer: rejected, expired",
+        Answer::Rejected(Rejection::InputNeverMade) => "answer: rejected, input never made",
         Answer::Rejected(Rejection::Settled) => "answer: rejected, settled",
         Answer::Refused(Refusal::Busy) => "answer: refused, busy",
         Answer::Refused(Refusal::Stalled) => "answer: refused, stalled",

@@ -95,6 +95,8 @@ pub struct Model {
     pub amounts: BTreeMap<EntryId, u64>,
     /// What a client was told can never be saved.
     pub rejected: BTreeSet<TransferId>,
+    /// For each entry that a client's transfer would make, that transfer.
+    pub makers: BTreeMap<EntryId, Rc<Transfer>>,
 }
 
 impl Model {
@@ -117,6 +119,7 @@ impl Model {
             offered_in: BTreeMap::new(),
             amounts: BTreeMap::new(),
             rejected: BTreeSet::new(),
+            makers: BTreeMap::new(),
         }
     }
 

@@ -50,6 +50,11 @@ impl Checked {
         self.needs_version_3
     }
 
+    /// Sound only for bytes whose signatures this member checked before it logged them.
+    pub fn recall(bytes: &[u8]) -> Self {
+        Self::by_shape_alone(bytes)
+    }
+
     /// Why no state could accept these bytes.
     pub fn fault(&self) -> Option<Invalid> {
         self.sound().err()

@@ -44,7 +44,7 @@ pub use links::{Bookmark, LinkPage};
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
-pub use record::{Moment, Postponement, Record, Stall, Summary, Vouched};
+pub use record::{Postponement, Record, Stall, Summary, Vouched};
 pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use stand_ins::FetchedRound;

@@ -34,7 +34,7 @@ pub enum Record {
     Group(Vec<u8>),
     /// Data was lost, so the ledger must get a header with at least this number.
     Publish(u64),
-    /// `Pending` transfers that a saved round has skipped. `replaces` drops all earlier ones.
+    /// `Pending` transfers that have ended unsaved. `replaces` drops all earlier ones.
     Skipped {
         replaces: bool,
         transfers: Skipped,
@@ -62,20 +62,14 @@ pub enum Record {
     Word(u64),
     /// The proofs that peers' processes have been replaced. Replaces the last.
     Successions(Vec<u8>),
-    /// Replaces [`Summary::pending_since_doubt`].
+    /// Release 0.7 wrote this and the next. They mean nothing now.
     PendingSinceDoubt(Option<Vec<Hash>>),
-    /// Adds to [`Summary::pending_at`]. `replaces` drops all earlier ones.
     PendingAt {
         replaces: bool,
-        chunks: Vec<(Hash, Moment)>,
+        chunks: Vec<(Hash, [u64; 2])>,
     },
-}
-
-/// A time, by the main ledger and by the member's clock.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Moment {
-    pub final_height: u64,
-    pub clock_ms: u64,
+    /// Replaces [`Summary::refusable`].
+    Refusable(Option<Vec<Hash>>),
 }
 
 /// An operator's order that the member start no close.
@@ -157,16 +151,13 @@ pub struct Summary {
     pub word_ms: u64,
     #[borsh(skip)]
     pub successions: Option<Vec<u8>>,
-    /// What the holds showed to be saved when the newest `pending` chunk was logged, if that is known.
+    /// The `pending` chunks that a release before 0.8 logged, and may have refused since. None stands
+    /// for all of them.
+    #[borsh(skip)]
+    pub refusable: Option<Vec<Hash>>,
+    /// What the holds showed to be saved when the newest of those was logged, if that is known.
     #[borsh(skip)]
     pub pending_after: Option<u64>,
-    /// The `pending` chunks that came after the log was doubted, until it next saves or is found to
-    /// be a copy. No lost disk has had them.
-    #[borsh(skip)]
-    pub pending_since_doubt: Option<Vec<Hash>>,
-    /// When chunks became `pending` at a member that had yet to catch up, until it next saves.
-    #[borsh(skip)]
-    pub pending_at: Vec<(Hash, Moment)>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -185,21 +176,15 @@ impl Summary {
         self.salvage(record);
         match record {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
-            Record::Holds(holds) => {
-                self.holds.clone_from(holds);
-                self.pending_since_doubt = None;
-                self.pending_at.clear();
-            }
-            Record::PendingAt { replaces: true, chunks } => self.pending_at.clone_from(chunks),
-            Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),
+            Record::Holds(holds) => self.holds.clone_from(holds),
+            Record::Refusable(chunks) => self.refusable.clone_from(chunks),
             Record::Pending { replaces, chunks } => {
                 if *replaces {
                     self.pending.clear();
                 }
                 self.pending.extend_from_slice(chunks);
-                self.pending_after = (!replaces).then(|| self.saved());
-                if let Some(since) = self.pending_since_doubt.as_mut().filter(|_| !replaces) {
-                    since.extend(chunks.iter().map(Chunk::hash));
+                if self.refusable.is_none() {
+                    self.pending_after = (!replaces).then(|| self.saved());
                 }
             }
             Record::Ended(hashes) => {
@@ -235,7 +220,6 @@ impl Summary {
             Record::Marks(marks) => self.marks = Some(marks.clone()),
             Record::CloseReason(why) => self.close_reason = Some(why.clone()),
             Record::Postponed(postponed) => self.postponed = *postponed,
-            Record::PendingSinceDoubt(hashes) => self.pending_since_doubt.clone_from(hashes),
             Record::Closing => self.closing = true,
             Record::Ending => self.ending = true,
             Record::Publish(least) => {

@@ -1,4 +1,4 @@
-//! Transfers that were answered `pending`, and that a saved round then skipped.
+//! Transfers that were answered `pending`, and that then ended without being saved.
 //!
 //! History has no skipped transfers, and whoever was told to ask again may have only the id. The log
 //! carries the newest along, and older ones go to files.
@@ -45,6 +45,10 @@ impl Skipped {
 
     pub fn get(&self, id: &TransferId) -> Option<&SkippedTransfer> {
         self.0.iter().rfind(|it| it.id == *id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &SkippedTransfer> {
+        self.0.iter()
     }
 
     pub fn add(&mut self, newer: &Self) {

@@ -5,11 +5,14 @@
 use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::HeadId;
+use headwater_format::{Hash, HeadId};
 
 use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
 use crate::{Summary, Vouched};
+
+/// What release 0.7 noted about when its chunks became `pending`.
+type Guesses = (Vec<Hash>, bool, Vec<(Hash, [u64; 2])>);
 
 /// The first frame of a segment.
 pub struct Opening {
@@ -29,17 +32,12 @@ impl BorshSerialize for Opening {
         (self.facts.postponed, Vouched::default(), &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
-        let Summary { word_ms, pending_after, successions, pending_since_doubt, .. } = &self.facts;
+        let Summary { word_ms, pending_after, successions, refusable, .. } = &self.facts;
         // An opening that ends here has their defaults.
-        if (*word_ms, pending_after, successions) == (0, &None, &None)
-            && pending_since_doubt.is_none()
-            && self.facts.pending_at.is_empty()
-        {
+        if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None) {
             return Ok(());
         }
-        let since_doubt = pending_since_doubt.as_deref();
-        (word_ms, pending_after, successions, since_doubt.unwrap_or_default()).serialize(writer)?;
-        (since_doubt.is_some(), &self.facts.pending_at).serialize(writer)
+        (word_ms, pending_after, successions, Guesses::default(), refusable).serialize(writer)
     }
 }
 
@@ -58,9 +56,8 @@ impl BorshDeserialize for Opening {
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
         let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
-        let (since_doubt, is_doubted): (_, bool) = (added_later(rest)?, added_later(rest)?);
-        let facts = Summary { pending_since_doubt: is_doubted.then_some(since_doubt), ..facts };
-        let facts = Summary { pending_at: added_later(rest)?, ..facts };
+        let _: Guesses = (added_later(rest)?, added_later(rest)?, added_later(rest)?);
+        let facts = Summary { refusable: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -118,6 +118,23 @@ impl Database {
         })
     }
 
+    /// Why a round above `after` skipped the transfer. Only the log has skipped ones, so any that it
+    /// lacks may have. A folder that had saved nothing by then was new, and so no backup.
+    pub fn may_have_skipped(
+        &self,
+        id: TransferId,
+        after: u64,
+        at: Horizon,
+    ) -> io::Result<Option<Invalid>> {
+        let copies = self.search(at, |search| search.copies(id))?;
+        let seen = copies.iter().filter(|it| it.snapshot > after).find_map(|it| it.skipped);
+        let is_hidden = after > 0 && self.rounds().start > after + 1;
+        if self.readable_rounds().start > self.rounds().start.max(after + 1) {
+            return Err(io::Error::other(HistoryError::NotHereYet));
+        }
+        Ok(seen.or(is_hidden.then_some(Invalid::InputMissing)))
+    }
+
     /// None if that header is not at hand.
     fn ledger_height(&self, number: u64) -> io::Result<Option<u64>> {
         if number == 0 {

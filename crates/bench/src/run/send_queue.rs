@@ -278,7 +278,7 @@ impl SendQueue {
         let verdict = match answer {
             Answer::Saved { snapshot } => Verdict::Saved { snapshot },
             Answer::Rejected(Rejection::Malformed(_) | Rejection::Unbalanced) => Verdict::Faulty,
-            Answer::Rejected(Rejection::Spent { .. }) => Verdict::Spent,
+            Answer::Rejected(Rejection::Spent { .. } | Rejection::InputNeverMade) => Verdict::Spent,
             Answer::Rejected(Rejection::Expired | Rejection::Settled) => Verdict::TooLate,
             Answer::Refused(Refusal::Invalid(_)) if kind.is_bad() => {
                 Verdict::Refused { resend_us: now_us }

@@ -26,7 +26,6 @@ pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
 use crate::jobs::load::Executed;
-use crate::jobs::open_rounds::Restored;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
@@ -101,7 +100,6 @@ impl Executor {
         checkpoint: u64,
         only_certified: bool,
         settled: Option<u64>,
-        restored: &Restored,
         out: &mut Outbox,
     ) {
         // No round can be on its way to the log at a start, and the disk may hang. Those that a
@@ -121,7 +119,6 @@ impl Executor {
                 checkpoint,
                 only_certified,
                 settled,
-                restored: restored.clone(),
             });
         }
     }

@@ -2,8 +2,7 @@
 //!
 //! Invariant: a ticket gets at most one `pending`, and then exactly one other answer.
 
-mod arrivals;
-mod doubles;
+mod logged;
 mod outcomes;
 mod promised;
 mod queue;
@@ -12,13 +11,15 @@ mod screen;
 mod stage;
 mod verdicts;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_TRANSFER_BYTES;
-use headwater_format::{Answer, Chunk, Invalid, Refusal};
+use headwater_format::{Answer, Invalid, Refusal};
+use headwater_store::Summary;
 
-use self::arrivals::Arrivals;
-use self::outcomes::Outcomes;
+use self::logged::Logged;
+use self::outcomes::{Outcomes, Waiting};
 pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
 use self::resends::{Likeness, Resends};
@@ -27,10 +28,7 @@ pub(crate) use self::stage::{IntakeStage, Mail, Progress, Turn, TurnTaken};
 use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;
-use crate::jobs::checks::CheckedChunk;
-use crate::jobs::open_rounds::Run;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::SLICE_BYTES;
 use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
 use crate::outbox::Outbox;
 use crate::request::{Sender, Ticket};
@@ -57,37 +55,41 @@ struct Intake {
     identity: Arc<Identity>,
     queue: CheckQueue,
     resends: Resends,
+    /// Those that a member which is catching up has found no state for, each since when.
+    early: VecDeque<(u64, Candidate)>,
+    early_weight: usize,
     screen: Screen,
     outcomes: Outcomes,
+    logged: Logged,
     verdicts: Verdicts,
 }
 
 impl Intake {
-    fn new(identity: Arc<Identity>, restored: &[Chunk], arrivals: &Arrivals, now_us: u64) -> Self {
-        let mut outcomes = Outcomes::default();
-        for chunk in restored {
-            outcomes.restore(chunk.clone(), arrivals.is_doubted(&chunk.hash()), now_us);
-        }
+    fn new(identity: Arc<Identity>, facts: &Summary) -> Self {
+        let logged = Logged::new(identity.head, facts);
         Self {
             queue: CheckQueue::default(),
             resends: Resends::default(),
+            early: VecDeque::new(),
+            early_weight: 0,
             screen: Screen::new(identity.me),
-            verdicts: Verdicts::new(outcomes.promised().clone()),
-            outcomes,
+            outcomes: Outcomes::default(),
+            verdicts: Verdicts::new(logged.promised().clone()),
+            logged,
             identity,
         }
     }
 
     /// This member's clients' transfers that have no outcome yet.
     fn open_transfers(&self) -> usize {
-        let before_lane =
-            self.queue.transfers() + self.resends.transfers() + self.screen.transfers();
-        before_lane + self.outcomes.transfers() + self.outcomes.ending() + self.verdicts.transfers()
+        let unjudged = self.queue.transfers() + self.early.len() + self.screen.transfers();
+        let judged = self.outcomes.transfers() + self.logged.aside() + self.verdicts.transfers();
+        unjudged + judged + self.resends.transfers()
     }
 
     /// Fills this member's lane again, after it has been cleared.
-    fn offer_again(&mut self, runs: &[Run]) {
-        self.outcomes.offer_again(runs);
+    fn offer_again(&mut self) {
+        self.outcomes.offer_again();
         self.screen.start_afresh();
     }
 
@@ -117,12 +119,14 @@ impl Intake {
 
     fn is_full(&self, is_within_share: bool) -> bool {
         let headroom = if is_within_share { SHARE_HEADROOM } else { 1 };
-        let before_lane = self.queue.weight() + self.screen.weight();
-        let weight = before_lane + self.outcomes.weight() + self.verdicts.weight();
-        // A transfer counts once. The caps bound memory, as each move can add a copy.
-        let (doubles, most) = (self.outcomes.doubles(), self.identity.tuning.max_open_transfers);
-        let open = self.open_transfers().saturating_sub(doubles.transfers().min(most));
-        let weight = weight.saturating_sub(doubles.weight().min(MAX_OPEN_WEIGHT));
+        let before_lane = self.queue.weight() + self.early_weight + self.screen.weight();
+        // A logged one that fails may wait for long, so it takes only its own token's room. The caps
+        // bound memory all the same.
+        let (most, (aside, aside_weight)) =
+            (self.identity.tuning.max_open_transfers, self.logged.failing());
+        let open = self.open_transfers() - (aside + self.resends.aside()).min(most);
+        let judged = self.outcomes.weight() + aside_weight.saturating_sub(MAX_OPEN_WEIGHT);
+        let weight = before_lane + judged + self.verdicts.weight();
         open / headroom >= most || weight / headroom >= MAX_OPEN_WEIGHT
     }
 
@@ -138,7 +142,7 @@ impl Intake {
 
     fn reply(&mut self, replies: Replies, evidence: Evidence, out: &mut Outbox) {
         out.answer(replies.answers);
-        self.verdicts.ask_for_clients(replies.questions, evidence, out);
+        self.verdicts.ask_all(Asker::Clients, replies.questions, evidence, out);
     }
 
     /// Has new submissions checked, and judges those that have been.
@@ -179,24 +183,33 @@ impl Intake {
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
         let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
         let mut passed = Vec::with_capacity(candidates.len());
-        for (at, mut candidate) in candidates.into_iter().enumerate() {
-            if self.join(&mut candidate, evidence, out) {
+        for (at, candidate) in candidates.into_iter().enumerate() {
+            if self.join(&candidate, out) {
                 continue;
             }
-            let (entered, place) = (in_lane + passed.len() as u64, excerpt.as_ref().zip(Some(at)));
-            match self.screen.judge(candidate, entered, place, evidence.final_height, out.now_us())
-            {
-                Screened::Passed { candidate, is_judged } => {
-                    if is_judged {
-                        let likeness = Likeness::Id(candidate.checked.id);
-                        self.resends.add_first_copy(candidate.ticket, likeness);
-                    }
-                    passed.push(candidate);
+            let (entered, height) = (in_lane + passed.len() as u64, evidence.final_height);
+            let screened = match &excerpt {
+                Some(it) if evidence.is_state_current => {
+                    self.screen.judge(candidate, entered, (it, at), height, out.now_us())
+                }
+                Some(it) if self.screen.admit(&candidate, (it, at), height).is_ok() => {
+                    Screened::Passed(candidate)
+                }
+                _ => {
+                    self.early_weight += candidate.weight();
+                    self.early.push_back((out.now_us(), candidate));
+                    Screened::Waiting
+                }
+            };
+            match screened {
+                Screened::Passed(Candidate { ticket, bytes, checked, .. }) => {
+                    self.resends.add_first_copy(ticket, Likeness::Id(checked.id));
+                    passed.push((ticket, bytes, checked));
                 }
                 Screened::Waiting => {}
-                Screened::Failed(Candidate { ticket, bytes, .. }, Invalid::InputMissing) => {
-                    let question = Question::ran(&bytes, Some(Invalid::InputMissing));
-                    replies.questions.push((ticket, question));
+                Screened::Failed(it, Invalid::InputMissing) => {
+                    let reason = self.logged.why_missing(it.checked.id);
+                    replies.questions.push((it.ticket, Question::ran(&it.bytes, Some(reason))));
                 }
                 // Any other reason shows that an input is unspent, so history has nothing to add.
                 Screened::Failed(it, reason) => {
@@ -205,58 +218,59 @@ impl Intake {
                 Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
             }
         }
-        self.pack(passed, out.now_us());
+        self.outcomes.add(passed, Waiting::Clients, out.now_us());
     }
 
-    /// Returns false unless the lane has a copy already, whose outcome will be this one's.
-    fn join(&mut self, candidate: &mut Candidate, evidence: Evidence, out: &mut Outbox) -> bool {
-        let Self { outcomes, verdicts, resends, .. } = self;
+    /// Returns false unless the lane or the log has a copy already, whose outcome will be this one's.
+    fn join(&mut self, candidate: &Candidate, out: &mut Outbox) -> bool {
         let Candidate { ticket, bytes, checked, .. } = candidate;
-        if resends.join(*ticket, &checked.id, bytes, out) {
+        if self.resends.join(*ticket, &checked.id, bytes, out) {
             return true;
         }
-        // That copy may yet be dropped as outdated, so the resend needs a record of its own.
-        if !evidence.is_state_current && outcomes.is_doubted(bytes) {
-            outcomes.note_double(bytes);
-            resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
-            // It was taken once, so it must not be refused for want of a state to judge it by.
-            candidate.only_at = None;
-            return false;
+        let is_logged = self.logged.claim(*ticket, bytes);
+        if is_logged {
+            self.resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
+            self.resends.answer(vec![(*ticket, Answer::Pending)], out);
         }
-        let Some(answers) = outcomes.adopt(*ticket, bytes, evidence, verdicts, out) else {
-            return false;
-        };
-        resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
-        resends.answer(answers, out);
-        true
-    }
-
-    fn pack(&mut self, passed: Vec<Candidate>, now_us: u64) {
-        let chunks =
-            Chunk::pack_up_to(SLICE_BYTES, passed.iter().map(|candidate| &candidate.bytes[..]));
-        let mut passed = passed.into_iter();
-        for chunk in chunks {
-            let (waiting, transfers) = (passed.by_ref().take(chunk.count()))
-                .map(|it| ((Some(it.ticket), it.checked.id), it.checked))
-                .unzip();
-            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
-            self.outcomes.open(chunk, Some(checked), waiting, now_us);
-        }
+        is_logged
     }
 
     /// Gives every answer that has become possible.
     fn answer(&mut self, progress: Progress, evidence: Evidence, out: &mut Outbox) {
-        let Progress { saved_us, gives_up, .. } = progress;
-        let Self { outcomes, verdicts, resends, .. } = self;
-        verdicts.ask_again(gives_up, evidence, out);
-        let is_over = gives_up || evidence.horizon.settled;
-        resends.answer(outcomes.answer_finished(is_over, evidence, verdicts, out), out);
+        let (Progress { saved_us, gives_up, .. }, horizon) = (progress, evidence.horizon);
+        self.verdicts.ask_again(gives_up, evidence, out);
+        let (is_over, mut replies) = (gives_up || horizon.settled, Replies::default());
+        self.outcomes.finish((horizon.saved, is_over), &mut self.logged, &mut replies);
         let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
-        if !evidence.horizon.settled {
-            outcomes.log_if_stalled(saved_us, wait_us, out);
-            resends.answer(outcomes.tell_pending(evidence, verdicts, out), out);
-        }
+        self.outcomes.log_if_stalled((saved_us, wait_us), &mut self.logged, out);
+        self.logged.tell_pending(out);
+        self.logged.write_ends(out);
+        replies.answers.extend(self.logged.take_answers());
+        replies.questions.extend(is_over.then(|| self.logged.give_up()).into_iter().flatten());
+        self.resends.answer(std::mem::take(&mut replies.answers), out);
+        self.review(progress, evidence, out);
+        self.refuse_early(wait_us, &mut replies, out);
+        self.reply(replies, evidence, out);
         self.screen_again(self.identity.tuning.longest_silence_us(), evidence, out);
+    }
+
+    /// The state has been loaded, or has become current. What the log has goes first.
+    fn on_better_state(&mut self, progress: Progress, evidence: Evidence, out: &mut Outbox) {
+        self.review(progress, evidence, out);
+        let (early, mut replies) = (self.early.drain(..).map(|it| it.1).collect(), <_>::default());
+        self.early_weight = 0;
+        self.judge(early, evidence, &mut replies, out);
+        self.reply(replies, evidence, out);
+    }
+
+    /// Logging them would be a promise that only a state which allows them can back.
+    fn refuse_early(&mut self, wait_us: u64, replies: &mut Replies, out: &mut Outbox) {
+        let mut is_due =
+            |(since_us, _): &mut (u64, _)| out.reached_or_wake(since_us.saturating_add(wait_us));
+        while let Some((_, it)) = self.early.pop_front_if(&mut is_due) {
+            self.early_weight -= it.weight();
+            self.refuse((it.ticket, it.bytes), Refusal::CatchingUp, replies);
+        }
     }
 
     fn screen_again(&mut self, patience_us: u64, evidence: Evidence, out: &mut Outbox) {
@@ -276,16 +290,16 @@ impl Intake {
     }
 
     fn on_verdicts(&mut self, asker: Asker, verdicts: Vec<(Question, Answer)>, out: &mut Outbox) {
-        self.verdicts.on_answered(&verdicts);
-        let answers = match asker {
-            Asker::Clients(tickets) => {
-                self.verdicts.keep_undecided(tickets.into_iter().zip(verdicts), out.now_us())
+        let tickets = match asker {
+            Asker::Clients(tickets) => tickets,
+            Asker::Logged(all) => {
+                return self.logged.on_verdicts(all.into_iter().zip(verdicts), out);
             }
-            Asker::Pending { chunk, offsets } => self.outcomes.pending_unless_final(
-                chunk,
-                offsets.into_iter().zip(verdicts.into_iter().map(|(_, answer)| answer)),
-            ),
         };
+        for (question, answer) in verdicts.iter().filter(|it| matches!(it.1, Answer::Rejected(_))) {
+            self.logged.on_rejected(&question.bytes, *answer);
+        }
+        let answers = self.verdicts.on_answered(tickets.into_iter().zip(verdicts), out.now_us());
         self.resends.answer(answers, out);
     }
 

@@ -16,7 +16,7 @@ use crate::evidence::{Unmade, unmade_by};
 struct Known {
     /// With the number of open copies.
     open: BTreeMap<TransferId, (usize, Bytes)>,
-    /// Those that a saved round has skipped, as the log has them.
+    /// Those that have ended unsaved, as the log has them.
     skipped: Skipped,
     /// What rounds that the settlement has left out had made.
     left_out: Unmade,
@@ -43,8 +43,11 @@ impl Promised {
     /// For a member that has no intake of its own to open them.
     pub fn set_pending(&self, chunks: &[Chunk]) {
         self.0.lock().open.clear();
-        let with_id = |bytes| Some((Transfer::decode_with_id(bytes).ok()?.0, bytes));
-        self.open(chunks.iter().flat_map(Chunk::transfers).filter_map(with_id));
+        for bytes in chunks.iter().flat_map(Chunk::transfers) {
+            if let Ok((id, _)) = Transfer::decode_with_id(bytes) {
+                self.open(id, Bytes::copy_from_slice(bytes));
+            }
+        }
     }
 
     /// What the open ones would have made, as far as the final `state` shows that they did not.
@@ -76,16 +79,14 @@ impl Promised {
         self.0.lock().skipped = skipped;
     }
 
-    pub(super) fn add_skipped(&self, skipped: &Skipped) {
-        self.0.lock().skipped.add(skipped);
-    }
-
-    pub(super) fn open<'a>(&self, transfers: impl Iterator<Item = (TransferId, &'a [u8])>) {
+    pub(super) fn open(&self, id: TransferId, bytes: Bytes) {
         let Known { open, unmade, .. } = &mut *self.0.lock();
         *unmade = None;
-        for (id, bytes) in transfers {
-            open.entry(id).or_insert_with(|| (0, Bytes::copy_from_slice(bytes))).0 += 1;
-        }
+        open.entry(id).or_insert((0, bytes)).0 += 1;
+    }
+
+    pub(super) fn add_skipped(&self, skipped: &Skipped) {
+        self.0.lock().skipped.add(skipped);
     }
 
     pub(super) fn close(&self, ids: impl Iterator<Item = TransferId>) {

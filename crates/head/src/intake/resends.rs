@@ -17,6 +17,7 @@ pub(super) enum Likeness {
 struct FirstCopy {
     likeness: Likeness,
     is_pending: bool,
+    is_aside: bool,
     resends: Vec<Ticket>,
 }
 
@@ -26,6 +27,8 @@ pub(super) struct Resends {
     by_bytes: HashMap<Bytes, Ticket>,
     first_copies: HashMap<Ticket, FirstCopy>,
     joined: usize,
+    /// Those of them whose first copy has been set aside.
+    aside: usize,
 }
 
 impl Resends {
@@ -33,12 +36,29 @@ impl Resends {
         self.joined
     }
 
+    pub fn aside(&self) -> usize {
+        self.aside
+    }
+
+    /// It fails for now, perhaps for its witnesses. So a copy with others gets its own try.
+    pub fn set_aside(&mut self, ticket: Ticket, bytes: &Bytes) {
+        let Some(first) = self.first_copies.get_mut(&ticket).filter(|it| !it.is_aside) else {
+            return;
+        };
+        if let Likeness::Id(id) = first.likeness {
+            self.by_id.remove(&id);
+            self.by_bytes.insert(bytes.clone(), ticket);
+        }
+        (first.likeness, first.is_aside) = (Likeness::Bytes(bytes.clone()), true);
+        self.aside += first.resends.len();
+    }
+
     pub fn add_first_copy(&mut self, ticket: Ticket, likeness: Likeness) {
         match &likeness {
             Likeness::Id(id) => self.by_id.insert(*id, ticket),
             Likeness::Bytes(bytes) => self.by_bytes.insert(bytes.clone(), ticket),
         };
-        let first = FirstCopy { likeness, is_pending: false, resends: Vec::new() };
+        let first = FirstCopy { likeness, is_pending: false, is_aside: false, resends: Vec::new() };
         self.first_copies.insert(ticket, first);
     }
 
@@ -56,6 +76,7 @@ impl Resends {
         };
         first.resends.push(ticket);
         self.joined += 1;
+        self.aside += usize::from(first.is_aside);
         if first.is_pending {
             out.answer(vec![(ticket, Answer::Pending)]);
         }
@@ -73,6 +94,7 @@ impl Resends {
                     Likeness::Bytes(bytes) => self.by_bytes.remove(bytes),
                 };
                 self.joined -= first.resends.len();
+                self.aside -= if first.is_aside { first.resends.len() } else { 0 };
                 answers.extend(first.resends.into_iter().map(|resend| (resend, answer)));
             } else if let Some(first) = self.first_copies.get_mut(&ticket) {
                 first.is_pending = true;

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Address, Invalid, Refusal};
+use headwater_format::{Address, Answer, Invalid, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, Objection, OwnLane};
 
@@ -46,11 +46,8 @@ impl Candidate {
 }
 
 pub(super) enum Screened {
-    /// It has entered the lane. A member with no current state cannot judge, and passes all.
-    Passed {
-        candidate: Candidate,
-        is_judged: bool,
-    },
+    /// It has entered the lane.
+    Passed(Candidate),
     Waiting,
     Failed(Candidate, Invalid),
     /// Waiting has decided nothing.
@@ -109,33 +106,57 @@ impl Screen {
         }
     }
 
+    /// Counts it as part of the lane, unless a round would skip it. It has that place in the excerpt.
+    pub fn admit(
+        &mut self,
+        Candidate { checked, only_at, .. }: &Candidate,
+        (excerpt, at): (&Excerpt, usize),
+        final_height: u64,
+    ) -> Result<(), Objection> {
+        let judged = self.lane.judge(excerpt, at, checked, only_at.as_deref(), final_height);
+        let judged = if mutant("stream-junk") { Ok(()) } else { judged };
+        judged.map(|()| self.lane.add(checked))
+    }
+
+    /// Likewise for a logged transfer. One that a round would reject is admitted, for that proof.
+    pub fn admit_again(
+        &mut self,
+        checked: &Checked,
+        (excerpt, at): (&Excerpt, usize),
+        final_height: u64,
+    ) -> Result<(), Objection> {
+        match self.lane.judge(excerpt, at, checked, None, final_height) {
+            Ok(()) => {}
+            Err(Objection::Invalid(reason)) if Answer::for_invalid(reason).is_final() => {}
+            Err(objection) => {
+                if self.needs_round(checked, excerpt.header().ledger_height, final_height) {
+                    (self.asked_height, self.wants_round) = (final_height, true);
+                }
+                return Err(objection);
+            }
+        }
+        self.lane.add(checked);
+        Ok(())
+    }
+
     /// The candidate has that place in the `excerpt`. `entered` counts all transfers that have ever
     /// entered the lane.
     pub fn judge(
         &mut self,
         mut candidate: Candidate,
         entered: u64,
-        excerpt: Option<(&Excerpt, usize)>,
+        excerpt: (&Excerpt, usize),
         final_height: u64,
         now_us: u64,
     ) -> Screened {
-        let Candidate { checked, only_at, .. } = &candidate;
-        if only_at.is_some() && excerpt.is_none() {
-            // Only the state can say whose its inputs are, and no round would ask.
-            return Screened::Undecided(candidate, Refusal::CatchingUp);
-        }
-        let judge =
-            |(excerpt, at)| self.lane.judge(excerpt, at, checked, only_at.as_deref(), final_height);
-        let judged = excerpt.map(judge);
-        let objection = judged.and_then(Result::err).filter(|_| !mutant("stream-junk"));
-        let (Some(objection), Some(header)) = (objection, excerpt.map(|it| it.0.header())) else {
-            self.lane.add(&candidate.checked);
-            return Screened::Passed { candidate, is_judged: judged == Some(Ok(())) };
+        let Err(objection) = self.admit(&candidate, excerpt, final_height) else {
+            return Screened::Passed(candidate);
         };
+        let header = excerpt.0.header();
         let (since_us, before) = candidate.failed.map_or((now_us, None), |it| (it.0, Some(it.1)));
         let is_confirmed = before == Some(objection) || mutant("judge-by-unsaved-work");
         let (needs_round, has_waited) = (
-            self.needs_round(&candidate, header.ledger_height, final_height),
+            self.needs_round(&candidate.checked, header.ledger_height, final_height),
             candidate.waits >= MAX_WAITS,
         );
         match objection {
@@ -161,8 +182,8 @@ impl Screen {
 
     /// Only a round can prove that a transfer has expired, and an idle head runs none. So for each
     /// final block, one transfer that needs that proof asks for a round. The rest wait behind it.
-    fn needs_round(&self, candidate: &Candidate, height: u64, final_height: u64) -> bool {
-        let last = candidate.checked.transfer().and_then(|transfer| transfer.body.valid_until);
+    fn needs_round(&self, checked: &Checked, height: u64, final_height: u64) -> bool {
+        let last = checked.transfer().and_then(|transfer| transfer.body.valid_until);
         last.is_some_and(|last| (height..final_height).contains(&last))
             && self.asked_height < final_height
     }

@@ -6,16 +6,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Answer, Chunk, Hash};
+use headwater_format::Answer;
 use headwater_state::Checked;
-use headwater_store::{Horizon, Moment, Record, Summary};
+use headwater_store::{Horizon, Summary};
 
-use super::arrivals::Arrivals;
 use super::{Intake, Promised, Refusing, Submission};
 use crate::config::{Identity, Now};
 use crate::evidence::Evidence;
 use crate::interface::Effect;
-use crate::jobs::open_rounds::{Restored, Run};
 use crate::jobs::state::SharedState;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::jobs::{Job, Task};
@@ -24,26 +22,12 @@ use crate::outbox::{LogPosition, Outbox};
 use crate::request::Sender;
 
 pub(crate) enum Mail {
-    Submitted {
-        transfers: Vec<Submission>,
-        sender: Sender,
-        refusing: Refusing,
-    },
-    Checked {
-        batch: u64,
-        checked: Vec<Checked>,
-    },
-    Verdicts {
-        asker: Asker,
-        verdicts: Vec<(Question, Answer)>,
-    },
-    Sealed {
-        round: u64,
-    },
+    Submitted { transfers: Vec<Submission>, sender: Sender, refusing: Refusing },
+    Checked { batch: u64, checked: Vec<Checked> },
+    Verdicts { asker: Asker, verdicts: Vec<(Question, Answer)> },
+    Sealed { round: u64 },
     Executed(Placed),
-    /// The first restored chunks stay out of it, if their runs are given.
-    LaneCleared(Vec<Run>),
-    Outdated(Vec<Hash>),
+    LaneCleared,
 }
 
 impl Mail {
@@ -58,6 +42,9 @@ impl Mail {
 pub(crate) struct Progress {
     pub horizon: Horizon,
     pub saved_us: u64,
+    pub final_height: u64,
+    /// None with no state, or else whether it is current.
+    pub state: Option<bool>,
     /// Some time after a final `Settle`, a member answers whatever it still lacks.
     pub gives_up: bool,
 }
@@ -66,6 +53,8 @@ pub(crate) struct Progress {
 struct Desk {
     intake: Intake,
     out: Outbox,
+    /// As in the last turn's [`Progress`].
+    state: Option<bool>,
 }
 
 /// All that the intake needs for one turn.
@@ -84,7 +73,7 @@ pub(crate) struct TurnTaken(Box<Desk>);
 impl Turn {
     pub fn take(self) -> TurnTaken {
         let Self { mut desk, progress, .. } = self;
-        let (Desk { intake, out }, evidence) =
+        let (Desk { intake, out, state }, evidence) =
             (&mut *desk, self.evidence.with_state(self.state.as_ref()));
         out.begin_poll(self.now);
         for mail in self.mail {
@@ -96,9 +85,11 @@ impl Turn {
                 Mail::Verdicts { asker, verdicts } => intake.on_verdicts(asker, verdicts, out),
                 Mail::Sealed { round } => intake.screen.on_sealed(round),
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
-                Mail::Outdated(hashes) => intake.outcomes.drop_restored(&hashes, out),
-                Mail::LaneCleared(runs) => intake.offer_again(&runs),
+                Mail::LaneCleared => intake.offer_again(),
             }
+        }
+        if std::mem::replace(state, progress.state) != progress.state {
+            intake.on_better_state(progress, evidence, out);
         }
         intake.advance(self.round_size, evidence, out);
         intake.answer(progress, evidence, out);
@@ -128,28 +119,13 @@ pub(crate) struct IntakeStage {
     /// The places in the log of the intake's records that it does not know to be durable.
     unsynced: VecDeque<LogPosition>,
     synced: u64,
-    /// The chunks that the log had, until this member has caught up.
-    restored: Restored,
-    arrivals: Arrivals,
-    /// Those of them that end as the log's own rounds have it. Also only until then.
-    runs: Vec<Run>,
-    /// What is logged with a chunk that becomes `pending` now.
-    moment: Option<Moment>,
-    /// From then on a chunk may be sealed before it is logged, so its moment would prove nothing.
-    has_caught_up: bool,
 }
 
 impl IntakeStage {
     /// Offers again what an earlier process or leader answered `pending`.
     pub fn new(identity: Arc<Identity>, facts: &Summary, now: Now) -> Self {
         let inline_transfers = identity.tuning.inline_transfers;
-        let restored = Restored {
-            member: identity.me,
-            chunks: facts.pending.iter().map(Chunk::hash).collect(),
-            after: facts.pending_after.unwrap_or_else(|| facts.saved()),
-        };
-        let arrivals = Arrivals::of(facts);
-        let intake = Intake::new(identity, &facts.pending, &arrivals, now.mono_us);
+        let intake = Intake::new(identity, facts);
         Self {
             inline_transfers,
             mail: Vec::new(),
@@ -157,15 +133,10 @@ impl IntakeStage {
             is_turn_needed: true,
             waiting: Waiting { transfers: intake.open_transfers(), ..Waiting::default() },
             last_progress: None,
-            promised: intake.outcomes.promised().clone(),
+            promised: intake.logged.promised().clone(),
             unsynced: VecDeque::new(),
             synced: 0,
-            restored,
-            arrivals,
-            moment: None,
-            has_caught_up: false,
-            runs: Vec::new(),
-            desk: Some(Box::new(Desk { intake, out: Outbox::new(now) })),
+            desk: Some(Box::new(Desk { intake, out: Outbox::new(now), state: None })),
         }
     }
 
@@ -186,57 +157,8 @@ impl IntakeStage {
         &self.promised
     }
 
-    /// Takes back the chunks that an outdated log had as `pending`, and that may have run since: their
-    /// clients may have been refused. `run_by` gives a moment by which any such round was sealed. If
-    /// it returns true, the lane must be cleared.
-    pub fn drop_restored(
-        &mut self,
-        run_by: impl Fn(&Hash) -> Option<Moment>,
-        out: &mut Outbox,
-    ) -> bool {
-        let is_outdated =
-            |hash: &mut Hash| run_by(hash).is_some_and(|by| !self.arrivals.is_after(hash, by));
-        let hashes: Vec<_> = self.restored.chunks.extract_if(.., is_outdated).collect();
-        let has_any = !hashes.is_empty();
-        if has_any {
-            self.runs.retain(|run| !hashes.contains(&run.chunk));
-            out.append(Record::Ended(hashes.clone()));
-            self.post(Mail::Outdated(hashes));
-        }
-        has_any
-    }
-
-    pub fn set_moment(&mut self, moment: Option<Moment>) {
-        self.moment = moment.filter(|_| !self.has_caught_up);
-    }
-
-    pub fn restored(&self) -> &Restored {
-        &self.restored
-    }
-
-    /// A restored transfer that a round has skipped is not offered again: if the log is a backup, its
-    /// client may have been refused. If it returns true, the lane must be cleared.
-    pub fn set_runs(&mut self, mut runs: Vec<Run>) -> bool {
-        runs.truncate(runs.iter().rposition(|run| run.has_skipped).map_or(0, |last| last + 1));
-        let had_any = !std::mem::replace(&mut self.runs, runs).is_empty();
-        had_any || !self.runs.is_empty()
-    }
-
-    /// The last process had offered those again that `is_sealed` in a later round, so their runs
-    /// decide nothing. If it returns true, the lane must be cleared.
-    pub fn drop_runs(&mut self, is_sealed: impl Fn(&Hash) -> bool) -> bool {
-        let first = self.runs.iter().position(|run| is_sealed(&run.chunk));
-        first.inspect(|&first| self.runs.truncate(first)).is_some()
-    }
-
     pub fn on_lane_cleared(&mut self) {
-        self.post(Mail::LaneCleared(self.runs.clone()));
-    }
-
-    pub fn on_caught_up(&mut self) {
-        self.is_turn_needed |= !self.runs.is_empty();
-        (self.restored, self.runs, self.moment) = Default::default();
-        self.has_caught_up = true;
+        self.post(Mail::LaneCleared);
     }
 
     pub fn post(&mut self, mail: Mail) {
@@ -294,22 +216,16 @@ impl IntakeStage {
     }
 
     pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: Option<&mut Lanes>, out: &mut Outbox) {
-        let Desk { intake, out: own } = &mut **self.desk.insert(taken.0);
+        let Desk { intake, out: own, .. } = &mut **self.desk.insert(taken.0);
         // The intake will offer these again, behind the older ones.
-        let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared(_)));
+        let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
         let chunks = intake.outcomes.take_for_lane();
         if let Some(lanes) = lanes.filter(|_| !is_cleared) {
             chunks.into_iter().for_each(|(chunk, checked)| lanes.extend_own(chunk, checked));
         }
         for effect in own.take_effects() {
             match effect {
-                Effect::Append(record) => {
-                    if let (Record::Pending { chunks, .. }, Some(now)) = (&record, self.moment) {
-                        let chunks = chunks.iter().map(|chunk| (chunk.hash(), now)).collect();
-                        out.append(Record::PendingAt { replaces: false, chunks });
-                    }
-                    self.unsynced.push_back(out.append(record));
-                }
+                Effect::Append(record) => self.unsynced.push_back(out.append(record)),
                 Effect::Run(Job(task, _)) => out.run(task),
                 effect => out.push(effect),
             }

@@ -45,33 +45,35 @@ impl Verdicts {
         self.asked + besides < MAX_OPEN_QUESTIONS && self.asked_weight < MAX_OPEN_WEIGHT / 4
     }
 
-    /// Answers these from history, which may show that another copy was saved.
-    pub fn ask_for_clients(
+    /// Asks history about each, which may show that another copy was saved.
+    pub fn ask_all(
         &mut self,
-        questions: Vec<(Ticket, Question)>,
+        asker: fn(Vec<u64>) -> Asker,
+        questions: Vec<(u64, Question)>,
         evidence: Evidence,
         out: &mut Outbox,
     ) {
         let mut questions = questions.into_iter().peekable();
         while questions.peek().is_some() {
             let mut bytes = 0;
-            let mut fits = |(_, question): &(Ticket, Question)| {
+            let mut fits = |(_, question): &(u64, Question)| {
                 bytes += question.bytes.len();
                 bytes - question.bytes.len() < BYTES_PER_JOB
             };
-            let (tickets, batch) = std::iter::from_fn(|| questions.next_if(&mut fits)).unzip();
-            self.ask(Asker::Clients(tickets), batch, evidence, out);
+            let (who, batch) = std::iter::from_fn(|| questions.next_if(&mut fits)).unzip();
+            self.ask(asker(who), batch, evidence, out);
         }
     }
 
-    pub fn ask(
+    fn ask(
         &mut self,
         asker: Asker,
         mut questions: Vec<Question>,
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        for question in &mut questions {
+        // The logged ones are counted where they wait.
+        for question in questions.iter_mut().filter(|_| matches!(asker, Asker::Clients(_))) {
             question.is_left_out =
                 evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
             self.asked += 1;
@@ -85,24 +87,20 @@ impl Verdicts {
         self.has_given_up = gives_up;
         if !self.undecided.is_empty() && out.reached_or_wake(self.ask_again_at_us) {
             let questions = std::mem::take(&mut self.undecided);
-            self.ask_for_clients(questions, evidence, out);
+            self.ask_all(Asker::Clients, questions, evidence, out);
         }
     }
 
-    pub fn on_answered(&mut self, verdicts: &[(Question, Answer)]) {
-        self.asked -= verdicts.len();
-        self.asked_weight -=
-            verdicts.iter().map(|(it, _)| weight(it.bytes.len(), 1)).sum::<usize>();
-    }
-
     /// The answers to give now.
-    pub fn keep_undecided(
+    pub fn on_answered(
         &mut self,
         verdicts: impl Iterator<Item = (Ticket, (Question, Answer))>,
         now_us: u64,
     ) -> Vec<(Ticket, Answer)> {
         let mut answers = Vec::new();
         for (ticket, (question, answer)) in verdicts {
+            self.asked -= 1;
+            self.asked_weight -= weight(question.bytes.len(), 1);
             if !question.is_owed || answer != Answer::Refused(Refusal::NotHereYet) {
                 answers.push((ticket, answer));
             } else if self.has_given_up {

@@ -10,7 +10,7 @@ use headwater_format::{
 use headwater_state::{Pages, State, recall_checks};
 use headwater_store::{Database, FetchedRound, is_damage};
 
-use super::open_rounds::{Restored, Run, made_after, runs};
+use super::open_rounds::made_after;
 use crate::evidence::Unmade;
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
@@ -48,25 +48,16 @@ pub(crate) struct Loaded {
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
     pub checkpoints: Vec<CheckpointRef>,
-    pub runs: Vec<Run>,
     /// By the rounds that the settlement has left out.
     pub unmade: Unmade,
     pub troubles: Vec<Notice>,
 }
 
 impl Loaded {
-    pub fn with_open_rounds(
-        mut self,
-        from: Source,
-        restored: &Restored,
-        settled: Option<u64>,
-    ) -> io::Result<Self> {
+    pub fn with_open_rounds(mut self, from: Source, settled: Option<u64>) -> io::Result<Self> {
         let header = self.state.header();
         if settled == Some(header.number) {
             self.unmade = found(made_after(from.db, header).map(Some))?.unwrap_or_default();
-        } else if !self.needs_rebase {
-            let runs = runs(from.db, restored, header.number);
-            self.runs = found(runs.map(Some))?.unwrap_or_default();
         }
         Ok(self)
     }
@@ -219,7 +210,6 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
         checkpoints: db.checkpoints(),
-        runs: Vec::new(),
         unmade: Unmade::default(),
         troubles,
     })

@@ -30,7 +30,6 @@ use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
 use self::mend::Mended;
-use self::open_rounds::Restored;
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
@@ -112,7 +111,6 @@ pub(crate) enum Task {
         only_certified: bool,
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
-        restored: Restored,
     },
     Serve {
         peer: Option<usize>,
@@ -292,15 +290,7 @@ impl Job {
                 let awaits_store = db.is_downloading() || db.downloads_ended() != ended;
                 Finished::Lookup { read, found, awaits_store }
             }
-            Task::Load {
-                manifest,
-                hash_seed,
-                through,
-                checkpoint,
-                only_certified,
-                settled,
-                restored,
-            } => {
+            Task::Load { manifest, hash_seed, through, checkpoint, only_certified, settled } => {
                 db.read_again();
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed };
@@ -308,7 +298,7 @@ impl Job {
                     Some(last) => load::load_final(from, through, last, checkpoint),
                     None => load::load(from, through, checkpoint),
                 };
-                let loaded = loaded.and_then(|it| it.with_open_rounds(from, &restored, settled));
+                let loaded = loaded.and_then(|it| it.with_open_rounds(from, settled));
                 Finished::Loaded(loaded.map(Box::new))
             }
             Task::Serve { peer, link, asked } => {

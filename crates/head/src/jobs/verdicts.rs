@@ -13,38 +13,36 @@ use crate::request::{Reply, Ticket};
 /// Who wants a list of verdicts.
 pub(crate) enum Asker {
     Clients(Vec<Ticket>),
-    /// Before these transfers of an open chunk are answered `pending`, in case they are resends.
-    Pending {
-        chunk: u64,
-        offsets: Vec<usize>,
-    },
+    /// Transfers of the log, by their numbers there.
+    Logged(Vec<u64>),
 }
 
 /// A submitted transfer whose answer depends on history, as another copy may have been saved.
+#[derive(Default)]
 pub(crate) struct Question {
     pub bytes: Bytes,
     /// The head's final state shows that it was never applied.
     pub is_left_out: bool,
-    /// It may have had an effect, or was called `pending`, so it must not be refused.
+    /// It may have had an effect, so a lack of history is no answer.
     pub is_owed: bool,
     skipped: Option<Invalid>,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
+    /// An earlier release logged it after this snapshot, and refused it if a later round skipped it.
+    logged_after: Option<u64>,
 }
 
 impl Question {
     pub fn refused(bytes: Bytes, refusal: Refusal) -> Self {
-        Self { bytes, is_left_out: false, is_owed: false, skipped: None, refusal: Some(refusal) }
+        Self { bytes, refusal: Some(refusal), ..Self::default() }
     }
 
     pub fn ran(bytes: &[u8], skipped: Option<Invalid>) -> Self {
-        Self {
-            bytes: Bytes::copy_from_slice(bytes),
-            is_left_out: false,
-            is_owed: false,
-            skipped,
-            refusal: None,
-        }
+        Self { bytes: Bytes::copy_from_slice(bytes), skipped, ..Self::default() }
+    }
+
+    pub fn earlier(bytes: &[u8], logged_after: u64) -> Self {
+        Self { logged_after: Some(logged_after), ..Self::ran(bytes, None) }
     }
 
     pub fn owed_if(self, is_owed: bool) -> Self {
@@ -56,7 +54,13 @@ impl Question {
             return Answer::for_invalid(Flaw::Undecodable.into());
         };
         // History that cannot be read proves nothing either way.
-        let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at);
+        let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at).and_then(|verdict| {
+            let Some(after) = self.logged_after.filter(|_| !verdict.is_final()) else {
+                return Ok(verdict);
+            };
+            let skipped = db.may_have_skipped(id, after, at)?;
+            Ok(skipped.map_or(Answer::Unknown, Answer::for_invalid))
+        });
         match (verdict.unwrap_or(Answer::Refused(Refusal::NotHereYet)), self.refusal) {
             (verdict, _) if verdict.is_unsure() && self.is_left_out => {
                 Answer::Rejected(Rejection::Settled)

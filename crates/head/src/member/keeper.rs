@@ -9,7 +9,7 @@ use std::sync::Arc;
 use headwater_guard::{Guard, Knowledge};
 use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
-use headwater_store::{Moment, Summary};
+use headwater_store::Summary;
 
 use super::voter::Voter;
 use crate::config::{Config, Identity, LinkId, Now};
@@ -291,15 +291,13 @@ impl Keeper {
 
     /// With no `lanes` it takes no transfer, and only answers from history.
     pub fn run_intake(&mut self, lanes: Option<&mut Lanes>) {
-        // Only a member that has yet to catch up can have a log that lacks rounds.
-        let is_wanted = !self.life.is_caught_up() && self.ledger.view().is_some();
-        let (final_height, clock_ms) = (self.ledger.final_height(), self.out.now().wall_ms);
-        self.intake.set_moment(is_wanted.then_some(Moment { final_height, clock_ms }));
         let evidence = Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger);
         let out = &mut self.out;
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
         let saved_us = self.votes.holds().saved_us();
-        let progress = Progress { horizon: evidence.horizon, saved_us, gives_up };
+        let Evidence { horizon, final_height, is_state_current, .. } = evidence;
+        let state = evidence.state.map(|_| is_state_current);
+        let progress = Progress { horizon, saved_us, final_height, state, gives_up };
         self.intake.run(progress, evidence, self.executor.is_running(), lanes, out);
     }
 

@@ -117,7 +117,7 @@ fn agrees(
 
     let ((mut member, db), mut link) = (started_on(manifest, &[]), 0);
     // The first is of the doubt that an empty disk is in.
-    let mut records = 1;
+    let mut records = 0;
     let mut links = vec![0; members];
     for poll in 1..=20 {
         for peer in member.keeper.links.unreachable().collect::<Vec<_>>() {

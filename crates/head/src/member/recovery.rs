@@ -4,8 +4,7 @@
 
 use std::io;
 
-use headwater_format::Hash;
-use headwater_store::{Moment, Record};
+use headwater_store::Record;
 
 use super::keeper::Keeper;
 use super::{Member, Role};
@@ -25,13 +24,7 @@ impl Member {
         // A follower's uncertified rounds may be replaced at any moment, also while they are read.
         let only_certified = self.role.voter().is_none();
         let settled = keeper.ledger.final_certificate().map(|last| last.number());
-        keeper.executor.load_if_wanted(
-            checkpoint,
-            only_certified,
-            settled,
-            keeper.intake.restored(),
-            &mut keeper.out,
-        );
+        keeper.executor.load_if_wanted(checkpoint, only_certified, settled, &mut keeper.out);
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
             return self.on_behind();
         }
@@ -59,13 +52,7 @@ impl Member {
         let certificates = keeper.votes.certificates();
         let is_level = certificates.best().is_none_or(|it| certificates.is_certified(it.number()));
         let Some(newest) = keeper.executor.header().filter(|_| is_level) else { return };
-        let taken_back: Vec<_> = voter.lanes.parcels().parcels_of(keeper.identity.me).collect();
-        if keeper.intake.drop_runs(|hash| taken_back.iter().any(|it| it.seal.chunks.contains(hash)))
-        {
-            return self.start_afresh();
-        }
         keeper.life.finish_catching_up();
-        keeper.intake.on_caught_up();
         keeper.votes.on_caught_up(&mut keeper.out);
         keeper.votes.log_missing_certificate(newest, &keeper.life, &keeper.links, &mut keeper.out);
         keeper.out.notify(Notice::Recovered { round: newest.number });
@@ -106,11 +93,6 @@ impl Member {
         keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
         keeper.intake.promised().set_left_out(loaded.unmade);
-        // In a close nothing is offered.
-        let runs = if keeper.life.is_closing() { Vec::new() } else { loaded.runs };
-        if keeper.intake.set_runs(runs) {
-            self.start_afresh();
-        }
     }
 
     pub(super) fn replay_fetched(&mut self, fetched: Option<Verified>) {
@@ -121,14 +103,6 @@ impl Member {
             }
             let certified = self.keeper.votes.certificates().certified();
             self.keeper.catch_up.cut_if_stripped(&mut rounds, certified);
-            let (me, after) = (self.keeper.identity.me, self.keeper.intake.restored().after);
-            let later = || rounds.iter().filter(|(round, _)| round.header.number > after);
-            let parcels = || later().filter_map(|(round, _)| round.inputs.parcels.get(me));
-            // Only its own seal dates a run: a header goes by the peers', which can be much older.
-            self.drop_outdated_pending(|hash| {
-                let seal = &parcels().rfind(|it| it.seal.chunks.contains(hash))?.seal;
-                Some(Moment { final_height: seal.final_height, clock_ms: seal.clock_ms })
-            });
             let last = rounds.last().map(|(round, _)| round.header.clone());
             let mut has_progressed = self.replay(rounds);
             let signing = self.keeper.votes.signing();
@@ -139,30 +113,12 @@ impl Member {
         }
     }
 
-    /// The rounds up to a fetched checkpoint are never seen.
     pub(super) fn on_checkpoint_fetched(&mut self) {
         self.keeper.mending.forget_lacking();
         if self.keeper.executor.is_loaded() && !self.keeper.is_behind() {
             return self.keeper.upkeep.on_checkpoint_finished();
         }
-        let Keeper { votes, catch_up, intake, .. } = &self.keeper;
-        if let Some(best) = votes.certificates().best().map(|it| &it.header) {
-            // A log that had saved them all is damaged rather than outdated.
-            let unseen = best.checkpoint.number.max(catch_up.groups_checkpoint());
-            let is_outdated = unseen > intake.restored().after;
-            // A member proposes a checkpoint only after it has run those rounds.
-            let by = Moment { final_height: best.ledger_height, clock_ms: best.time_ms };
-            self.drop_outdated_pending(|_| is_outdated.then_some(by));
-        }
         self.load_again();
-    }
-
-    fn drop_outdated_pending(&mut self, run_by: impl Fn(&Hash) -> Option<Moment>) {
-        let Keeper { intake, life, out, .. } = &mut self.keeper;
-        // In a close nothing is offered, and their bytes may prove a `rejected`.
-        if !life.is_closing() && intake.drop_restored(run_by, out) {
-            self.start_afresh();
-        }
     }
 
     /// Returns whether more is certified afterwards.

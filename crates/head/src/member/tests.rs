@@ -52,7 +52,6 @@ fn far_behind() -> (Member, TestHead) {
     head.header.number = 1_000_000;
     let message = Message::Certificates(vec![head.certify().into()]);
     member.handle(at(0), Event::Message { link: LINK, message });
-    member.handle(at(0), Event::Durable { records: 1 });
     (member, head)
 }
 
@@ -88,7 +87,7 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
 fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
     let (mut member, _) = far_behind();
     // The first record is of the doubt that an empty disk is in.
-    let (mut link, mut asked_us, mut records) = (LINK, 0, 1);
+    let (mut link, mut asked_us, mut records) = (LINK, 0, 0);
     member.handle(at(0), Event::Message { link, message: Message::Synced { in_bulk: 0 } });
     for now_us in (0..600 * SECOND_US).step_by(100_000) {
         for effect in member.poll(at(now_us)) {
@@ -116,7 +115,7 @@ fn a_reply_that_blocks_a_slow_link_for_half_a_minute_gets_through_in_the_end() {
 #[test]
 fn a_peer_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
     let (mut member, _) = far_behind();
-    let (mut asked, mut records) = (Vec::new(), 1);
+    let (mut asked, mut records) = (Vec::new(), 0);
     member.handle(at(0), Event::Message { link: LINK, message: Message::Synced { in_bulk: 0 } });
     for now_us in (0..60 * SECOND_US).step_by(100_000) {
         member.handle(at(now_us), Event::Receiving { link: LINK });

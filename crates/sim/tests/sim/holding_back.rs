@@ -1,6 +1,6 @@
 //! A close cannot be taken back. When a member starts one by itself, and when it holds back.
 
-use headwater_format::{Answer, Phase, Terms};
+use headwater_format::{Answer, Phase, Refusal, Terms};
 use headwater_head::{CloseHold, Condition, Reply, Request};
 use headwater_sim::{BadEndpoint, Damage, Fault, Setup, Verdict, World};
 
@@ -79,7 +79,7 @@ fn its_watchtower_does_not_vouch_for_it_and_its_operator_can_still_close() -> Ve
         world.heal_all()?;
         world.run_blocks(4)?;
         world.restart(0)?;
-        assert_eq!(world.pay(0, 2)?, None);
+        assert_eq!(world.pay(0, 2)?, Some(Answer::Refused(Refusal::CatchingUp)));
         assert!(stays_open_for(&mut world, 2 * LIMIT_BLOCKS)?);
         if !is_tower_new {
             world.ask(0, Request::Close);

@@ -28,7 +28,7 @@ mod mates;
 mod mutants;
 mod owed_header;
 mod passing_errors;
-mod refusals;
+mod pending;
 mod relays;
 mod reporting;
 mod restarts;

@@ -10,7 +10,7 @@ use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 use headwater_store::{Database, FakeDisk, Record};
 
 use crate::mutants::assert_script_catches;
-use crate::refusals::{parent_and_child, send_until_pending};
+use crate::pending::{parent_and_child, send_until_pending};
 use crate::script::{DEPOSIT, Script, funded};
 
 #[test]

@@ -222,6 +222,8 @@ fn a_large_state_transfer_survives_a_lying_source() -> Verdict {
         // At first the liar is the only source.
         world.inject_for(Fault::Cut { from: 1, to: 0 }, 2 * world.setup.block_us())?;
         world.wipe(0)?;
+        // The head saves nothing until it has caught up, and it takes no transfer before.
+        assert!(matches!(world.pay(1, 100)?, Some(Answer::Saved { .. })));
         world.trade(2)?;
         if world.paths.count("false checkpoint piece refused") > 0 {
             return Ok(());
@@ -435,6 +437,11 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
 
 /// Over 100 KB of valid transfers, which split the largest entry and merge it again in turn.
 pub fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
+    bulky_chains(world, 1)
+}
+
+/// So many of those, each going on from the last.
+pub fn bulky_chains(world: &mut World, count: usize) -> Vec<Vec<u8>> {
     let mut wallets = world.wallets(0);
     let largest = wallets.snapshot.entries.iter().max_by_key(|(_, entry)| entry.amount);
     let mut coins: Vec<_> = largest.map(|(id, entry)| (*id, *entry)).into_iter().collect();
@@ -449,5 +456,5 @@ pub fn bulky_chain(world: &mut World) -> Vec<Vec<u8>> {
         coins = made.map(|(at, entry)| (EntryId::of_output(transfer.id(), at), entry)).collect();
         encode(&transfer)
     };
-    [120, 0].repeat(8).into_iter().map(link).collect()
+    [120, 0].repeat(8 * count).into_iter().map(link).collect()
 }

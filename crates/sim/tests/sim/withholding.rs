@@ -4,7 +4,7 @@ use headwater_format::{Hold, Operation, Proposals, Seal, SealVersion};
 use headwater_head::{Debt, Message, Owed};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
-use crate::restarts::bulky_chain;
+use crate::restarts::bulky_chains;
 use crate::script::{Script, funded, with_liar};
 
 const LIAR: usize = 2;
@@ -33,11 +33,10 @@ fn a_seal_that_never_runs_pays_no_proposal() -> Verdict {
 /// Node 0 sends a backlog that takes several rounds, and only the liar gets their certificates.
 fn run_hidden_rounds(world: &mut World, chains: usize) -> Verdict {
     world.inject(lie(Lie::HideCertificates))?;
-    let chain = bulky_chain(world);
-    // A member that is recovering takes whatever it is given.
+    let chain = bulky_chains(world, chains);
     world.inject(Fault::Pause { node: 1 })?;
     world.restart(0)?;
-    world.submit(0, (0..chains).flat_map(|_| chain.clone()).collect());
+    world.submit(0, chain);
     world.run_us(100_000)?;
     world.heal(Fault::Pause { node: 1 })?;
     world.run_blocks(4)

@@ -152,6 +152,7 @@ impl Model {
             Record::Stall(stall) => self.facts.stall = stall,
             Record::Skipped { .. }
             | Record::Ended(_)
+            | Record::Refusable(_)
             | Record::PendingSinceDoubt(_)
             | Record::PendingAt { .. } => self.facts.apply(record),
             Record::Rebase(base) => {

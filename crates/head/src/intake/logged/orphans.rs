@@ -1,0 +1,106 @@
+//! Rejects a logged transfer once the maker of one of its inputs is rejected.
+//!
+//! History cannot show that: an entry's id does not name its maker.
+
+use std::collections::VecDeque;
+
+use foldhash::{HashMap, HashSet};
+use headwater_format::{Answer, EntryId, HeadId, Invalid, Rejection, TransferId};
+use headwater_mutants::mutant;
+use headwater_state::Checked;
+use headwater_store::Skipped;
+
+use super::Logged;
+
+/// A spender is in the lane soon after its maker, or never.
+const MOST_REMEMBERED: usize = 1 << 16;
+const NEVER_MADE: Answer = Answer::Rejected(Rejection::InputNeverMade);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Void {
+    /// A rejected transfer would have made it.
+    Entry(EntryId),
+    /// It was rejected as an orphan.
+    Transfer(TransferId),
+}
+
+#[derive(Default)]
+pub(super) struct Orphans {
+    head: HeadId,
+    known: HashSet<Void>,
+    oldest_first: VecDeque<Void>,
+    /// The logged transfers have not been looked through for these.
+    news: Vec<Void>,
+}
+
+/// All that would make it an orphan.
+fn needs(checked: &Checked) -> impl Iterator<Item = Void> {
+    let inputs = checked.transfer().into_iter().flat_map(|it| &it.body.inputs);
+    inputs.copied().map(Void::Entry).chain([Void::Transfer(checked.id)])
+}
+
+impl Orphans {
+    pub fn of(head: HeadId, ended: &Skipped) -> Self {
+        let mut this = Self { head, ..Self::default() };
+        let orphans = ended.iter().filter(|it| it.reason == Invalid::InputNeverMade);
+        orphans.for_each(|it| this.note(Void::Transfer(it.id)));
+        this
+    }
+
+    pub fn made_by(&self, checked: &Checked) -> impl Iterator<Item = EntryId> + use<> {
+        checked
+            .transfer()
+            .map(|it| it.body.made_entries(self.head, checked.id))
+            .into_iter()
+            .flatten()
+    }
+
+    pub fn on_logged(&mut self, checked: &Checked) {
+        self.news.extend(needs(checked).filter(|it| self.known.contains(it)));
+    }
+
+    pub fn on_answer(&mut self, checked: &Checked, answer: Answer) {
+        if matches!(answer, Answer::Rejected(_)) {
+            self.made_by(checked).for_each(|id| self.note(Void::Entry(id)));
+        }
+        if answer == NEVER_MADE {
+            self.note(Void::Transfer(checked.id));
+        }
+    }
+
+    fn note(&mut self, void: Void) {
+        if self.known.insert(void) {
+            self.oldest_first.push_back(void);
+            self.news.push(void);
+        }
+        if self.oldest_first.len() > MOST_REMEMBERED {
+            self.oldest_first.pop_front().inspect(|oldest| _ = self.known.remove(oldest));
+        }
+    }
+}
+
+impl Logged {
+    /// A transfer that was not logged has been rejected. Its spender may be.
+    pub fn on_rejected(&mut self, bytes: &[u8], answer: Answer) {
+        self.orphans.on_answer(&Checked::recall(bytes), answer);
+    }
+
+    /// Why a transfer lacks an input, as far as this member remembers.
+    pub fn why_missing(&self, id: TransferId) -> Invalid {
+        let is_orphan = self.orphans.known.contains(&Void::Transfer(id));
+        if is_orphan { Invalid::InputNeverMade } else { Invalid::InputMissing }
+    }
+
+    pub(super) fn reject_orphans(&mut self) {
+        if self.orphans.news.is_empty() || mutant("keep-the-orphans") {
+            return;
+        }
+        let mut waiting = HashMap::<_, Vec<_>>::default();
+        for (&number, transfer) in &self.transfers {
+            needs(&transfer.checked).for_each(|it| waiting.entry(it).or_default().push(number));
+        }
+        while let Some(void) = self.orphans.news.pop() {
+            waiting.remove(&void).into_iter().flatten().for_each(|it| self.end(it, NEVER_MADE));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+# A logged transfer is never refused
+
+**The problem.** A transfer that had been answered `pending` could later be `refused`, if a round skipped it. A backup from between the two answers
+still had it as `pending`, and offering it again would pay what its sender had been told had no effect. So each start guessed which of its chunks might
+have been refused since, from whether the folder looked like a copy, and from a ledger height and a clock time logged with each chunk.
+Wrong guesses went both ways. On real processes, moving a folder dropped a `pending` transfer. In the simulator, a volume's snapshot paid a refused one.
+
+**The rule.** Once a transfer is in the log, its only outcomes are facts about the head: saved, or rejected for good. No old disk can contradict those, so every
+start offers everything, and nothing is guessed.
+
+What follows from it:
+
+| Consequence | Why |
+|---|---|
+| A node that is catching up judges by the state that it has | It used to log anything, unjudged. Such a transfer could now stay `pending` for ever. |
+| A skipped one is set aside, and screened again | It must not sit in the lane, where it would cost peers, count as a stall and block its rivals. |
+| A child is rejected with its maker, as `input_never_made` | Nothing else would ever end it. An entry's id does not name its maker, so history cannot show this. The member remembers the last 65,536 entries that rejected transfers would have made. |
+| One that waits takes only its token's room | Otherwise one client could fill the member for good. Past 65,536 they count again, which bounds memory. |
+| What earlier releases logged is checked against the rounds since | They did refuse. The record `Refusable` names their chunks, and is emptied once each has been looked at. |
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Put restored chunks straight into the lane, as before | They then have no place in the screen, so a child sent after a restart would be refused. They go through the same review as skipped ones. |
+| Keep a chunk in the log until all its transfers have ended | One waiting transfer would pin 32 KiB in every segment's opening. The chunk is cut down to what is left. |
+| Hold back a maker's answer until its children have left the lane | A stall would delay an answer that is known. Rejecting all logged descendants at once, in one write, is simpler. |
+| Give orphans the code `input_spent` or `expired` | Neither is true, and checkers verify both. |
+| Stay `pending` where history is gone | A restored disk would keep long-saved transfers open for ever. `history_gone` is no refusal, so it can end one. It is said only once a saved snapshot lacks the input, and no logged transfer makes it. |
+
+**A wrong guess.** Restored transfers were first left out of the member's limit from the start. A new leader then took a full load on top of a full log. They count until they have been screened.
+
+**What went.** `arrivals.rs`, `doubles.rs`, the records `PendingAt` and `PendingSinceDoubt`, `drop_restored`, and the search of the log for runs of restored chunks.
+
+**What remains.** A transfer whose input was made only in a round that was replaced waits until it expires or the head ends. An earlier release's backup from
+before its first saved round cannot be told from a moved folder, and is offered.
+
+**Tests.** `crates/sim/tests/sim/pending.rs` replaces `refusals.rs`, whose scripts all needed a refusal after `pending`. Nine of its scripts failed before the change.
+Every simulated run now fails on any `refused` after `pending`, and so does the checker.
