@@ -19,11 +19,13 @@ const NUMBER_BITS: u32 = 40;
 pub enum Purpose {
     /// A link that ends the id.
     Ends(IdHash),
-    /// An empty link. Once it is saved, a command knows that nothing it signed before can pay the id.
+    /// A link with a nonce. Once it is saved, a command knows that nothing signed before pays the id.
     Refuses { key: IdHash, has: u128 },
     /// It makes the exact amounts of these orders, or only merges.
     Splits(Vec<IdHash>),
-    /// A link that adopts or binds, or shows that the head has moved.
+    /// A link with a nonce, which shows that the wallet has the whole book, and moves the head's clock.
+    Probes,
+    /// A link that adopts or binds.
     Chore,
 }
 

@@ -1,13 +1,12 @@
 //! What goes into an engine, and what comes out. Callers' requests are in `request.rs`.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
-    Account, Address, Answer, Body, EntryId, HeadId, Output, SecretKey, Transfer, TransferId,
-    Witness, encode,
+    Account, Address, Answer, Body, EntryId, HeadId, Output, PublicKey, SecretKey, Transfer,
+    TransferId, Witness, encode,
 };
 
 use crate::{Bar, IdHash, Record, Refusal, Reply, Task};
@@ -44,11 +43,12 @@ pub struct Config {
     pub role: Role,
     /// In the order of their names, as the first is the book if none is bound.
     pub signers: Vec<Signer>,
+    /// Random, and new at every start.
+    pub seed: u64,
     /// The cache may have lost endings that callers were told.
     pub may_have_forgotten: bool,
-    /// Snapshots of this head in which a thief had a key. What links of that time adopt puts no id
-    /// in doubt.
-    pub disowned: Vec<RangeInclusive<u64>>,
+    /// A thief's links. What they adopt puts no id in doubt.
+    pub disowned: Vec<TransferId>,
 }
 
 /// An address in one head.
@@ -183,6 +183,8 @@ pub struct SavedLink {
 pub struct Spends {
     /// Every member says that history is gone through `through`, and no header in it is later than this.
     pub gone_until_ms: Option<u64>,
+    /// With that: the first header that is kept has version 3.
+    pub ends_memos: bool,
     pub spends: Vec<Spend>,
     /// The page ends with this whole snapshot, which is certified.
     pub through: u64,
@@ -216,6 +218,11 @@ impl Unsigned {
     pub fn signed(&self) -> Transfer {
         let witnesses = self.keys.iter().flatten().map(|key| Witness::new(key, self.id)).collect();
         Transfer { body: Body::clone(&self.body), witnesses }
+    }
+
+    /// Whose witnesses it gets.
+    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.keys.iter().flatten().map(|key| key.public())
     }
 
     pub fn signed_bytes(&self) -> Bytes {
@@ -258,10 +265,10 @@ pub enum Notice {
     HistoryGone {
         until_ms: u64,
     },
-    /// A link in this snapshot adopts ids that cannot be read.
+    /// This link adopts ids that cannot be read.
     UnreadAdoption {
+        link: TransferId,
         snapshot: u64,
-        source: Source,
     },
     /// The member's links form no chain. The shell should leave it.
     FalseLinks,

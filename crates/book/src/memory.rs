@@ -14,8 +14,7 @@ use crate::{IdHash, Scope, Source};
 pub(crate) struct Memory {
     pub head: HeadId,
     pub book: Option<Address>,
-    /// The snapshot of the book's last link that ended an id.
-    pub turn: u64,
+
     pub payouts: Payouts,
     /// Of the newest id that has ended after the settlement, in the list of ended ids.
     pub last_place: u64,
@@ -24,12 +23,17 @@ pub(crate) struct Memory {
     /// The cache has endings that a release before 0.6.0 took on a member's word, and that have yet
     /// to be held against history.
     pub has_hearsay: bool,
+    /// The head has settled, and all that it has of the wallet's has been read.
+    pub has_ended: bool,
+    /// The head before, if its journal was not that far. Any account may then have had a book there.
+    pub unread_head: Option<HeadId>,
 }
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        let (book, turn, payouts, last_place, told_early, has_hearsay) = Default::default();
-        Self { head, book, turn, payouts, last_place, told_early, has_hearsay }
+        let (book, payouts, last_place, told_early, has_hearsay) = Default::default();
+        let (has_ended, unread_head) = Default::default();
+        Self { head, book, payouts, last_place, told_early, has_hearsay, has_ended, unread_head }
     }
 }
 
@@ -45,19 +49,24 @@ pub(crate) struct Position {
 pub(crate) struct Progress {
     /// The wallet's file or journal has named it, so the book must adopt it.
     pub is_listed: bool,
-    /// The books that adopt it, each with the snapshots of its first and last link that does.
-    pub adopted_by: BTreeMap<Scope, [u64; 2]>,
+    /// The books that adopt it, each with its first and last link that does.
+    pub adopted_by: BTreeMap<Scope, [TransferId; 2]>,
+    /// The time of its first adoption, by when all its ids had ended.
+    pub adopted_ms: Option<u64>,
     /// An adoption takes in all of it that has been read.
     pub is_covered: bool,
     /// The account whose former address it is: by the file or journal, and by an adoption.
     pub listed_heir: Option<Address>,
     pub heir: Option<Address>,
-    /// [`Memory::turn`] when it was adopted.
+    /// Where its endings stand among all. For a book of the wallet's own, that is the snapshot of its
+    /// last link that ended an id. Any other source has the turn that its adopter had.
     pub turn: u64,
     /// The last snapshot that has been read whole.
     pub through: u64,
     /// It has been read to an end that stays.
     pub is_read: bool,
+    /// More of it is to be read, although the link that adopts it may have been passed.
+    pub is_unfinished: bool,
     pub first_ending: Option<u64>,
     /// No header with an ending of its that the cache lacks is later than this.
     pub gone_until_ms: Option<u64>,
@@ -104,7 +113,7 @@ impl Sources {
         &self,
         source: Source,
         is_root: impl Fn(Source, &Progress) -> bool,
-        counts: impl Fn(HeadId, u64) -> bool,
+        counts: impl Fn(TransferId) -> bool,
     ) -> bool {
         let (mut seen, mut unseen) = (BTreeSet::from([source]), vec![source]);
         while let Some(next) = unseen.pop() {
@@ -113,7 +122,7 @@ impl Sources {
                 return true;
             }
             let books = progress.adopted_by.iter();
-            let books = books.filter(|(book, at)| at.iter().any(|it| counts(book.head, *it)));
+            let books = books.filter(|(_, links)| links.iter().any(|it| counts(*it)));
             unseen.extend(books.map(|it| Source::Book(*it.0)).filter(|it| seen.insert(*it)));
         }
         false

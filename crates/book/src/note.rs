@@ -23,6 +23,8 @@ pub enum Note {
         of: Scope,
         last: Option<TransferId>,
     },
+    /// Ends nothing. No other link is the same, so once it is saved, its writer has missed none.
+    Nonce(u64),
 }
 
 /// Shows a later reader that it has been given every transfer that bears on an address's memos.

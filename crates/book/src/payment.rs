@@ -94,11 +94,11 @@ pub struct Record {
 /// was gone can turn up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Origin {
-    /// `turn` is the snapshot of the book's last link that ended an id, up to this one or its adoption.
-    Link { turn: u64 },
+    /// See [`crate::memory::Progress::turn`]. It `is_own` if its book is one of the wallet's accounts.
+    Link { turn: u64, is_own: bool },
     /// Memos that were adopted in one turn have no order of their own. The lowest `rank` stands.
     Memo { turn: u64, rank: u8 },
-    /// The journal of an earlier release or head has it.
+    /// The journal of an earlier release has it.
     Journal,
     /// Its head settled without it, so no link shows it.
     Settlement,
@@ -142,10 +142,18 @@ impl Record {
             (Memo { turn, rank }, Memo { turn: its_turn, rank: its_rank }) => {
                 (turn, rank, self.snapshot) < (its_turn, its_rank, known.snapshot)
             }
-            (Link { turn } | Memo { turn, .. }, Link { turn: its } | Memo { turn: its, .. }) => {
+            (
+                Link { turn, .. } | Memo { turn, .. },
+                Link { turn: its, .. } | Memo { turn: its, .. },
+            ) => {
+                let are_own =
+                    [self, known].iter().all(|it| matches!(it.origin, Link { is_own: true, .. }));
                 let is_stopped = known.ending == Ending::Unpaid(Unpaid::Stopped);
-                turn < its || (turn == its && is_stopped && self.snapshot < known.snapshot)
+                let is_earlier = self.head == known.head && self.snapshot < known.snapshot;
+                turn < its || (turn == its && (are_own || is_stopped) && is_earlier)
             }
+            // It comes last only if history cannot show it.
+            (Origin::Journal, _) => true,
             // It was in doubt, and history has turned up.
             (_, Origin::Settlement) => known.ending == Ending::Unpaid(Unpaid::Stopped),
             _ => false,

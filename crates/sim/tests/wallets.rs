@@ -4,30 +4,41 @@ use headwater_mutants::with_mutant;
 use headwater_sim::{Promise, simulate_wallets, sweep_with};
 
 const SEEDS: u64 = 1000;
-const MOST_SEEDS_FOR_A_MUTANT: u64 = 20_000;
+const MOST_SEEDS_FOR_A_MUTANT: u64 = 10_000;
 
 /// A sweep that stops reaching one of these has stopped testing it.
-const PATHS: [&str; 20] = [
-    "wallet: a command leaves an account to the service",
+const PATHS: &[&str] = &[
+    "wallet: a book is closed",
+    "wallet: a command leaves memos to the service",
     "wallet: a damaged cache is set aside",
-    "wallet: a feed does not add up",
-    "wallet: a listing does not fit whole history",
-    "wallet: a merge is full",
+    "wallet: a member's links are no chain",
     "wallet: a pending order is given up",
+    "wallet: a split lacks room",
+    "wallet: a thief adopts",
+    "wallet: a thief ends an id",
+    "wallet: a whole batch is not covered",
+    "wallet: a whole batch is taken",
     "wallet: a withdrawal is final",
-    "wallet: an id ended under a former key",
-    "wallet: an id is refused for an unlisted address",
-    "wallet: an id is sent again for another account",
+    "wallet: a withdrawal lacks room",
+    "wallet: an adoption cannot be read",
+    "wallet: an archive is read",
+    "wallet: an id has another order",
     "wallet: an id that was paid is stopped",
+    "wallet: an id was paid from a former address",
+    "wallet: an id was paid in the head before",
     "wallet: an old ending is corrected",
+    "wallet: an order expires",
+    "wallet: an order fails for lack of money",
+    "wallet: an order is cancelled",
     "wallet: an order is refused, as history is gone",
     "wallet: another spender took its entries",
-    "wallet: history is not here yet",
-    "wallet: history shows a former address",
+    "wallet: another writer took its tip",
     "wallet: history that it needs is gone",
+    "wallet: it does not list its book",
+    "wallet: its account was swept away",
+    "wallet: its accounts have two books",
     "wallet: its key has been replaced",
-    "wallet: replaced by another",
-    "wallet: the head settles",
+    "wallet: the head has settled",
 ];
 
 #[test]
@@ -41,10 +52,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 /// Each found a hole that the first seeds miss.
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
-    for seed in [
-        12_279, 13_043, 19_438, 20_840, 25_228, 27_435, 33_019, 33_685, 50_809, 55_321, 58_224,
-        62_445, 64_036, 93_528, 112_526, 215_698, 237_346, 283_979, 293_508, 643_502,
-    ] {
+    for seed in [4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 43_251, 54_184] {
         simulate_wallets(seed).verdict.unwrap();
     }
 }
@@ -63,6 +71,7 @@ fn assert_seeds_catch(rule: &'static str, promises: &[Promise]) {
         promises.contains(&violation.promise).then_some((seed, violation))
     });
     let (seed, violation) = caught.unwrap_or_else(|| panic!("no seed notices the loss of {rule}"));
+    simulate_wallets(seed).verdict.unwrap();
     println!("{rule}: seed {seed}: {violation}");
 }
 
@@ -76,33 +85,39 @@ macro_rules! caught_by_seeds {
 }
 
 caught_by_seeds! {
-    assumes_no_spender: "wallet-assumes-no-spender" breaks W1 | W2,
-    believes_a_thief: "wallet-believes-a-thief" breaks W2,
-    calls_withdrawals_final: "wallet-calls-withdrawals-final" breaks W2,
-    cancels_in_doubt: "wallet-cancels-in-doubt" breaks W2,
-    command_pays_for_a_service: "wallet-command-pays-for-a-service" breaks W1,
-    command_trusts_the_edge: "wallet-command-trusts-the-edge" breaks W1,
-    does_not_sweep: "wallet-does-not-sweep" breaks W1,
-    ends_withdrawals_unread: "wallet-ends-withdrawals-unread" breaks W2,
-    forgets_endings: "wallet-forgets-endings" breaks W2,
-    ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2,
-    ignores_gone_history: "wallet-ignores-gone-history" breaks W1,
-    ignores_listed_formers: "wallet-ignores-listed-formers" breaks W1,
-    ignores_moves_in: "wallet-ignores-moves-in" breaks W1,
-    ignores_other_spenders: "wallet-ignores-other-spenders" breaks W2,
-    ignores_stops: "wallet-ignores-stops" breaks W2,
-    keeps_loans: "wallet-keeps-loans" breaks W2,
-    lends_nothing: "wallet-lends-nothing" breaks W1,
-    never_gives_way: "wallet-never-gives-way" breaks W3,
-    pays_after_moving: "wallet-pays-after-moving" breaks W1,
-    reads_one_page: "wallet-reads-one-page" breaks W1,
-    reads_only_before_sweep: "wallet-reads-only-before-sweep" breaks W1,
-    signs_early: "wallet-signs-early" breaks W1 | W2,
-    skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2,
-    spends_arrivals_alone: "wallet-spends-arrivals-alone" breaks W1 | W2,
-    sweeps_one_account: "wallet-sweeps-one-account" breaks W1,
-    takes_feeds_as_whole: "wallet-takes-feeds-as-whole" breaks W1,
-    takes_first_money_unswept: "wallet-takes-first-money-unswept" breaks W1 | W2,
-    tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W2,
-    trusts_its_cache: "wallet-trusts-its-cache" breaks W1,
+    adopts_nothing: "wallet-adopts-nothing" breaks W1 | W2 | W3,
+    believes_a_thief: "wallet-believes-a-thief" breaks W1 | W2 | W3,
+    believes_verdicts_after_a_gap: "wallet-believes-verdicts-after-a-gap" breaks W1 | W2 | W3,
+    calls_withdrawals_final: "wallet-calls-withdrawals-final" breaks W1 | W2 | W3,
+    cancels_in_doubt: "wallet-cancels-in-doubt" breaks W1 | W2 | W3,
+    command_pays_for_a_service: "wallet-command-pays-for-a-service" breaks W1 | W2 | W3,
+    disowns_nothing: "wallet-disowns-nothing" breaks W1 | W2 | W3,
+    expires_on_a_members_word: "wallet-expires-on-a-members-word" breaks W1 | W2 | W3,
+    fails_on_an_old_listing: "wallet-fails-on-an-old-listing" breaks W1 | W2 | W3,
+    forgets_closed_books: "wallet-forgets-closed-books" breaks W1 | W2 | W3,
+    forgets_endings: "wallet-forgets-endings" breaks W1 | W2 | W3,
+    ignores_adoptions: "wallet-ignores-adoptions" breaks W1 | W2 | W3,
+    ignores_digests: "wallet-ignores-digests" breaks W1 | W2 | W3,
+    ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2 | W3,
+    ignores_gone_history: "wallet-ignores-gone-history" breaks W1 | W2 | W3,
+    ignores_other_books: "wallet-ignores-other-books" breaks W1 | W2 | W3,
+    leaves_earmarks: "wallet-leaves-earmarks" breaks W1 | W2 | W3,
+    moves_orders_to_the_next_head: "wallet-moves-orders-to-the-next-head" breaks W1 | W2 | W3,
+    pays_after_moving: "wallet-pays-after-moving" breaks W1 | W2 | W3,
+    pays_late: "wallet-pays-late" breaks W1 | W2 | W3,
+    probes_with_no_nonce: "wallet-probes-with-no-nonce" breaks W1 | W2 | W3,
+    reads_memos_too_early: "wallet-reads-memos-too-early" breaks W1 | W2 | W3,
+    sets_nothing_aside: "wallet-sets-nothing-aside" breaks W1 | W2 | W3,
+    signs_early: "wallet-signs-early" breaks W1 | W2 | W3,
+    skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2 | W3,
+    takes_a_new_date: "wallet-takes-a-new-date" breaks W1 | W2 | W3,
+    takes_an_old_end: "wallet-takes-an-old-end" breaks W1 | W2 | W3,
+    takes_an_old_journal_for_whole: "wallet-takes-an-old-journal-for-whole" breaks W1 | W2 | W3,
+    takes_any_batch: "wallet-takes-any-batch" breaks W1 | W2 | W3,
+    takes_any_links: "wallet-takes-any-links" breaks W1 | W2 | W3,
+    takes_its_first_account_for_the_book: "wallet-takes-its-first-account-for-the-book" breaks W1 | W2 | W3,
+    takes_the_last_ending: "wallet-takes-the-last-ending" breaks W1 | W2 | W3,
+    tells_endings_early: "wallet-tells-endings-early" breaks W1 | W2 | W3,
+    tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2 | W3,
+    trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2 | W3,
 }

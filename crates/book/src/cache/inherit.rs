@@ -6,7 +6,7 @@ use headwater_format::HeadId;
 use headwater_mutants::mutant;
 
 use super::{Cache, HEARSAY, Rows, for_each_record};
-use crate::memory::Memory;
+use crate::memory::{Memory, Progress};
 use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
 impl<R: Rows> Cache<R> {
@@ -29,38 +29,57 @@ impl<R: Rows> Cache<R> {
             None if is_next_head => Err(refuse("the old journal's head has not settled"))?,
             settled => settled.filter(|_| is_next_head),
         };
-        let mut copy = |page: Vec<(IdHash, Record)>| {
+        let mut copy = |page: Vec<(IdHash, Record)>, is_hearsay: bool| {
             for (key, mut record) in page {
-                match (record.origin, record.ending, record.id.clone()) {
-                    (Origin::Settlement, Ending::Unpaid(why), Some(id)) if is_next_head => {
-                        tasks.push(Task::unpaid(id, record.order, why));
-                        continue;
-                    }
-                    _ if is_next_head => {
-                        (record.origin, record.head) =
-                            (Origin::Journal, record.head.or(Some(its.head)));
-                    }
-                    _ => {}
+                if let (Ending::Unpaid(why), Some(id)) = (record.ending, &record.id)
+                    && is_next_head
+                    && (record.origin == Origin::Settlement
+                        || (is_hearsay && why == Unpaid::Settled))
+                {
+                    tasks.push(Task::unpaid(id.clone(), record.order, why));
+                    continue;
                 }
-                self.add(key, record)?;
+                if is_next_head {
+                    record.head.get_or_insert(its.head);
+                    if let Origin::Link { turn, .. } | Origin::Memo { turn, .. } =
+                        &mut record.origin
+                    {
+                        *turn = 0;
+                    }
+                }
+                match is_hearsay {
+                    true => self.add_hearsay(key, &record)?,
+                    false => _ = self.add(key, record)?,
+                }
             }
             self.write(false)
         };
-        for_each_record(&old.rows, &[], &mut copy)?;
+        for_each_record(&old.rows, &[], |page| copy(page, false))?;
         if its.has_hearsay {
-            for_each_record(&old.rows, &[HEARSAY], &mut copy)?;
+            for_each_record(&old.rows, &[HEARSAY], |page| copy(page, true))?;
         }
         self.copy_dates(&old.rows)?;
-        for (source, progress) in old.sources()?.iter() {
+        // A journal of an older release has no book, and shows only by its memos how far it has got.
+        let sources = old.sources()?;
+        let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;
+        let has_read_memos =
+            sources.iter().next().is_some() && sources.iter().all(|it| has_read(it.1));
+        let is_whole = its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay);
+        for (source, progress) in sources.iter() {
             let mut progress = progress.clone();
-            if let Some(settled) =
-                settled.filter(|_| source.scope().is_some_and(|it| it.head == its.head))
-            {
-                let is_own = matches!(source, Source::Book(it) if Some(it.account) == its.book);
-                progress.is_read = (progress.is_covered && !is_own)
-                    || progress.through.max(progress.memos.known_through) >= settled
-                    || mutant("wallet-takes-an-old-journal-for-whole");
+            let is_own = matches!(source, Source::Book(it) if it.head == its.head && Some(it.account) == its.book);
+            progress.is_listed |= is_own;
+            if is_next_head && source.scope().is_some_and(|it| it.head == its.head) {
+                let was_closed = progress.is_covered
+                    && matches!(source, Source::Memos(_))
+                    && !progress.memos.awaits_entries()
+                    && !progress.is_unfinished;
+                progress.is_read = is_whole || was_closed;
+                progress.is_unfinished = !progress.is_read;
                 progress.gone_until_ms = progress.gone_until_ms.max(progress.memos.lacked_until_ms);
+                progress.adopted_ms.take_if(|_| !progress.is_read);
+            }
+            if is_next_head {
                 (progress.turn, progress.whole) = (0, progress.whole.map(|it| (it.0, 0)));
             }
             self.set_progress(source, &progress)?;
@@ -68,8 +87,13 @@ impl<R: Rows> Cache<R> {
         if is_next_head && !mutant("wallet-moves-orders-to-the-next-head") {
             tasks.iter_mut().for_each(|task| _ = task.verdict.get_or_insert(Unpaid::Settled));
         }
-        let memory = if is_next_head { Memory::new(head) } else { its.clone() };
-        self.set_memory(&Memory { told_early: its.told_early, has_hearsay: false, ..memory })?;
+        let (unread_head, has_hearsay) = ((!is_whole).then_some(its.head), its.has_hearsay);
+        self.set_memory(&match is_next_head {
+            true => {
+                Memory { told_early: its.told_early, has_hearsay, unread_head, ..Memory::new(head) }
+            }
+            false => its,
+        })?;
         self.write(true)?;
         Ok(tasks)
     }

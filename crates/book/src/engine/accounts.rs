@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use headwater_format::{Account, Address, SecretKey};
 
+use headwater_mutants::mutant;
+
 use super::{Engine, Recurring, Stage};
 use crate::*;
 
@@ -56,24 +58,26 @@ impl Accounts {
         let known = self.heirs.entry(former).or_insert(heir);
         *known = if is_listed { heir } else { *known };
     }
-
-    /// A link that was saved in `snapshot` has bound this account.
-    pub fn note_binding(&mut self, account: Address, book: Address, snapshot: u64) {
-        if let Some(known) = self.records.get_mut(&account).filter(|it| it.snapshot < snapshot) {
-            known.record.book = known.record.book.or(Some(book));
-        }
-    }
 }
 
 impl<R: Rows> Engine<R> {
     /// Has the journal list all that the file does.
     pub(super) fn list_addresses(&mut self) {
+        let unread_head = self
+            .memory
+            .unread_head
+            .take()
+            .filter(|_| !mutant("wallet-takes-an-old-journal-for-whole"));
         for Signer { address, formers, .. } in self.accounts.signers.clone() {
             for (account, heir) in
                 formers.into_iter().map(|it| (it, Some(address))).chain([(address, None)])
             {
                 let progress = self.sources.edit(Source::Memos(self.scope(account)));
                 (progress.is_listed, progress.listed_heir) = (true, heir);
+                if let Some(scope) = unread_head.map(|head| Scope { head, account }) {
+                    self.sources.edit(Source::Memos(scope)).is_listed = true;
+                    self.sources.edit(Source::Book(scope)).is_listed = true;
+                }
             }
         }
         let mut known: Vec<_> = self
@@ -107,10 +111,6 @@ impl<R: Rows> Engine<R> {
     /// The account's former addresses, each with the snapshot of its first sweep away, if history
     /// shows one. None until that is known.
     pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
-        self.has_caught_up().then(|| self.known_formers(account))
-    }
-
-    pub(super) fn known_formers(&self, account: Address) -> Vec<(Address, Option<u64>)> {
         let formers: BTreeSet<_> = self.accounts.heirs.keys().copied().collect();
         let own = formers.into_iter().filter(|it| *it != account && self.present(*it) == account);
         let with_sweep = |former: Address| {
@@ -119,12 +119,16 @@ impl<R: Rows> Engine<R> {
                 moves.iter().filter(|(to, _)| **to != former && self.present(**to) == account);
             Some((former, own.map(|it| *it.1).min()))
         };
-        own.filter_map(with_sweep).collect()
+        self.has_caught_up().then(|| own.filter_map(with_sweep).collect())
     }
 
     /// What the head had for this account when the wallet last asked.
     pub fn record(&self, account: Address) -> Option<Account> {
         self.accounts.records.get(&account.account()).map(|it| it.record)
+    }
+
+    pub(super) fn record_snapshot(&self, account: Address) -> Option<u64> {
+        self.accounts.records.get(&account).map(|it| it.snapshot)
     }
 
     pub(super) fn has_key_of(&self, address: Address) -> bool {
@@ -177,7 +181,7 @@ impl<R: Rows> Engine<R> {
         self.accounts.asked.remove(&account);
         self.accounts.wanted.remove(&account);
         self.note_record(account, proven);
-        if self.settled() > Some(proven.snapshot) {
+        if self.settled() > Some(proven.snapshot) && !mutant("wallet-ends-on-any-record") {
             self.accounts.want_record(account);
         }
     }

@@ -13,17 +13,18 @@ impl<R: Rows> Engine<R> {
     /// Whether the book takes in all that has been read of it.
     pub(super) fn is_adopted(&self, source: Source) -> bool {
         self.sources.get(source).is_some_and(|it| it.is_covered)
-            && self.sources.is_reached(source, |it, _| Some(it) == self.book(), |_, _| true)
+            && self.sources.is_reached(source, |it, _| Some(it) == self.book(), |_| true)
     }
 
     /// Takes one step at a time. True once nothing is left that this wallet could do.
     pub(super) fn adopt_all(&mut self) -> io::Result<bool> {
-        if !self.flights.is_empty() {
+        if !self.flights.is_empty() || !self.accounts.has_all_records() {
             return Ok(false);
         }
-        self.preparation.bar = self.preparation.bar.or_else(|| self.bar_in_memos());
+        self.preparation.bar = self.bar_in_memos().or(self.preparation.bar);
         if self.is_settled() || self.stands_by || self.preparation.bar.is_some() {
             self.may_have_forgotten &= !self.is_settled();
+            self.memory.has_ended |= self.is_settled() && self.preparation.bar.is_none();
             return Ok(true);
         }
         if !self.can_link() || !self.end_earmarks()? || !self.flights.is_empty() {
@@ -40,25 +41,42 @@ impl<R: Rows> Engine<R> {
             if self.awaits_clock(self.sources[*source].time_ms) {
                 return Ok(false);
             }
-            let own = source.scope().map(|it| it.account).filter(|it| self.has_key_of(*it));
+            let own = source.scope().map(|it| it.account).filter(|it| self.can_bind(*it));
             self.launch_link(own, Some(*note), Purpose::Chore, |_| {});
         }
-        if adoptions.is_empty() {
-            let is_unbound = |it: &Address| self.record(*it).is_some_and(|it| it.book.is_none());
-            let accounts = self.accounts.signers.iter().map(|it| it.address);
-            for account in
-                accounts.filter(is_unbound).filter(|it| self.has_key_of(*it)).collect::<Vec<_>>()
-            {
-                self.launch_link(Some(account), None, Purpose::Chore, |_| {});
-            }
+        if !adoptions.is_empty() || !self.bind_accounts() {
+            return Ok(false);
         }
-        if self.flights.is_empty() && self.may_have_forgotten {
-            self.launch_link(None, None, Purpose::Chore, |_| {});
+        if self.may_have_forgotten {
+            self.probe(Purpose::Probes);
         }
         Ok(self.flights.is_empty())
     }
 
-    /// Whether memos that are yet to be adopted show that their ids were also paid from elsewhere.
+    fn can_bind(&self, account: Address) -> bool {
+        self.has_key_of(account) && !self.preparation.lacks_records
+    }
+
+    /// True once their records show them bound. Until then, one may have had a book of its own.
+    fn bind_accounts(&mut self) -> bool {
+        let is_unbound = |it: &Address| {
+            self.can_bind(*it) && self.record(*it).is_some_and(|it| it.book.is_none())
+        };
+        let unbound: Vec<_> =
+            self.accounts.signers.iter().map(|it| it.address).filter(is_unbound).collect();
+        let mut is_done = true;
+        for account in unbound {
+            match self.preparation.bound.contains(&account) {
+                true if mutant("wallet-pays-once-it-has-bound") => continue,
+                true => self.accounts.want_record(account),
+                false => self.launch_link(Some(account), None, Purpose::Chore, |_| {}),
+            }
+            is_done = false;
+        }
+        is_done
+    }
+
+    /// Whether memos show that their ids were also paid from elsewhere.
     fn bar_in_memos(&self) -> Option<Bar> {
         self.listed().find_map(|source| {
             let (Scope { head, account }, memos) = (source.scope()?, &self.sources[source].memos);
@@ -72,8 +90,8 @@ impl<R: Rows> Engine<R> {
                 .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
             let is_served =
                 memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
-            let bar = moved.map(|to| Bar::Moved(*to)).or(is_served.then_some(Bar::Served(account)));
-            bar.filter(|_| !self.is_adopted(source))
+            let served = (is_served && !self.is_adopted(source)).then_some(Bar::Served(account));
+            moved.map(|to| Bar::Moved(*to)).or(served)
         })
     }
 
@@ -103,13 +121,10 @@ impl<R: Rows> Engine<R> {
     /// holds, or will with what is on its way.
     fn end_earmarks(&mut self) -> io::Result<bool> {
         let mut is_done = true;
-        let memos = self.listed().filter_map(|source| match source {
-            Source::Memos(scope) if scope.head == self.head() => Some((source, scope.account)),
-            _ => None,
-        });
-        for (source, account) in
-            memos.filter(|_| !mutant("wallet-leaves-earmarks")).collect::<Vec<_>>()
+        for account in
+            self.listed_addresses().into_iter().filter(|_| !mutant("wallet-leaves-earmarks"))
         {
+            let source = Source::Memos(self.scope(account));
             let progress = &self.sources[source];
             let has_unspent = progress.memos.earmarks.values().any(|it| it.is_unspent);
             let may_have_more = progress.memos.awaits_entries() || progress.gone_until_ms.is_some();

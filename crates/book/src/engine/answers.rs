@@ -9,9 +9,9 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use headwater_format::{Answer, Invalid, Refusal as Refused, Rejection, TransferId};
 use headwater_mutants::mutant;
 
+use super::Engine;
 use super::lines::Line;
 use super::signing::MAX_PIECES;
-use super::{Engine, Stage};
 use crate::flights::{Flight, Purpose};
 use crate::*;
 
@@ -121,13 +121,13 @@ impl<R: Rows> Engine<R> {
             if let Some(book) = self.book().filter(|_| body.link().is_some()) {
                 self.append(book, id, &body, snapshot, withdrawal)?;
                 self.put_off_reading();
-                self.may_have_forgotten &= self.stage < Stage::Adopting;
             }
             match purpose {
                 Purpose::Refuses { key, has } => self.refuse_unaffordable(key, has),
                 Purpose::Splits(_) => {
                     self.setbacks.pieces = MAX_PIECES.min(2 * self.setbacks.pieces)
                 }
+                Purpose::Probes => self.may_have_forgotten = false,
                 Purpose::Ends(_) | Purpose::Chore => {}
             }
         }
@@ -183,7 +183,7 @@ impl<R: Rows> Engine<R> {
             match &first.purpose {
                 Purpose::Ends(key) => vec![*key],
                 Purpose::Splits(keys) => keys.clone(),
-                Purpose::Refuses { .. } | Purpose::Chore => Vec::new(),
+                Purpose::Refuses { .. } | Purpose::Probes | Purpose::Chore => Vec::new(),
             },
         );
         match why {
@@ -192,12 +192,16 @@ impl<R: Rows> Engine<R> {
                 self.accounts.want_record(from.account());
                 return self.on_surprise();
             }
+            Invalid::TooManyRecords if keys.is_empty() => {
+                self.preparation.lacks_records = true;
+                return self.on_surprise();
+            }
             _ if keys.is_empty() => return self.on_surprise(),
             Invalid::UnpaidListFull => self.setbacks.lacks_withdrawal_room = true,
             Invalid::TooManyEntries => {
                 (self.setbacks.lacks_entry_room, self.setbacks.pieces) = (true, 1)
             }
-            Invalid::Expired | Invalid::NotYetValid => {}
+            Invalid::Expired | Invalid::NotYetValid | Invalid::TooManyRecords => {}
             _ => return self.on_surprise(),
         }
         self.setbacks.last_invalid = Some(why).filter(|it| *it != Invalid::Expired);

@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 
+use headwater_format::TransferId;
 use headwater_mutants::mutant;
 
 use super::Engine;
+use crate::memory::Progress;
 use crate::*;
 
 /// An older service left a memo in every account this often while it paid. So a command cannot see
@@ -31,6 +33,7 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn set_gone(&mut self, source: Source, until_ms: Option<u64>) {
         let known = self.sources[source].gone_until_ms;
+
         if known != until_ms {
             self.sources.edit(source).gone_until_ms = until_ms;
             match until_ms < known && self.doubts.sources.contains(&source) {
@@ -46,22 +49,43 @@ impl<R: Rows> Engine<R> {
         lacking.collect::<Vec<_>>().into_iter().for_each(|source| self.weigh_doubt(source));
     }
 
-    /// A source counts if the wallet lists it, is reading it, or the book adopts it.
+    pub(super) fn is_disowned(&self, link: TransferId) -> bool {
+        self.disowned.contains(&link) && !mutant("wallet-disowns-nothing")
+    }
+
+    /// The links through which history is lacking, for an operator who looks for a thief's.
+    pub fn unread_adoptions(&self) -> Vec<TransferId> {
+        let unlisted = self.doubted().map(|it| &self.sources[it]).filter(|it| !it.is_listed);
+        let links = unlisted.flat_map(|it| it.adopted_by.values().flatten().copied());
+        links.filter(|it| !self.is_disowned(*it)).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Until when history may have an ending before this one, for an id of this date.
+    pub(super) fn doubt_of(&self, record: &Record, created_at_ms: Option<u64>) -> Option<u64> {
+        let mut until_ms = record.doubted_until_ms?;
+        if self.knows_all() {
+            until_ms = until_ms.min(self.gone_until_ms()?);
+        }
+        (created_at_ms <= Some(until_ms)).then_some(until_ms)
+    }
+
+    /// A source counts if the wallet lists it, or the book adopts it.
     pub(super) fn weigh_doubt(&mut self, source: Source) {
         let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
-        let is_root = |source, progress: &crate::memory::Progress| {
-            progress.is_listed || Some(source) == self.book()
-        };
-        let counts = |head, snapshot| {
-            head != self.head() || !self.disowned.iter().any(|it| it.contains(&snapshot))
-        };
+        let is_root =
+            |source, progress: &Progress| progress.is_listed || Some(source) == self.book();
+        let counts = |link| !self.is_disowned(link);
         if !self.sources.is_reached(source, is_root, counts)
             || mutant("wallet-ignores-gone-history")
         {
             return;
         }
+        let first_kept = self.sources[source].memos.gone_through + 1;
+        let memos_follow =
+            self.status.and_then(|it| it.links_from).is_none_or(|it| first_kept < it);
         if self.is_command
-            && matches!(source, Source::Memos(_))
+            && memos_follow
+            && matches!(source, Source::Memos(it) if it.head == self.head())
             && !mutant("wallet-command-trusts-the-edge")
         {
             until_ms = until_ms.saturating_add(MEMO_LASTS_MS);

@@ -28,7 +28,10 @@ impl<R: Rows> Engine<R> {
         if !self.memory.has_hearsay {
             return Ok(());
         }
-        let gone_through = self.sources.iter().map(|it| it.1.memos.gone_through).max().unwrap_or(0);
+        let gone =
+            self.sources.iter().filter(|it| matches!(it.0, Source::Memos(_)) && it.1.is_listed);
+        let gone = gone.map(|(_, it)| if it.is_read { it.memos.gone_through } else { u64::MAX });
+        let gone_through = gone.max().unwrap_or(0);
         let mut page = self.cache.hearsay_after(None)?;
         while let Some(last) = page.last().map(|it| it.0) {
             page.into_iter()
@@ -43,13 +46,16 @@ impl<R: Rows> Engine<R> {
     fn check_ending(&mut self, key: IdHash, said: Record, gone_through: u64) -> io::Result<()> {
         let cannot_be_shown = match said.snapshot {
             _ if said.ending == Ending::Unpaid(Unpaid::Settled) => self.is_settled(),
-            Some(snapshot) if said.is_paid() => snapshot <= gone_through || gone_through > 0,
+            // Its snapshot may be all that is false.
+            _ if said.is_paid() => gone_through > 0,
             Some(snapshot) => snapshot <= gone_through,
-            None => gone_through > 0 || !said.is_paid(),
+            None => true,
         };
         let record = match self.cache.record(key)? {
             Some(shown) if bears_out(&shown, &said) => Some(said),
             None if cannot_be_shown => Some(said),
+            // What history shows may be a thief's.
+            Some(_) if gone_through > 0 && said.snapshot <= Some(gone_through) => Some(said),
             shown => {
                 self.counts.corrected += 1;
                 let named = shown.map(|it| Record { id: said.id.clone(), ..it });

@@ -23,9 +23,12 @@ impl<R: Rows> Engine<R> {
         let Some(source @ Source::Book(book)) = self.end_question() else { return };
         let mut links: Vec<_> = links.into_iter().map(|it| (it.body.id(), it)).collect();
         let after = self.frame().asked_after;
-        let floor = self
-            .settled()
-            .filter(|_| book.head == self.head() && !mutant("wallet-ends-on-any-record"));
+        // No end is believed that lies before a record which the wallet has seen.
+        let seen =
+            self.record_snapshot(book.account).filter(|_| !mutant("wallet-takes-an-old-end"));
+        let floor = seen
+            .max(self.settled().filter(|_| !mutant("wallet-ends-on-any-record")))
+            .filter(|_| book.head == self.head());
         let end = end.filter(|it| it.snapshot >= after.snapshot.max(floor.unwrap_or(0)));
         if links.is_empty() && end.is_none() {
             return self.pause_reading();
@@ -41,10 +44,11 @@ impl<R: Rows> Engine<R> {
             self.effects.notices.push(Notice::FalseLinks);
             return self.pause_reading();
         }
-        if std::mem::take(&mut self.frame().is_retry) && !self.go_back_to_gap(source, gap) {
+        if self.frame().is_retry && !self.go_back_to_gap(source, gap) {
             self.frame().is_done = true;
             return;
         }
+        self.frame().is_retry = false;
         let position = self.sources[source].position;
         if position.last != after.last {
             // Meanwhile, the wallet's own links have been answered.
@@ -67,15 +71,15 @@ impl<R: Rows> Engine<R> {
 
     /// False if no more is there than before.
     fn go_back_to_gap(&mut self, source: Source, gap: Option<u64>) -> bool {
-        let is_own = Some(source) == self.book();
         let progress = self.sources.edit(source);
         let Some((position, turn)) = progress.whole.take_if(|_| gap < progress.gone_until_ms)
         else {
             return progress.whole.is_none();
         };
-        (progress.position, progress.is_read) = (position, false);
-        progress.through = position.snapshot.saturating_sub(1);
-        self.memory.turn = if is_own { turn } else { self.memory.turn };
+        (progress.position, progress.turn, progress.is_read) = (position, turn, false);
+        (progress.through, progress.is_unfinished) = (position.snapshot.saturating_sub(1), true);
+        self.memory.has_ended = false;
+
         self.set_gone(source, None);
         true
     }
@@ -87,7 +91,7 @@ impl<R: Rows> Engine<R> {
         let progress = self.sources.edit(source);
         // What was given up as unreadable has no other gap.
         let known = progress.gone_until_ms.filter(|_| progress.whole.is_some());
-        progress.whole.get_or_insert((progress.position, self.memory.turn));
+        progress.whole.get_or_insert((progress.position, progress.turn));
         self.set_gone(source, known.max(Some(until_ms)));
     }
 
@@ -161,7 +165,7 @@ impl<R: Rows> Engine<R> {
                 order.is_none_or(|it| body.outputs.first() == Some(&it.output))
             }),
             Some(Note::Unpaid(key, _)) => self.open.contains_key(&key),
-            _ => link.note.is_empty(),
+            note => link.note.is_empty() || matches!(note, Some(Note::Nonce(_))),
         };
         let is_told = matches!(self.effects.notices.last(), Some(Notice::OtherWriter { .. }));
         if !is_ordered && !is_told && self.stage == Stage::Ready && !self.stands_by {
@@ -184,18 +188,24 @@ impl<R: Rows> Engine<R> {
         let (link, is_own) =
             (body.link().expect("the chain is checked"), Some(source) == self.book());
         self.move_to(source, Position { last: id, snapshot });
-        if is_own {
-            self.accounts.note_binding(link.book, link.book, snapshot);
-            self.accounts.note_binding(link.from.account(), link.book, snapshot);
+        if is_own && self.stage < Stage::Ready && self.owns(link.from) {
+            self.preparation.bound.extend([link.book, link.from.account()]);
         }
         let (key, ending) = match Note::read(&link.note) {
             Some(Note::Paid(key)) => (key, Ending::Saved(id)),
             Some(Note::Unpaid(key, why)) => (key, Ending::Unpaid(why)),
             _ => return Ok(()),
         };
-        self.memory.turn = if is_own { snapshot } else { self.memory.turn };
-        let turn = if is_own { snapshot } else { self.sources[source].turn };
-        let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn });
+        // The wallet's own books go by time. A thief's must not, or it could overturn an ending.
+        let is_own = is_own || self.is_own_book(source);
+        let is_timed = is_own && source.scope().is_some_and(|it| it.head == self.head());
+        let progress = self.sources.edit(source);
+        let turn = if is_timed { snapshot } else { progress.turn };
+        // Ids are stopped before their memos are adopted.
+        if ending != Ending::Unpaid(Unpaid::Stopped) {
+            progress.turn = turn;
+        }
+        let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn, is_own });
         if record.is_paid() {
             // No order matches a link that pays nothing.
             let output = body.outputs.first().cloned().unwrap_or(Output::new(0, link.from));
@@ -222,5 +232,5 @@ fn adopted_by(by: Scope, id: TransferId, link: &SavedLink) -> Option<(Source, Ad
         None if !bytes.is_empty() => Source::Unknown(id),
         _ => return None,
     };
-    Some((source, Adoption { by, snapshot: link.snapshot, time_ms: link.time_ms, note }))
+    Some((source, Adoption { by, link: id, snapshot: link.snapshot, time_ms: link.time_ms, note }))
 }

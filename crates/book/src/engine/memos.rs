@@ -17,10 +17,16 @@ impl<R: Rows> Engine<R> {
         signer.map_or(0, |it| if it.address == of.account { it.since } else { it.former_since })
     }
 
+    /// Only the first adoption's, as a later one may be a thief's.
     fn expected_digest(&self) -> Option<Digest> {
-        match self.reader.stack.last()?.adoption?.note? {
-            // Hearsay may be of payments with no memo.
-            Note::Memos { digest, .. } => digest.filter(|_| !self.memory.has_hearsay),
+        let frame = self.reader.stack.last()?;
+        let Adoption { link, note, .. } = frame.adoption?;
+        let is_first = self.sources[frame.source].adopted_by.is_empty()
+            || mutant("wallet-believes-any-digest");
+        // Hearsay may be of payments with no memo.
+        let counts = is_first && !self.is_disowned(link) && !self.memory.has_hearsay;
+        match note? {
+            Note::Memos { digest, .. } => digest.filter(|_| counts),
             _ => None,
         }
     }
@@ -89,18 +95,20 @@ impl<R: Rows> Engine<R> {
 
     fn rewind_memos(&mut self, source: Source) {
         let progress = self.sources.edit(source);
-        (progress.through, progress.is_read) = (0, false);
+        (progress.through, progress.is_read, progress.is_unfinished) = (0, false, true);
+        self.memory.has_ended = false;
         progress.memos.rewind();
         self.set_gone(source, None);
     }
 
     pub(super) fn on_spends(&mut self, page: Spends) -> io::Result<()> {
         let Some(source @ Source::Memos(of)) = self.end_question() else { return Ok(()) };
-        if std::mem::take(&mut self.frame().is_retry) {
+        if self.frame().is_retry {
             if page.gone_until_ms >= self.sources[source].gone_until_ms {
                 self.frame().is_done = true;
                 return Ok(());
             }
+            self.frame().is_retry = false;
             self.rewind_memos(source);
         }
         if page.is_far_behind && !self.reader.is_far_behind {
@@ -115,6 +123,9 @@ impl<R: Rows> Engine<R> {
         }
         if let Some(until_ms) = page.gone_until_ms.filter(|_| page.through > before) {
             self.skip_memos(of, page.through, until_ms);
+            if page.ends_memos && of.head == self.head() {
+                self.note_links_from(page.through + 1);
+            }
         }
         for spend in page.spends.iter().filter(|it| it.snapshot > before) {
             let progress = self.sources.edit(source);
@@ -156,13 +167,13 @@ impl<R: Rows> Engine<R> {
         if through <= self.since(of).min(book.map_or(0, |it| it.position.snapshot)) {
             return;
         }
-        // A command of 0.5.0 stepped over what was gone, with no note.
-        let is_believed = !(self.is_command && self.memory.has_hearsay);
+
         let progress = self.sources.edit(source);
         let memos = &mut progress.memos;
         memos.skip(through);
-        memos.held = memos.held.take().filter(|_| is_believed && !memos.has_lost_held);
-        let is_known = through <= memos.known_through && is_believed;
+        memos.held = memos.held.take().filter(|_| !memos.has_lost_held);
+        let is_known = through <= memos.known_through
+            || (memos.held.is_some() && mutant("wallet-assumes-no-spender"));
         let gone = if is_known { memos.lacked_until_ms } else { Some(until_ms) };
         let gone = gone.max(progress.gone_until_ms.filter(|it| *it != u64::MAX));
         self.set_gone(source, gone);
@@ -176,21 +187,9 @@ impl<R: Rows> Engine<R> {
             memos.has_lost_held |= held.remove(input);
         }
         if held.is_empty() {
-            for account in
-                self.known_formers(of.account).into_iter().map(|it| it.0).chain([of.account])
-            {
-                let source = Source::Memos(Scope { account, ..of });
-                let Some(progress) = self
-                    .sources
-                    .get(source)
-                    .filter(|it| it.memos.held.as_ref().is_some_and(|it| it.is_empty()))
-                else {
-                    continue;
-                };
-                let gone = progress.gone_until_ms.min(progress.memos.lacked_until_ms);
-                self.sources.edit(source).memos.held = None;
-                self.set_gone(source, gone);
-            }
+            memos.held = None;
+            let (source, lacked_until_ms) = (Source::Memos(of), memos.lacked_until_ms);
+            self.set_gone(source, self.sources[source].gone_until_ms.min(lacked_until_ms));
         }
     }
 }

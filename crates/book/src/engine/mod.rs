@@ -15,11 +15,10 @@ mod reports;
 mod signing;
 mod tasks;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
-use std::ops::RangeInclusive;
 
-use headwater_format::{Address, HeadId};
+use headwater_format::{Address, HeadId, TransferId};
 use headwater_mutants::mutant;
 
 use crate::flights::Flights;
@@ -57,7 +56,8 @@ pub struct Engine<R> {
     stands_by: bool,
     /// Until a link of its own has shown that the book is read to its end, no id is called pending.
     may_have_forgotten: bool,
-    disowned: Vec<RangeInclusive<u64>>,
+    disowned: HashSet<TransferId>,
+    nonce: u64,
     cache: Cache<R>,
     memory: Memory,
     /// As the cache has it.
@@ -93,7 +93,8 @@ impl<R: Rows> Engine<R> {
             is_command: config.role == Role::Command,
             stands_by: config.role == Role::Standby,
             may_have_forgotten: config.may_have_forgotten && !mutant("wallet-forgets-endings"),
-            disowned: config.disowned,
+            disowned: config.disowned.into_iter().collect(),
+            nonce: config.seed,
             sources: cache.sources()?,
             saved_sum: cache.sum(),
             cache,

@@ -7,6 +7,7 @@ use headwater_format::{Account, Address, TransferId};
 use headwater_mutants::mutant;
 
 use super::Engine;
+use crate::memory::Progress;
 use crate::*;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +32,10 @@ pub struct Preparation {
     has_asked_for_gaps: bool,
     /// The addresses whose entries have all been spent, for the sake of their memos.
     pub swept: BTreeSet<Address>,
+    /// The accounts that a link is known to have bound.
+    pub bound: BTreeSet<Address>,
+    /// The member has no room for more records, so accounts stay unbound until they pay.
+    pub lacks_records: bool,
     /// Pending ids may have ended elsewhere than in the book's own links, or be in doubt.
     pub has_news: bool,
 }
@@ -50,6 +55,15 @@ impl<R: Rows> Engine<R> {
         self.stage >= Stage::Adopting && !self.reads_elsewhere()
     }
 
+    /// The same, and nothing shows that its ids may also have ended elsewhere.
+    pub(super) fn knows_all(&self) -> bool {
+        let is_elsewhere = matches!(
+            self.preparation.bar,
+            Some(Bar::OtherBook(_) | Bar::OpenBook(_) | Bar::Moved(_) | Bar::Served(_))
+        );
+        self.stage == Stage::Ready && self.has_caught_up() && !is_elsewhere
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.is_settled() && self.standing() == Standing::Current
     }
@@ -59,9 +73,19 @@ impl<R: Rows> Engine<R> {
         status.settled = old.settled.or(status.settled);
         status.links_from = old.links_from.into_iter().chain(status.links_from).min();
         self.status = Some(status);
+        if old.links_from != status.links_from {
+            self.review_doubts();
+        }
         if old.settled != status.settled {
             self.prepare_again();
         }
+    }
+
+    pub(super) fn note_links_from(&mut self, snapshot: u64) {
+        self.on_status(HeadStatus {
+            links_from: Some(snapshot),
+            ..self.status.unwrap_or_default()
+        });
     }
 
     pub(super) fn set_standing_by(&mut self, stands_by: bool) {
@@ -136,6 +160,13 @@ impl<R: Rows> Engine<R> {
             _ => (!self.has_key_of(book)).then_some(Bar::Key(book)),
         };
         self.preparation.bar = bar;
+        for account in self.listed_addresses() {
+            let record = self.record_of(account);
+            let was_a_book = account != book && record.last != TransferId::default();
+            if was_a_book && record.book == Some(book) && !mutant("wallet-forgets-closed-books") {
+                self.list_book(account);
+            }
+        }
         let progress = self.sources.edit(Source::Book(self.scope(book)));
         progress.is_listed |= matches!(bar, None | Some(Bar::Key(_)));
         self.review_doubts();
@@ -148,27 +179,35 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// Lists the books that the wallet's addresses have had.
-    fn list_books(&mut self) {
-        let memos = self.listed().filter_map(|source| match source {
+    /// The accounts and former addresses that the file or the journal lists in this head.
+    pub(super) fn listed_addresses(&self) -> Vec<Address> {
+        let addresses = self.listed().filter_map(|source| match source {
             Source::Memos(scope) if scope.head == self.head() => Some(scope.account),
             _ => None,
         });
-        for account in memos.collect::<Vec<_>>() {
-            let Account { book, last, .. } = self.record_of(account);
-            if book == self.memory.book {
-                if book != Some(account) && last != TransferId::default() {
-                    self.list_book(account);
-                }
+        addresses.collect()
+    }
+
+    /// Lists the books that former addresses have, and then all that is to be read.
+    fn list_books(&mut self) {
+        for account in self.listed_addresses() {
+            let book = self.record_of(account).book.filter(|it| Some(*it) != self.memory.book);
             // Later, a former key's thief could stop the wallet with a book of its own.
-            } else if !self.owns(account) && !self.is_adopted(Source::Memos(self.scope(account))) {
+            if !self.owns(account) && !self.is_adopted(Source::Memos(self.scope(account))) {
                 book.into_iter().for_each(|book| self.list_book(book));
             }
         }
         let asks_for_gaps = !std::mem::replace(&mut self.preparation.has_asked_for_gaps, true);
         let gaps =
             self.doubted().filter(|it| asks_for_gaps && it.scope().is_some()).map(|it| (it, true));
-        let listed = self.listed().filter(|it| Some(*it) != self.book()).map(|it| (it, false));
+        let is_due = |it: &Progress| {
+            it.is_listed || (it.is_unfinished && !mutant("wallet-leaves-a-reading-unfinished"))
+        };
+        let listed = self
+            .sources
+            .iter()
+            .filter(|it| is_due(it.1) && Some(it.0) != self.book())
+            .map(|it| (it.0, false));
         self.preparation.unread = listed.chain(gaps).collect();
     }
 
@@ -191,6 +230,7 @@ impl<R: Rows> Engine<R> {
     fn must_read(&mut self, source: Source) -> bool {
         let progress = &self.sources[source];
         match source {
+            _ if !progress.is_listed => true,
             Source::Book(Scope { head, account }) if head == self.head() => {
                 let Account { book, last, .. } = self.record_of(account);
                 let is_open = book.is_none_or(|it| it == account) && !self.is_settled();
@@ -198,9 +238,7 @@ impl<R: Rows> Engine<R> {
                 if is_open && last != TransferId::default() && !self.is_adopted(source) {
                     self.preparation.bar.get_or_insert(Bar::OpenBook(account));
                 }
-                // It also tells a next head's journal that this one lacks nothing.
-                !is_open
-                    && (last != progress.position.last || Some(progress.through) < self.settled())
+                !is_open && (last != progress.position.last || progress.is_unfinished)
             }
             Source::Memos(scope)
                 if scope.head == self.head() && progress.memos.awaits_entries() =>

@@ -3,10 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 
-use headwater_format::TransferId;
+use headwater_format::{HeadId, TransferId};
+
+use headwater_mutants::mutant;
 
 use super::{Engine, Stage};
-use crate::memory::Position;
+use crate::memory::{Position, Progress};
+use crate::old::LATE_RANK;
 use crate::*;
 
 /// Other wallets' links are seen within this time, or at once when a payment needs to know.
@@ -57,6 +60,7 @@ pub struct Frame {
 #[derive(Clone, Copy)]
 pub struct Adoption {
     pub by: Scope,
+    pub link: TransferId,
     pub snapshot: u64,
     pub time_ms: u64,
     /// None if it cannot be read.
@@ -118,10 +122,19 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn push_frame(&mut self, frame: Frame) {
-        let is_new = !frame.is_retry && !self.is_adopted(frame.source);
+        let adopter = frame.adoption.map(|it| Source::Book(it.by)).or(self.book());
+        let turn = adopter.and_then(|it| self.sources.get(it)).map_or(0, |it| it.turn);
+        let is_new =
+            !frame.is_retry && !self.is_adopted(frame.source) && !self.is_own_book(frame.source);
         let progress = self.sources.edit(frame.source);
-        progress.turn = if is_new { self.memory.turn } else { progress.turn };
+        if is_new {
+            progress.turn = turn;
+        }
         self.reader.stack.push(frame);
+    }
+
+    pub(super) fn is_own_book(&self, source: Source) -> bool {
+        matches!(source, Source::Book(it) if self.owns(it.account) && !mutant("wallet-orders-books-by-adoption"))
     }
 
     pub(super) fn frame(&mut self) -> &mut Frame {
@@ -153,12 +166,16 @@ impl<R: Rows> Engine<R> {
     }
 
     fn end_frame(&mut self) {
-        let Frame { source, adoption, read, end, .. } =
+        let Frame { source, adoption, is_retry, read, end, .. } =
             self.reader.stack.pop().expect("a source is being read");
         self.reader.is_far_behind = false;
+        if self.sources[source].is_unfinished && !is_retry {
+            self.sources.edit(source).is_unfinished = false;
+        }
         if let Some(adoption) = adoption {
             self.note_adoption(source, adoption);
         }
+
         if Some(source) != self.book() {
             self.preparation.has_news = true;
         } else if let Some((end, book)) = end.zip(self.memory.book) {
@@ -168,34 +185,51 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    fn note_adoption(
-        &mut self,
-        source: Source,
-        Adoption { by, snapshot, time_ms, note }: Adoption,
-    ) {
+    fn note_adoption(&mut self, source: Source, adoption: Adoption) {
+        let Adoption { by, link, snapshot, time_ms, note } = adoption;
+        let is_disowned = self.is_disowned(link);
         let progress = self.sources.edit(source);
-        progress.adopted_by.entry(by).or_insert([snapshot; 2])[1] = snapshot;
+        progress.adopted_by.entry(by).or_insert([link; 2])[1] = link;
+        progress.adopted_ms = progress.adopted_ms.or((!is_disowned).then_some(time_ms));
         progress.is_covered |= match note {
             Some(Note::Book { last: Some(last), .. }) => last == progress.position.last,
             _ => true,
         };
-        let (gone, is_listed) = (progress.gone_until_ms, progress.is_listed);
+        let (gone, adopted_ms, is_listed) =
+            (progress.gone_until_ms, progress.adopted_ms, progress.is_listed);
         if let Some(Note::Memos { of, heir: Some(heir), .. }) = note {
             progress.heir.get_or_insert(heir);
             self.accounts.note_heir(of.account, heir, false);
         }
-        // All that it adopts had ended by then. Only the first adoption may be in time for that.
         if gone == Some(u64::MAX) || matches!(source, Source::Memos(it) if it.head == by.head) {
-            self.set_gone(source, gone.map(|it| it.min(time_ms)));
+            self.set_gone(source, gone.map(|it| it.min(adopted_ms.unwrap_or(time_ms))));
         }
-        if !is_listed && matches!(source, Source::Book(_)) {
-            self.review_doubts();
-        } else {
-            self.weigh_doubt(source);
+        match source {
+            Source::Book(of) if of.head != by.head && !is_disowned => {
+                self.date_head(of.head, time_ms)
+            }
+            Source::Book(_) => self.review_doubts(),
+            _ => self.weigh_doubt(source),
         }
-        if gone.is_some() && !is_listed && by.head == self.head() {
-            self.effects.notices.push(Notice::UnreadAdoption { snapshot, source });
+        if gone.is_some() && !is_listed && !is_disowned {
+            self.effects.notices.push(Notice::UnreadAdoption { link, snapshot });
         }
+    }
+
+    /// An adoption of its book shows that all the ids of that head had ended by then.
+    fn date_head(&mut self, head: HeadId, time_ms: u64) {
+        let is_undated =
+            |it: &(Source, &Progress)| it.1.is_unfinished || it.1.gone_until_ms == Some(u64::MAX);
+        let undated = self.sources.iter().filter(is_undated).map(|it| it.0);
+        for source in
+            undated.filter(|it| it.scope().is_some_and(|it| it.head == head)).collect::<Vec<_>>()
+        {
+            let progress = self.sources.edit(source);
+            let adopted_ms = *progress.adopted_ms.get_or_insert(time_ms);
+            progress.gone_until_ms =
+                progress.gone_until_ms.map(|it| if it == u64::MAX { adopted_ms } else { it });
+        }
+        self.review_doubts();
     }
 
     pub(super) fn ask_for_history(&mut self) {
@@ -244,8 +278,11 @@ impl<R: Rows> Engine<R> {
         let frame = self.frame();
         frame.is_done = true;
         let (source, is_retry) = (frame.source, frame.is_retry);
-        if !is_retry && !self.is_adopted(source) {
-            self.set_gone(source, Some(u64::MAX));
+        let progress = self.sources.edit(source);
+        let until_ms = Some(progress.adopted_ms.unwrap_or(u64::MAX));
+        if !is_retry && progress.gone_until_ms < until_ms {
+            progress.is_covered = false;
+            self.set_gone(source, until_ms);
         }
     }
 
@@ -259,12 +296,17 @@ impl<R: Rows> Engine<R> {
         record.head = source.scope().map(|it| it.head).filter(|it| *it != self.head());
         let progress = self.sources.edit(source);
         progress.first_ending = progress.first_ending.into_iter().chain(record.snapshot).min();
-        // Its writer may have been a thief, who knew of an earlier ending.
-        if !record.is_paid() && !matches!(record.origin, Origin::Memo { rank: 0..2, .. }) {
-            record.doubted_until_ms = self.gone_until_ms();
-        }
-        // A memo may yet give way to another address's.
-        if matches!(record.origin, Origin::Memo { .. }) {
+        // Its writer may have been a thief, who knew of an earlier ending. A sweep away may be gone.
+        let is_former = source.scope().is_some_and(|it| !self.owns(it.account));
+        let may_be_late = is_former && self.sources[source].gone_until_ms.is_some();
+        record.doubted_until_ms = match record.origin {
+            _ if record.is_paid() => None,
+            Origin::Memo { rank, .. } => (rank >= LATE_RANK || may_be_late).then_some(u64::MAX),
+            _ if self.knows_all() => self.gone_until_ms(),
+            _ => Some(u64::MAX),
+        };
+        // It may yet give way to one that is read later.
+        if !self.knows_all() {
             let record = self.cache.add(key, record)?.0;
             self.memory.payouts.follow(&record);
             return Ok(());

@@ -69,7 +69,7 @@ impl<R: Rows> Engine<R> {
     /// The oldest pending ids. None while some of them may have ended.
     pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
         let with_report = |task: Task| (task.clone(), self.report_open(task.key));
-        let is_pending = |task: &Task| !self.memory.told_early.contains(&task.key);
+        let is_pending = |task: &Task| self.is_surely_open(task.key).unwrap_or(false);
         let pending = self.open_tasks(limit).into_iter().filter(is_pending).map(with_report);
         (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
     }

@@ -194,7 +194,7 @@ impl<R: Rows> Engine<R> {
             return self.link_unpaid(key, Unpaid::TooLittle);
         }
         self.amend(key, |open| open.line = Line::Signed);
-        self.launch_link(None, None, Purpose::Refuses { key, has }, |_| {});
+        self.probe(Purpose::Refuses { key, has });
     }
 
     fn link_unpaid(&mut self, key: IdHash, why: Unpaid) {
@@ -207,6 +207,12 @@ impl<R: Rows> Engine<R> {
         self.amend(key, |open| open.line = Line::Signed);
         let limit = |body: &mut Body| body.valid_from = valid_from.map(|it| it + 1);
         self.launch_link(None, Some(note), Purpose::Ends(key), limit);
+    }
+
+    pub(super) fn probe(&mut self, purpose: Purpose) {
+        self.nonce = self.nonce.wrapping_add(1);
+        let nonce = if mutant("wallet-probes-with-no-nonce") { 0 } else { self.nonce };
+        self.launch_link(None, Some(Note::Nonce(nonce)), purpose, |_| {});
     }
 
     /// One that spends no money. It binds `from`, which is by default the book.
@@ -270,7 +276,7 @@ impl<R: Rows> Engine<R> {
             return false;
         }
         if std::mem::take(&mut self.clock.needs_nudge) && self.flights.is_empty() {
-            self.launch_link(None, None, Purpose::Chore, |_| {});
+            self.probe(Purpose::Probes);
         }
         if self.clock.question.begin(self.now_ms) {
             self.clock.awaited_ms = time_ms;

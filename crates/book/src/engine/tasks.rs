@@ -6,6 +6,7 @@ use headwater_mutants::mutant;
 
 use super::Engine;
 use super::lines::Line;
+
 use crate::*;
 
 /// An address that has fewer pending ids than this gets more, until all have twice the limit.
@@ -33,8 +34,11 @@ impl<R: Rows> Engine<R> {
             if request.action == Action::Cancel {
                 self.cancel(key);
             }
-            let may_have_ended = self.may_have_forgotten || self.memory.told_early.contains(&key);
-            if may_have_ended { Err(self.refusal_to_wait()) } else { Ok(self.report_open(key)) }
+            if self.is_surely_open(key)? {
+                Ok(self.report_open(key))
+            } else {
+                Err(self.refusal_to_wait())
+            }
         } else if self.memory.has_hearsay {
             Err(self.refusal_to_wait())
         } else if let Some(record) = self.cache.record(key)? {
@@ -74,11 +78,29 @@ impl<R: Rows> Engine<R> {
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
     }
 
-    /// Until all is read, a memo may give way to another, and an address may turn out to be a former one.
+    /// Until all is read, an ending may give way to an earlier one. One that was told stays.
     fn can_tell(&self, record: &Record) -> bool {
-        let is_new_memo = matches!(record.origin, Origin::Memo { .. }) && record.id.is_none();
-        let is_strange = record.order.as_ref().is_some_and(|it| !self.owns(self.present(it.from)));
-        self.has_caught_up() || !(is_new_memo || is_strange) || mutant("wallet-tells-memos-early")
+        let is_old_payment = record.is_paid()
+            && matches!(record.origin, Origin::Memo { rank: 0, .. } | Origin::Journal);
+        let is_sure = record.id.is_some()
+            || self.knows_all()
+            || (is_old_payment && self.has_caught_up())
+            || mutant("wallet-tells-endings-early");
+        is_sure && self.knows_account_of(record.order.as_ref())
+    }
+
+    /// False if a caller may have been told that this pending id has ended.
+    pub(super) fn is_surely_open(&self, key: IdHash) -> io::Result<bool> {
+        let is_taken_up = self.knows_all() && !self.preparation.has_news;
+        Ok(!self.may_have_forgotten
+            && !self.memory.told_early.contains(&key)
+            && self.knows_account_of(self.open[&key].task.order.as_ref())
+            && (is_taken_up || self.cache.record(key)?.is_none()))
+    }
+
+    /// An address may turn out to be a former one.
+    fn knows_account_of(&self, order: Option<&Order>) -> bool {
+        self.has_caught_up() || order.is_none_or(|it| self.owns(self.present(it.from)))
     }
 
     /// The book has only an id's hash. So the cache learns the id from whoever names it, and whether it
@@ -92,9 +114,7 @@ impl<R: Rows> Engine<R> {
     ) -> io::Result<Record> {
         // A crash can keep a record, and lose the memory that it is to be followed.
         self.memory.payouts.follow(&known);
-        let doubted_until_ms = known.doubted_until_ms.filter(|_| {
-            self.doubt(created_at_ms).is_some() && created_at_ms <= known.doubted_until_ms
-        });
+        let doubted_until_ms = self.doubt_of(&known, created_at_ms);
         if known.id.is_some() && doubted_until_ms == known.doubted_until_ms {
             return Ok(known);
         }
@@ -157,7 +177,7 @@ impl<R: Rows> Engine<R> {
             Standing::CatchingUp => {
                 let is_unsure =
                     self.may_have_forgotten || self.reader.is_far_behind || self.is_command;
-                is_look || doubt.is_some() || is_unsure
+                is_look || doubt.is_some() || is_unsure || self.memory.has_ended
             }
             Standing::StandingBy | Standing::Barred(_) => true,
         };
@@ -234,7 +254,9 @@ impl<R: Rows> Engine<R> {
             let doubt =
                 self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none() && is_current);
             if let Some(record) = self.cache.record(key)? {
-                self.end(key, record)?;
+                if self.can_tell(&record) {
+                    self.end(key, record)?;
+                }
             } else if let Some(doubt) = doubt {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(&task)?;
@@ -264,7 +286,7 @@ impl<R: Rows> Engine<R> {
         let task = self.open.get(&key).map(|open| &open.task);
         if let Some(task) = task {
             record.id = Some(task.id.clone());
-            record.doubted_until_ms.take_if(|until_ms| task.created_at_ms > Some(*until_ms));
+            record.doubted_until_ms = self.doubt_of(&record, task.created_at_ms);
             // The book has no order for such an id, and a resend must still match the one taken here.
             if !record.is_paid() && record.order.is_none() {
                 record.order = task.order.clone();

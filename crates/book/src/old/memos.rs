@@ -14,6 +14,8 @@ use crate::{Digest, Ending, IdHash, Order, Origin, Record, Spend, Unpaid, short_
 /// Not UTF-8, so no caller's reference passes for a memo.
 const MAGIC: &[u8] = b"\xffw";
 
+/// From here on, a memo's rank says that its address had been swept away.
+pub(crate) const LATE_RANK: u8 = 2;
 /// Bounds what a thief could have a wallet keep.
 const MAX_MOVES: usize = 64;
 
@@ -92,7 +94,7 @@ pub(crate) struct Memos {
     pub known_through: u64,
     pub lacked_until_ms: Option<u64>,
     /// All that the older journal's wallet could spend. If they outlast history that is gone, nothing
-    /// was paid in it. A former address has none, and goes by its heir's.
+    /// was paid in it.
     pub held: Option<BTreeSet<EntryId>>,
     /// Some have been spent, so the rest show nothing of a later gap.
     pub has_lost_held: bool,
@@ -134,8 +136,8 @@ impl Memos {
         let record = |ending| {
             let rank = match ending {
                 _ if mutant("wallet-believes-a-thief") => 0,
-                Ending::Unpaid(Unpaid::Stopped) => 3,
-                _ => 2 * u8::from(is_late) + u8::from(matches!(ending, Ending::Unpaid(_))),
+                Ending::Unpaid(Unpaid::Stopped) => LATE_RANK + 1,
+                _ => LATE_RANK * u8::from(is_late) + u8::from(matches!(ending, Ending::Unpaid(_))),
             };
             Record::new(ending, Some(snapshot), Origin::Memo { turn, rank })
         };

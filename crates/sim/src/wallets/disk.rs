@@ -1,15 +1,15 @@
 //! A wallet's journal, and what can happen to it.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
-use headwater_wallet_engine::Rows;
+use headwater_book::Rows;
 
 use crate::dice::Dice;
 
-type Table = BTreeMap<Vec<u8>, Vec<u8>>;
+pub type Table = BTreeMap<Vec<u8>, Vec<u8>>;
 
 #[derive(Clone, Default)]
 pub struct Disk {
@@ -18,8 +18,11 @@ pub struct Disk {
     synced: Table,
     unsynced: Vec<Table>,
     pub orders: Vec<u8>,
-    /// An older release's cache, which is only read.
-    pub old: Option<SharedDisk>,
+    /// What the checks remember of this journal: the ids that it has taken, and those it has called final.
+    pub taken: BTreeSet<String>,
+    pub ended: BTreeSet<String>,
+    /// A wallet has used it that does not list all accounts.
+    pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
     pub seal: Option<Option<u128>>,
 }
@@ -33,8 +36,8 @@ impl Disk {
     }
 
     pub fn forget_rows(&mut self) {
-        *self =
-            Self { orders: std::mem::take(&mut self.orders), seal: Some(None), ..Self::default() };
+        (self.rows, self.synced, self.unsynced) = Default::default();
+        self.seal = Some(None);
     }
 
     /// Loses a row, flips a bit of one, or does either to the orders.
@@ -50,12 +53,23 @@ impl Disk {
             _ => _ = self.rows.remove(&key),
         }
         (self.synced, self.unsynced) = (self.rows.clone(), Vec::new());
+        self.taken.clear();
     }
 }
 
 /// The engine has one handle, and the world another.
 #[derive(Clone, Default)]
 pub struct SharedDisk(pub Rc<RefCell<Disk>>);
+
+impl SharedDisk {
+    pub fn new(disk: Disk) -> Self {
+        Self(Rc::new(disk.into()))
+    }
+
+    pub fn copy(&self) -> Disk {
+        self.0.borrow().clone()
+    }
+}
 
 impl Rows for SharedDisk {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {

@@ -1,223 +1,233 @@
-//! A head as a wallet sees it: entries, rounds, feeds, and history that can go. Its members tell
-//! the truth here, and `liar.rs` takes from that.
+//! A head: the real state, and the history that its members keep of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use headwater_format::{
-    Address, Answer, Entry, EntryId, Invalid, Refusal, Rejection, Transfer, TransferId, Venue,
-    check_shape, check_spend, hash_of,
-};
-use headwater_wallet_engine::{Basis, Coin, IdHash, Item, ItemKind, Memo, Page};
+use headwater_book::{Coin, Proven, SavedLink, Spend};
+use headwater_format::*;
+use headwater_state::State;
 
-#[derive(Default)]
+use crate::cast::{Cast, Firm};
+
+pub const LANES: usize = 2;
+
+/// The state checks whose witnesses a transfer has. Their signatures would only cost time.
+pub fn witnessed(body: Body, keys: impl IntoIterator<Item = PublicKey>) -> Transfer {
+    let witness = |key| Witness { key, signature: Signature::default() };
+    Transfer { body, witnesses: keys.into_iter().map(witness).collect() }
+}
+
+/// A transfer that a round has applied.
+pub struct Applied {
+    pub id: TransferId,
+    pub body: Body,
+    /// Whose money it spent.
+    pub from: Option<Address>,
+    pub withdrawal: Option<u64>,
+}
+
 pub struct Head {
-    entries: BTreeMap<EntryId, Entry>,
-    spent_by: BTreeMap<EntryId, TransferId>,
-    pub saved_in: BTreeMap<TransferId, u64>,
-    /// The time of each snapshot from 1 on.
+    pub id: HeadId,
+    state: State,
+    /// The highest time up to each snapshot, from 0 on.
     times_ms: Vec<u64>,
-    feeds: BTreeMap<Address, Vec<Item>>,
+    pub saved_in: BTreeMap<TransferId, u64>,
+    spent_by: BTreeMap<EntryId, TransferId>,
+    pub links: BTreeMap<Address, Vec<(TransferId, SavedLink)>>,
+    pub spends: BTreeMap<Address, Vec<Spend>>,
+    /// Each with the snapshot that wrote it.
+    records: BTreeMap<Address, Vec<(u64, Account)>>,
     /// The last snapshot whose history is gone.
-    gone_through: u64,
-    /// What a wallet service has swept, or listed as it paid.
-    pub served: BTreeSet<Address>,
+    pub gone_through: u64,
+    /// Its members seal version 3.
+    pub is_upgraded: bool,
+    pub links_from: Option<u64>,
+    pub settled: Option<u64>,
+    /// The main ledger's, and what happened there since the last round.
     pub height: u64,
-    pub withdrawals: u64,
-    /// So many of them are paid for good.
-    pub final_withdrawals: u64,
-    pub is_settled: bool,
-    pub takes_no_withdrawals: bool,
+    events: Vec<EventKind>,
+    deposits: u64,
+    /// So many withdrawals are paid for good.
+    pub paid_out: u64,
 }
 
 impl Head {
+    pub fn new(number: usize, max_entries: u64, is_upgraded: bool) -> Self {
+        thread_local!(static FIRST: Manifest = Cast::new(0, (0..LANES).map(Firm::new).collect(), Terms::default()).manifest);
+        let (nonce, terms) = (
+            hash_of("simulated nonce", &(number as u64)),
+            Terms { max_entries, ..Terms::default() },
+        );
+        let manifest = Manifest { nonce, terms, ..FIRST.with(Clone::clone) };
+        Self {
+            id: manifest.head_id(),
+            state: State::new(&manifest, 0),
+            times_ms: vec![0],
+            saved_in: BTreeMap::new(),
+            spent_by: BTreeMap::new(),
+            links: BTreeMap::new(),
+            spends: BTreeMap::new(),
+            records: BTreeMap::new(),
+            gone_through: 0,
+            is_upgraded,
+            links_from: None,
+            settled: None,
+            height: 0,
+            events: Vec::new(),
+            deposits: 0,
+            paid_out: 0,
+        }
+    }
+
+    pub fn header(&self) -> &Header {
+        self.state.header()
+    }
+
     pub fn saved(&self) -> u64 {
-        self.times_ms.len() as u64
+        self.header().number
     }
 
-    pub fn time_ms(&self) -> u64 {
-        self.times_ms.last().copied().unwrap_or(0)
-    }
-
-    pub fn begin_round(&mut self, clock_ms: u64) {
-        self.times_ms.push(self.time_ms().max(clock_ms));
+    pub fn time_ms(&self, snapshot: u64) -> u64 {
+        self.times_ms[snapshot as usize]
     }
 
     pub fn deposit(&mut self, entry: Entry) {
-        let id =
-            TransferId(hash_of("simulated deposit", &(self.saved(), self.entries.len() as u64)).0);
-        self.create(id, 0, entry, ItemKind::Entry);
+        let (number, id) =
+            (self.deposits, TransferId(hash_of("simulated deposit", &(self.id, self.deposits)).0));
+        self.deposits += 1;
+        self.events.push(EventKind::Absorbed { number, id, entries: vec![entry] });
     }
 
-    fn create(
+    pub fn pay_out(&mut self) {
+        let count = self.header().withdrawals.count;
+        if std::mem::replace(&mut self.paid_out, count) < count {
+            self.events.push(EventKind::WithdrawalsPaid { count });
+        }
+    }
+
+    /// Whether its members would seal a round with no transfer.
+    pub fn has_news(&self) -> bool {
+        !self.events.is_empty() || (self.is_upgraded && self.links_from.is_none())
+    }
+
+    /// Runs a round with these transfers, each in its lane. Returns what each is answered, and what was applied.
+    pub fn run(
         &mut self,
-        transfer: TransferId,
-        index: usize,
-        entry: Entry,
-        kind: impl FnOnce(Coin) -> ItemKind,
-    ) {
-        let id = EntryId::of_output(transfer, index);
-        self.entries.insert(id, entry);
-        self.note(entry.address, transfer, kind(Coin { id, amount: entry.amount }));
-    }
-
-    fn note(&mut self, address: Address, transfer: TransferId, kind: ItemKind) {
-        let snapshot = self.saved();
-        self.feeds.entry(address).or_default().push(Item { snapshot, transfer, kind });
-    }
-
-    /// The answer, or None if the transfer can be applied.
-    pub fn judge(&self, transfer: &Transfer) -> Option<Answer> {
-        let is_kept = |id: &TransferId| self.saved_in[id] > self.gone_through;
-        if let Some(&snapshot) = self.saved_in.get(&transfer.id()) {
-            return Some(if is_kept(&transfer.id()) {
-                Answer::Saved { snapshot }
-            } else {
-                Answer::Forgotten
-            });
+        clock_ms: u64,
+        transfers: &[(usize, &Transfer)],
+    ) -> (Vec<Answer>, Vec<Applied>) {
+        if !self.events.is_empty() {
+            self.height = self.height.max(self.header().ledger_height + 1);
         }
-        let find = |id: &EntryId| self.entries.get(id).copied();
-        let checked = check_shape(transfer, Venue::Head)
-            .and_then(|()| check_spend(transfer, self.height, find));
-        let spender = transfer.body.inputs.iter().find_map(|input| self.spent_by.get(input));
-        match (checked, spender) {
-            _ if self.is_settled => Some(Answer::Rejected(Rejection::Settled)),
-            (Ok(()), _) if self.takes_no_withdrawals && transfer.body.outputs[0].to_main_ledger => {
-                Some(Answer::for_invalid(Invalid::UnpaidListFull))
-            }
-            (Ok(()), _) => None,
-            (_, Some(&by)) if is_kept(&by) => Some(Answer::Rejected(Rejection::Spent { by })),
-            (_, Some(_)) => Some(Answer::Refused(Refusal::Invalid(Invalid::InputMissing))),
-            (Err(why), None) => Some(Answer::for_invalid(why)),
-        }
-    }
+        let (number, height) = (self.saved() + 1, self.height);
+        let version = if self.is_upgraded { SealVersion::V3 } else { SealVersion::V2 };
+        let parcel = |lane| {
+            let own = transfers.iter().filter(|it| it.0 == lane);
+            let bytes: Vec<_> = own.map(|it| encode(it.1)).collect();
+            let chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
+            let seal = Seal {
+                round: number,
+                version: version(Default::default()),
+                chunks: chunks.iter().map(Chunk::hash).collect(),
+                clock_ms,
+                final_height: height,
+                proposals: Proposals::default(),
+            };
+            Parcel { seal, signature: Signature::default(), chunks }
+        };
+        let events = self.events.drain(..).map(|kind| HeadEvent { height, kind }).collect();
+        let mut withdrawals = self.header().withdrawals.count;
+        let inputs = RoundInputs {
+            number,
+            parcels: (0..LANES).map(parcel).collect(),
+            events,
+            forged: Vec::new(),
+        };
+        let round = self.state.replay(inputs);
+        self.times_ms.push(self.time_ms(number - 1).max(round.header.time_ms));
+        self.links_from = self.links_from.or(self.is_upgraded.then_some(number));
 
-    /// Its inputs are all one address's. Returns that, and the number of its withdrawal if it has one.
-    pub fn apply(&mut self, transfer: &Transfer) -> (Address, Option<u64>) {
-        let (id, body) = (transfer.id(), transfer.body.clone());
-        let (payer, mut withdrawal) = (self.entries[&body.inputs[0]].address, None);
-        for input in &body.inputs {
-            self.entries.remove(input);
-            self.spent_by.insert(*input, id);
+        let mut applied = Vec::new();
+        for AppliedTransfer { transfer: Transfer { body, .. }, debits, .. } in round.applied_from(0)
+        {
+            let count = body.outputs.iter().filter(|it| it.to_main_ledger).count() as u64;
+            let (from, withdrawal) =
+                (debits.first().map(|it| it.address), (count > 0).then_some(withdrawals));
+            withdrawals += count;
+            applied.push(Applied { id: body.id(), body, from, withdrawal });
         }
-        self.saved_in.insert(id, self.saved());
-        self.note(
-            payer,
-            id,
-            ItemKind::Spent {
-                amount: body.outputs.iter().map(|it| it.amount).sum(),
-                inputs: body.inputs,
-                outputs: body.outputs.clone(),
-            },
-        );
-        for (index, output) in body.outputs.iter().enumerate() {
-            if output.to_main_ledger {
-                self.note(
-                    payer,
-                    id,
-                    ItemKind::Withdrawal { number: *withdrawal.insert(self.withdrawals) },
-                );
-                self.withdrawals += 1;
-            } else {
-                let memo = Memo::in_reference(&output.reference);
-                if let Some(Memo::Sweep { is_service: true, .. }) = memo {
-                    self.served.insert(payer);
+        applied.iter().for_each(|it| self.keep(it));
+        let mut answers = vec![Answer::Unknown; transfers.len()];
+        let places = lane_order(number, LANES)
+            .flat_map(|lane| (0..transfers.len()).filter(move |at| transfers[*at].0 == lane));
+        for (at, position) in places.zip(0..) {
+            let id = round.results.ids[position as usize];
+            answers[at] = match round.results.skip_reason(position) {
+                None => Answer::Saved { snapshot: number },
+                Some(why) => {
+                    self.outcome(id, &transfers[at].1.body).unwrap_or(Answer::for_invalid(why))
                 }
-                let kind = |coin| ItemKind::received(coin, &output.reference, &[payer]);
-                self.create(id, index, output.entry(), kind);
-            }
+            };
         }
-        (payer, withdrawal)
+        (answers, applied)
     }
 
-    /// Whether the transfer that made this one's first input is in history that is gone.
-    pub fn has_lost_split_of(&self, transfer: TransferId) -> bool {
-        let items = || self.feeds.values().flatten();
-        let input = items().find_map(|item| match &item.kind {
-            ItemKind::Spent { inputs, .. } if item.transfer == transfer => Some(inputs[0]),
-            _ => None,
-        });
-        let mut gone = items().filter(|item| item.snapshot <= self.gone_through);
-        gone.any(|item| matches!(item.kind, ItemKind::Entry(coin) if Some(coin.id) == input))
-    }
-
-    /// The memos in all that the address has spent.
-    pub fn memos(&self, address: Address) -> impl Iterator<Item = Memo> {
-        self.memos_after(address, 0)
-    }
-
-    fn memos_after(&self, address: Address, snapshot: u64) -> impl Iterator<Item = Memo> {
-        let items = self.feeds.get(&address).into_iter().flatten();
-        let outputs =
-            items.filter(move |it| it.snapshot > snapshot).flat_map(|item| match &item.kind {
-                ItemKind::Spent { outputs, .. } => &outputs[..],
-                _ => &[],
+    fn keep(&mut self, &Applied { id, ref body, from, withdrawal: first_withdrawal }: &Applied) {
+        let snapshot = self.saved();
+        self.saved_in.insert(id, snapshot);
+        self.spent_by.extend(body.inputs.iter().map(|input| (*input, id)));
+        if let Some(link) = body.link() {
+            let saved = SavedLink {
+                snapshot,
+                time_ms: self.time_ms(snapshot),
+                first_withdrawal,
+                body: body.clone(),
+            };
+            self.links.entry(link.book).or_default().push((id, saved));
+        }
+        if let Some(from) = from {
+            let (inputs, outputs) = (body.inputs.clone(), body.outputs.clone());
+            self.spends.entry(from).or_default().push(Spend {
+                snapshot,
+                transfer: id,
+                inputs,
+                outputs,
+                first_withdrawal,
             });
-        outputs.filter_map(|output| Memo::in_reference(&output.reference))
+        }
+        for account in body.accounts() {
+            let record = self.state.record(&account).expect("it was written");
+            self.records.entry(account).or_default().push((snapshot, record));
+        }
     }
 
-    /// Whether what is left of the address's history has an unpaid ending before any sweep.
-    pub fn shows_a_verdict_first(&self, address: Address) -> bool {
-        let kept = self.memos_after(address, self.gone_through);
-        let mut early = kept.take_while(|it| !matches!(it, Memo::Sweep { .. }));
-        self.gone_through > 0
-            && early.any(|it| matches!(it, Memo::Cancelled(_) | Memo::TooLittle(_)))
+    /// What history says of a transfer that cannot be applied now.
+    pub fn outcome(&self, id: TransferId, body: &Body) -> Option<Answer> {
+        let is_kept = |id: &TransferId| self.saved_in[id] > self.gone_through;
+        let spender = body.inputs.iter().find_map(|input| self.spent_by.get(input));
+        match (self.saved_in.get(&id), spender) {
+            (Some(&snapshot), _) if is_kept(&id) => Some(Answer::Saved { snapshot }),
+            (Some(_), _) => Some(Answer::Forgotten),
+            (_, Some(&by)) if is_kept(&by) => Some(Answer::Rejected(Rejection::Spent { by })),
+            _ => self.settled.map(|_| Answer::Rejected(Rejection::Settled)),
+        }
     }
 
-    /// Whether `sender` has swept to an address that was swept away, which then ended the id unpaid.
-    pub fn has_verdict_after_sweep_back(&self, sender: Address, id: IdHash) -> bool {
-        let verdicts = [Memo::Cancelled(id), Memo::TooLittle(id), Memo::Stopped(id)];
-        self.feeds.iter().any(|(&address, feed)| {
-            let is_back =
-                |it: &&Item| matches!(it.kind, ItemKind::MovedIn(_, from) if from == sender);
-            feed.iter().filter(is_back).any(|back| {
-                let moves =
-                    |after| self.memos_after(address, after).filter(|it| *it == Memo::Moved);
-                moves(0).count() > moves(back.snapshot).count()
-                    && self.memos_after(address, back.snapshot - 1).any(|it| verdicts.contains(&it))
-            })
-        })
+    pub fn proven(&self, account: Address, snapshot: u64) -> Proven {
+        let written = self.records.get(&account).into_iter().flatten().rfind(|it| it.0 <= snapshot);
+        let record = written.map_or(Account::initial(&account), |it| it.1);
+        Proven { record, snapshot, time_ms: self.time_ms(snapshot) }
     }
 
-    /// How many entries have come with the memo of a change of key.
-    pub fn sweeps(&self) -> usize {
-        self.feeds.values().flatten().filter(|it| matches!(it.kind, ItemKind::MovedIn(..))).count()
+    pub fn record(&self, account: Address) -> Account {
+        self.proven(account, self.saved()).record
     }
 
     pub fn coins(&self, address: Address) -> Vec<Coin> {
-        let own = self.entries.iter().filter(|(_, entry)| entry.address == address);
-        own.map(|(&id, entry)| Coin { id, amount: entry.amount }).collect()
+        let (entries, _) = self.state.entries(&address, None, 1 << 20);
+        entries.into_iter().map(|(id, amount)| Coin { id, amount }).collect()
     }
 
     pub fn balance(&self, address: Address) -> u64 {
-        self.coins(address).iter().map(|coin| coin.amount).sum()
-    }
-
-    pub fn forget_through(&mut self, snapshot: u64) {
-        self.gone_through = self.gone_through.max(snapshot);
-    }
-
-    /// The first snapshot that is kept, and the time of the one before, if any is gone.
-    pub fn gone(&self) -> Option<(u64, u64)> {
-        let last = self.gone_through.checked_sub(1)?;
-        Some((self.gone_through + 1, self.times_ms[last as usize]))
-    }
-
-    /// None if it starts in history that is gone. A cursor is a snapshot, and an index in the feed.
-    pub fn page(&self, address: Address, from: Option<&str>, limit: usize) -> Option<Page> {
-        let mut parts =
-            from.unwrap_or("1").split('.').map(|it| it.parse::<u64>().expect("a cursor"));
-        let (snapshot, index) = (parts.next()?, parts.next().unwrap_or(0) as usize);
-        let feed = self.feeds.get(&address).map_or(&[][..], Vec::as_slice);
-        let start = feed.partition_point(|item| item.snapshot < snapshot).max(index);
-        let end = feed.len().min(start + limit);
-        let next = feed.get(end).map_or(self.saved() + 1, |item| item.snapshot);
-        (snapshot > self.gone_through).then(|| Page {
-            items: feed[start..end].to_vec(),
-            next: format!("{next}.{end}"),
-            through: next - 1,
-            is_last: end == feed.len(),
-            basis: Basis::EveryRound,
-            is_far_behind: false,
-        })
+        self.state.balance(&address).0
     }
 }

@@ -1,348 +1,347 @@
-//! The real wallet engine, as several instances that share their accounts, against a model of a head.
+//! The real wallet engine, as several instances that share their accounts, on a head's real state.
 //!
-//! One seed is a while of orders and faults, and then a calm in which every id must end.
+//! One seed is a past under an older release, a while of orders and faults, and a calm in which every
+//! id must end. Then the head may settle, and the same goes on in the next.
 
-mod books;
+mod callers;
+mod calm;
 mod disk;
 mod head;
-mod keys;
-mod liar;
+mod invoices;
+mod members;
+mod operator;
+mod past;
 #[cfg(test)]
 mod tests;
-mod upgrade;
+mod thief;
 mod world;
 
-use headwater_format::{Address, Body, Entry, Output};
-use headwater_wallet_engine::{Action, Event, Order, Refusal, Request, Role, Standing};
+use headwater_book::{Event, Role};
+use headwater_format::{Body, Output};
 
-use crate::{Outcome, Verdict, cast};
-use disk::Disk;
-use world::{VALID_BLOCKS, World};
-
-const SECOND_US: u64 = 1_000_000;
+use crate::{Outcome, Verdict};
+use disk::SharedDisk;
+use head::witnessed;
+use past::Past;
+use thief::Thief;
+use world::{SECOND_US, World, key, outsider, owner};
 
 pub fn simulate_wallets(seed: u64) -> Outcome {
-    let mut world = World::new(seed);
-    let verdict = world.live().and_then(|()| world.end());
-    Outcome { verdict, fingerprint: world.fingerprint.value(), paths: world.paths }
+    let mut story = Story::new(World::new(seed));
+    let verdict = story.tell();
+    Outcome { verdict, fingerprint: story.world.fingerprint.value(), paths: story.world.paths }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 enum Trouble {
     Restarts,
     Freezes,
     TakeOvers,
-    OldJournals,
+    OtherJournals,
     Rot,
     OwnerSpends,
     Stalls,
+    NoRoom,
     GoneHistory,
     NewKeys,
+    NewBook,
+    /// Commands that list only the last account.
     NarrowCommands,
+    /// Files from before a sweep to a new key.
+    StaleFiles,
     Lies,
+    Replays,
+    Theft,
 }
 
-impl World {
-    fn live(&mut self) -> Verdict {
+struct Story {
+    world: World,
+    troubles: Vec<Trouble>,
+    past: Past,
+    thief: Option<Thief>,
+}
+
+impl Story {
+    fn new(mut world: World) -> Self {
         use Trouble::*;
         let mut troubles = vec![
             Restarts,
             Freezes,
             TakeOvers,
-            OldJournals,
+            OtherJournals,
             Rot,
             OwnerSpends,
             Stalls,
+            NoRoom,
             GoneHistory,
             NewKeys,
+            NewBook,
             NarrowCommands,
+            StaleFiles,
             Lies,
+            Replays,
+            Theft,
         ];
-        let share = self.dice.one_of(&[25, 50, 100]);
-        troubles.retain(|_| self.dice.percent(share));
-        self.loses_history = troubles.contains(&GoneHistory);
-        (0..self.dice.index(4)).for_each(|_| self.pay_in());
-        (0..self.wallets.len()).for_each(|wallet| self.restart(wallet));
+        let share = world.dice.one_of(&[15, 30, 60, 100]);
+        troubles.retain(|_| world.dice.percent(share));
+        // With both of these, wallets that share ids would not share a book.
+        for pair in [[NewBook, NarrowCommands], [GoneHistory, StaleFiles]] {
+            if pair.iter().all(|it| troubles.contains(it)) {
+                let dropped = world.dice.one_of(&pair);
+                troubles.retain(|it| *it != dropped);
+            }
+        }
+        let spoilers = [OtherJournals, Rot, OwnerSpends, NarrowCommands, StaleFiles, Lies, Theft];
+        world.invoices.keeps_promises =
+            world.wallets.len() == 1 && !spoilers.iter().any(|it| troubles.contains(it));
+        world.feigns_gaps = troubles.contains(&GoneHistory);
+        world.trace(|| format!("{troubles:?}"));
+        Self { world, troubles, past: Past::default(), thief: None }
+    }
+
+    fn has(&self, trouble: Trouble) -> bool {
+        self.troubles.contains(&trouble)
+    }
+
+    fn tell(&mut self) -> Verdict {
+        if self.world.dice.percent(50) {
+            self.live_before_version_3()?;
+        }
+        self.live()?;
+        if self.world.dice.percent(30) {
+            self.world.settle();
+            self.live_on(20)?;
+            if self.world.dice.percent(50) {
+                self.calm_down()?;
+            }
+            self.world.go_to_next_head()?;
+            (self.thief, self.world.invoices.keeps_promises) = (None, false);
+            self.troubles.retain(|it| !matches!(it, Trouble::NarrowCommands | Trouble::StaleFiles));
+            self.live()?;
+        }
+        self.calm_down()
+    }
+
+    fn live_before_version_3(&mut self) -> Verdict {
+        let (loses_history, Self { world, past, .. }) =
+            (self.has(Trouble::GoneHistory), &mut *self);
+        (world.head.is_upgraded, world.invoices.keeps_promises) = (false, false);
+        world.sweep_as_before(past)?;
+        for _ in 0..world.dice.up_to(25) {
+            world.act_as_before(past, true)?;
+            let (wallet, release) =
+                (world.dice.index(2 * world.wallets.len()), world.dice.one_of(&[5, 6, 7, 7]));
+            if wallet < world.wallets.len() && world.dice.percent(50) {
+                world.wallets[wallet].disk = world.old_journal(past, release, !loses_history);
+                world.backups.push(world.wallets[wallet].disk.copy());
+            }
+        }
+        if loses_history && world.dice.percent(50) {
+            self.cause(Trouble::GoneHistory)?;
+        }
+        // A new wallet starts before the last member is upgraded, while the old one still pays.
+        self.restart(0);
+        for _ in 0..self.world.dice.index(4) {
+            self.world.run_us(SECOND_US)?;
+            self.world.act_as_before(&mut self.past, false)?;
+        }
+        self.world.head.is_upgraded = true;
+        Ok(())
+    }
+
+    fn live(&mut self) -> Verdict {
+        (self.world.is_calm, self.world.pays_out) = (false, true);
+        self.world.want_round();
+        for _ in 0..self.world.dice.index(8) {
+            self.world.pay_in();
+        }
+        for wallet in 0..self.world.wallets.len() {
+            if self.world.wallets[wallet].engine.is_none() {
+                self.restart(wallet);
+            }
+        }
+        let steps = self.world.dice.within(10..=80);
+        self.live_on(steps)
+    }
+
+    fn live_on(&mut self, steps: u64) -> Verdict {
         let (fault_percent, longest_pause_us) =
-            (self.dice.one_of(&[3, 10, 30]), self.dice.up_to(3 * SECOND_US));
-        for _ in 0..self.dice.within(20..=120) {
-            match self.dice.index(21) {
-                0..6 => {
-                    let id = self.open_invoice();
-                    self.ask_about(id)?
+            (self.world.dice.one_of(&[5, 20, 50]), self.world.dice.up_to(2 * SECOND_US));
+        for _ in 0..steps {
+            let world = &mut self.world;
+            match world.dice.index(20) {
+                0..5 => {
+                    let id = world.open_invoice();
+                    world.ask_about(&id)?
                 }
-                6..17 => self.ask_again()?,
-                17 => self.pay_in(),
-                18 => {
-                    self.head.final_withdrawals =
-                        self.dice.within(self.head.final_withdrawals..=self.head.withdrawals)
-                }
+                5..15 => world.ask_again()?,
+                15 => world.send_batch()?,
+                16..19 => world.pay_in(),
                 _ => {
-                    let wallet = self.dice.index(self.wallets.len());
-                    if let Some(engine) =
-                        self.wallets[wallet].engine.as_mut().filter(|_| self.dice.percent(70))
-                    {
-                        engine.save().expect("the disk takes every write");
-                    }
-                    self.backups.push(self.wallets[wallet].disk.0.borrow().clone());
+                    let wallet = world.dice.index(world.wallets.len());
+                    world.backups.push(world.wallets[wallet].disk.copy());
                 }
             }
-            if self.dice.percent(fault_percent) {
-                self.dice
-                    .pick(troubles.clone())
-                    .into_iter()
-                    .for_each(|trouble| self.cause(trouble));
+            if let Some(trouble) =
+                world.dice.pick(self.troubles.clone()).filter(|_| world.dice.percent(fault_percent))
+            {
+                self.cause(trouble)?;
             }
-            self.forge_memo();
-            let pause_us = self.dice.up_to(longest_pause_us.max(20_000));
-            self.run_us(pause_us)?;
-        }
-        if self.loses_history && self.dice.percent(30) { self.give_up_an_order() } else { Ok(()) }
-    }
-
-    /// A wallet with no journal cancels an order that is older than history. The first one, which
-    /// has missed nothing, gets it later.
-    fn give_up_an_order(&mut self) -> Verdict {
-        let (id, last) = (self.open_invoice(), self.wallets.len() - 1);
-        let created_at_ms = self.books.invoices[&id].created_at_ms;
-        for _ in 0..3 {
-            self.pay_in();
-            self.run_us(SECOND_US)?;
-        }
-        self.head.forget_through(self.head.saved());
-        self.replace_journal(last, Disk::default());
-        self.start(last, Role::Service);
-        self.request(last, Request { id, action: Action::Cancel(None), created_at_ms })?;
-        self.run_us(2 * SECOND_US)
-    }
-
-    fn any_account(&mut self) -> Address {
-        self.signers[self.dice.index(self.signers.len())].address
-    }
-
-    fn pay_in(&mut self) {
-        let (address, count) = (self.any_account(), if self.dice.percent(4) { 140 } else { 1 });
-        for _ in 0..count {
-            let amount = self.dice.up_to(2000);
-            self.deposit(Entry::new(amount, address));
-        }
-    }
-
-    fn open_invoice(&mut self) -> String {
-        let (id, from) = (format!("invoice-{}", self.books.invoices.len()), self.any_account());
-        let all = self.head.balance(from);
-        let amount = if self.dice.percent(15) { all.max(1) } else { self.dice.up_to(300) };
-        let outsider = Address::owner_only(cast::key("payee", 0).public());
-        let address = if self.dice.percent(15) { self.any_account() } else { outsider };
-        let output = Output {
-            amount,
-            asset: Default::default(),
-            address,
-            reference: id.clone().into(),
-            to_main_ledger: self.dice.percent(10),
-        };
-        let created_at_ms = self.dice.percent(70).then_some(self.wall_ms());
-        self.books.open(id.clone(), Order { from: self.books.origin(from), output }, created_at_ms);
-        id
-    }
-
-    fn ask_again(&mut self) -> Verdict {
-        let count = self.books.invoices.len();
-        let how_many = if self.dice.percent(60) { count.min(3) } else { count };
-        if how_many == 0 {
-            return Ok(());
-        }
-        let id = format!("invoice-{}", count - 1 - self.dice.index(how_many));
-        self.ask_about(id)
-    }
-
-    /// Callers send an id to any wallets, at once, and now and then with another account.
-    fn ask_about(&mut self, id: String) -> Verdict {
-        for wallet in 0..self.wallets.len() {
-            let from = self.any_account();
-            let from = self.books.origin(from);
-            let invoice = self.books.invoices.get_mut(&id).expect("it is open");
-            let action = match self.dice.index(20) {
-                0..4 => continue,
-                4..6 => Action::Cancel(None),
-                6 => Action::Look,
-                7..11 => {
-                    invoice.orders.push(Order { from, ..invoice.orders[0].clone() });
-                    Action::Pay(Order { from, ..invoice.orders[0].clone() })
-                }
-                _ => Action::Pay(invoice.orders[0].clone()),
-            };
-            let request = Request { id: id.clone(), action, created_at_ms: invoice.created_at_ms };
-            self.request(wallet, request)?;
+            let pause_us = self.world.dice.up_to(longest_pause_us.max(20_000));
+            self.world.run_us(pause_us)?;
         }
         Ok(())
     }
 
     fn restart(&mut self, wallet: usize) {
-        if self.has_upgrades && self.dice.percent(50) {
-            self.make_journal_old(wallet);
+        let (has_narrow, has_stale) =
+            (self.has(Trouble::NarrowCommands), self.has(Trouble::StaleFiles));
+        let world = &mut self.world;
+        let roles = [Role::Service, Role::Service, Role::Service, Role::Standby, Role::Command];
+        // A command takes over no orders.
+        let needs_service = world.invoices.keeps_promises || world.first_disk.is_some();
+        let mut role = if needs_service { Role::Service } else { world.dice.one_of(&roles) };
+        let mut signers = world.signers.clone();
+        if has_narrow && world.dice.percent(40) {
+            (role, signers) = (Role::Command, signers.split_off(signers.len() - 1));
+            world.wallets[wallet].disk = world.new_disk();
+        } else if let Some(stale) =
+            world.dice.pick(&self.past.files).filter(|_| has_stale && world.dice.percent(30))
+        {
+            signers = stale.clone();
+            world.wallets[wallet].disk = world.new_disk();
+        } else if world.has_adopted && world.dice.percent(50) {
+            signers.iter_mut().for_each(|it| it.formers.clear());
         }
-        let role = self.dice.one_of(&[Role::Service, Role::Service, Role::Standby, Role::Command]);
-        self.start(wallet, role);
+        world.start(wallet, role, signers);
     }
 
-    fn cause(&mut self, trouble: Trouble) {
-        let (wallet, lasts_us) =
-            (self.dice.index(self.wallets.len()), self.dice.up_to(8 * SECOND_US));
-        let disk = self.wallets[wallet].disk.0.clone();
+    fn cause(&mut self, trouble: Trouble) -> Verdict {
+        let world = &mut self.world;
+        let (wallet, now_us) = (world.dice.index(world.wallets.len()), world.agenda.now_us());
+        world.trace(|| format!("{trouble:?} at wallet {wallet}"));
         match trouble {
-            Trouble::Restarts if self.dice.percent(20) => self.wallets[wallet].engine = None,
-            Trouble::Restarts => {
-                if self.dice.percent(70) {
-                    disk.borrow_mut().lose_power(&mut self.dice);
+            Trouble::Restarts | Trouble::NarrowCommands | Trouble::StaleFiles => {
+                if world.dice.percent(40) {
+                    world.wallets[wallet].disk.0.borrow_mut().lose_power(&mut world.dice);
+                }
+                if trouble == Trouble::NarrowCommands {
+                    world.bind_to_one_book(false)?;
                 }
                 self.restart(wallet);
             }
-            Trouble::Freezes if self.wallets[wallet].is_frozen => self.thaw(wallet),
-            Trouble::Freezes => self.wallets[wallet].is_frozen = true,
-            Trouble::TakeOvers => {
-                (0..self.wallets.len()).for_each(|it| self.tell(it, Event::TakeOver))
+            Trouble::Freezes => {
+                world.wallets[wallet].frozen_until_us = now_us + world.dice.up_to(20 * SECOND_US)
             }
-            Trouble::OldJournals => {
-                let running = self.wallets.iter().map(|it| it.disk.0.borrow().clone());
-                let all: Vec<_> =
-                    running.chain(self.backups.clone()).chain([Disk::default()]).collect();
-                let copy = self.dice.pick(all).expect("the empty one is there");
-                self.replace_journal(wallet, copy);
+            Trouble::TakeOvers if world.is_frozen(wallet) => {}
+            Trouble::TakeOvers => {
+                let event = if world.dice.percent(70) { Event::TakeOver } else { Event::StandBy };
+                world.tell(wallet, event)?;
+            }
+            Trouble::OtherJournals => {
+                let others = world
+                    .wallets
+                    .iter()
+                    .map(|it| it.disk.copy())
+                    .chain(world.backups.iter().cloned());
+                let other =
+                    world.dice.pick(others.collect::<Vec<_>>()).filter(|_| world.dice.percent(60));
+                world.wallets[wallet].disk =
+                    other.map_or_else(|| world.new_disk(), SharedDisk::new);
                 self.restart(wallet);
             }
+            // The next head's first orders are in no book yet.
+            Trouble::Rot if world.first_disk.is_some() => {}
             Trouble::Rot => {
-                disk.borrow_mut().rot(&mut self.dice);
+                world.wallets[wallet].disk.0.borrow_mut().rot(&mut world.dice);
                 self.restart(wallet);
             }
             Trouble::OwnerSpends => {
-                let (from, to) = (self.any_account(), self.any_account());
-                if let Some(coin) = self.dice.pick(self.head.coins(from)) {
-                    self.offer(
-                        Body::new(vec![coin.id], vec![Output::new(coin.amount, to)])
-                            .sign([&self.owner]),
-                    );
+                let from = world.any_address();
+                if let Some(coin) = world.dice.pick(world.head.coins(from)) {
+                    let to = if world.dice.percent(50) { from } else { outsider("payee") };
+                    world.submit(witnessed(
+                        Body::new(vec![coin.id], vec![Output::new(coin.amount, to)]),
+                        [owner()],
+                    ));
                 }
             }
-            Trouble::Stalls if self.dice.percent(30) => {
-                self.filling_until_us = self.now_us() + lasts_us
-            }
-            Trouble::Stalls => {
-                self.stalled_until_us = self.now_us() + lasts_us;
-                self.head.height += self.dice.one_of(&[1, VALID_BLOCKS + 1]);
-            }
-            Trouble::NewKeys if self.old_keys.len() < 3 => self.change_key(),
-            Trouble::NewKeys => self.restart(wallet),
-            Trouble::NarrowCommands => self.run_narrow_command(wallet),
-            Trouble::Lies => {
-                self.begin_lying(lasts_us);
-                self.restart(wallet)
-            }
+            Trouble::Stalls => world.stalled_until_us = now_us + world.dice.up_to(10 * SECOND_US),
+            Trouble::NoRoom => world.take_room()?,
             Trouble::GoneHistory => {
-                let kept = self.dice.up_to(self.head.saved() + 1) - 1;
-                self.head.forget_through(self.head.saved() - kept);
+                // It may also turn up again.
+                world.head.gone_through = world
+                    .dice
+                    .within(0..=world.head.saved())
+                    .max(world.dice.one_of(&[0, 0, world.head.saved()]));
+                world.invoices.excuse_doubt(world.head.time_ms(world.head.gone_through));
+                if world.dice.percent(50) && self.has(Trouble::OtherJournals) {
+                    self.cause(Trouble::OtherJournals)?;
+                }
+            }
+            Trouble::NewKeys => {
+                let at = world.dice.index(world.signers.len());
+                world.replace_key(at)?;
+            }
+            Trouble::NewBook => world.bind_to_one_book(true)?,
+            Trouble::Lies => {
+                world.wallets[wallet].is_lied_to ^= true;
+                world.reconnect(wallet);
+            }
+            Trouble::Replays => {
+                let first = world.dice.index(world.hoard.len() + 1);
+                let count = world.dice.up_to(30) as usize;
+                for transfer in
+                    world.hoard.iter().skip(first).take(count).cloned().collect::<Vec<_>>()
+                {
+                    world.submit(transfer);
+                }
+            }
+            Trouble::Theft if world.head.links_from.is_none() => {}
+            Trouble::Theft => {
+                let thief = self.thief.get_or_insert_with(|| world.steal_keys());
+                (0..world.dice.up_to(4)).try_for_each(|_| world.act_as_thief(thief))?;
             }
         }
+        Ok(())
     }
+}
 
-    /// Every fault heals. One wallet must come to pay, and must then end every id.
-    fn end(&mut self) -> Verdict {
-        (self.is_calm, self.stalled_until_us, self.filling_until_us) = (true, 0, 0);
-        for wallet in 0..self.wallets.len() {
-            self.thaw(wallet);
+impl World {
+    /// Others fill the list of unpaid withdrawals, which the main ledger then leaves unpaid, or the room
+    /// for entries. Or that ends.
+    fn take_room(&mut self) -> Verdict {
+        let (crowd, keys) = (outsider("crowd"), [key("crowd", 0).public()]);
+        self.pays_out = self.dice.percent(30);
+        let (coins, is_withdrawal) = (self.head.coins(crowd), self.dice.percent(50));
+        if self.pays_out {
+            return self.merge_others();
         }
-        self.run_us(2 * SECOND_US)?;
-        self.head.is_settled = self.dice.percent(15);
-        self.paths.reach_if(self.head.is_settled, "wallet: the head settles");
-        // A command that never ended would never give way.
-        for wallet in 0..self.wallets.len() {
-            if self.wallets[wallet].role != Some(Role::Service)
-                || wallet == 0
-                || !self.is_up_to_date(wallet)
-            {
-                self.start(wallet, Role::Service);
-            }
-        }
-        for attempt in 1.. {
-            let address = self.any_account();
-            self.deposit(Entry::new(1000, address));
-            self.head.final_withdrawals = self.head.withdrawals;
-            self.run_us(2 * SECOND_US)?;
-            let Some(open) = self.find_unended()? else { break };
-            require!(W3, attempt < 30, "{open}");
-        }
-        if self.head.is_settled { Ok(()) } else { self.check_rest() }
-    }
-
-    /// With nothing to do, wallets write nothing, and the one that pays knows what it has.
-    fn check_rest(&mut self) -> Verdict {
-        self.cause(Trouble::OwnerSpends);
-        self.run_us(5 * SECOND_US)?;
-        let saved = self.head.saved();
-        self.run_us(2 * SECOND_US)?;
-        require!(W3, self.head.saved() == saved, "idle wallets go on sweeping");
-        let is_listed = |address| self.signers.iter().any(|it| it.address == address);
-        for &(borrower, lender) in self.books.debts.iter().filter(|_| !self.loses_history) {
-            let can_repay =
-                is_listed(borrower) && is_listed(lender) && self.head.balance(borrower) > 0;
-            require!(W2, !can_repay, "an account keeps a unit that it was lent");
-        }
-        let summaries = self.wallets.iter().flat_map(|it| &it.engine).map(|it| it.summary());
-        for summary in summaries.filter(|it| it.standing == Standing::Current) {
-            for (account, signer) in summary.accounts.iter().zip(&self.signers) {
-                let (said, has) =
-                    (account.available, u128::from(self.head.balance(signer.address)));
-                require!(W2, said == has, "an account has {has}, and is said to have {said}");
+        self.deposit(crowd, 64);
+        self.run_round(&[])?;
+        let Some(coin) = self.head.coins(crowd).into_iter().find(|it| !coins.contains(it)) else {
+            return Ok(());
+        };
+        for count in [64, 48, 32, 16, 8] {
+            let piece = Output { to_main_ledger: is_withdrawal, ..Output::new(1, crowd) };
+            let change = (count < 64).then(|| Output::new(64 - count, crowd));
+            let outputs = std::iter::repeat_n(piece, count as usize).chain(change).collect();
+            if self.run_now(&witnessed(Body::new(vec![coin.id], outputs), keys))? {
+                break;
             }
         }
         Ok(())
     }
 
-    /// Sends every id to the wallet that pays, and describes one that is not final.
-    fn find_unended(&mut self) -> Verdict<Option<String>> {
-        let standing = |wallet: &world::Wallet| wallet.engine.as_ref().map(|it| it.standing());
-        let standings: Vec<_> = self.wallets.iter().map(standing).collect();
-        let Some(payer) = standings.iter().position(|it| *it == Some(Standing::Current)) else {
-            return Ok(Some(format!("no wallet pays: {standings:?}")));
-        };
-        let mut unended = None;
-        for id in self.books.invoices.keys().cloned().collect::<Vec<_>>() {
-            let invoice = &self.books.invoices[&id];
-            let (action, created_at_ms) =
-                (Action::Pay(invoice.orders[0].clone()), invoice.created_at_ms);
-            match self.request(payer, Request { id: id.clone(), action, created_at_ms })? {
-                Some(Ok(report)) if report.state.is_final() => {
-                    let look = Request { id: id.clone(), action: Action::Look, created_at_ms };
-                    let seen = self.request(payer, look)?;
-                    require!(
-                        W2,
-                        seen == Some(Ok(report)),
-                        "{id} has ended, and a look gives {seen:?}"
-                    );
-                }
-                Some(Err(Refusal::HistoryGone { .. })) => {
-                    unended = Some(format!("{id} cannot be stopped"));
-                    self.request(
-                        payer,
-                        Request { id, action: Action::Cancel(None), created_at_ms },
-                    )?;
-                }
-                Some(Err(Refusal::Conflict(_))) => {}
-                Some(Err(Refusal::Unlisted(_))) => {
-                    require!(
-                        W3,
-                        !self.wallets[payer].lists_formers,
-                        "{id} asks for a listed address"
-                    );
-                    self.lists_formers = true;
-                    self.start(payer, Role::Service);
-                    return Ok(Some(format!("{id} needs its former address listed")));
-                }
-                other => unended = Some(format!("{id} stays {other:?}")),
+    /// Frees the room that others' entries take.
+    fn merge_others(&mut self) -> Verdict {
+        for role in ["crowd", "payee", "thief"] {
+            for coins in self.head.coins(outsider(role)).chunks(128).filter(|it| it.len() > 1) {
+                let output = Output::new(coins.iter().map(|it| it.amount).sum(), outsider(role));
+                let body = Body::new(coins.iter().map(|it| it.id).collect(), vec![output]);
+                self.run_now(&witnessed(body, [key(role, 0).public()]))?;
             }
         }
-        let engine = self.wallets[payer].engine.as_ref().expect("it pays");
-        let pending = engine.summary().pending;
-        Ok(unended.or((pending > 0).then(|| format!("{pending} ids stay pending"))))
+        Ok(())
     }
 }

@@ -1,451 +1,370 @@
-//! Stories that take hours, or an order of events that seeds do not reach.
+//! Stories that need an order of events which seeds seldom reach.
 
-mod crowds;
-mod hidden;
-mod reuses;
-mod stops;
-
-use headwater_format::{Body, Entry, Output};
+use headwater_book::old::{Import, Memo};
+use headwater_book::*;
+use headwater_format::{Address, Body, Link, Output};
 use headwater_mutants::with_mutant;
-use headwater_wallet_engine::{
-    Action, Cache, Item, ItemKind, Memo, Memory, Order, Refusal, Request, Role,
-};
 
-use super::SECOND_US;
-use super::disk::Disk;
-use super::world::{World, account};
-use crate::dice::Dice;
+use super::head::{Head, witnessed};
+use super::invoices::Invoice;
+use super::past::Past;
+use super::world::{SECOND_US, World, account, outsider, owner};
 use crate::{Promise, Verdict};
 
-const HOUR_S: u64 = 3600;
-const SERVICE: usize = 0;
-const COMMAND: usize = 1;
-/// Accounts. A command lists only the side one.
 const MAIN: usize = 0;
 const SIDE: usize = 1;
+/// They vary the delays, and a liar's choices.
+const SEEDS: u64 = 60;
 
 impl World {
-    fn with_balances(balances: [u64; 2]) -> Verdict<Self> {
-        let mut world = World::new(0);
-        world.signers = (0..2).map(|number| account(&world.owner, number)).collect();
-        (world.is_calm, world.skew_ms) = (true, 0);
+    fn scripted(seed: u64, is_upgraded: bool) -> Verdict<Self> {
+        let mut world = World::new(seed);
+        world.head = Head::new(0, 1_000_000, is_upgraded);
+        (world.is_calm, world.skew_ms, world.longest_delay_us) = (true, 0, 2000);
+        world.signers = vec![account(MAIN), account(SIDE)];
         world.wallets.resize_with(2, Default::default);
-        for (account, amount) in balances.into_iter().enumerate().filter(|it| it.1 > 0) {
-            world.fund(account, amount)?;
-        }
-        Ok(world)
+        [MAIN, SIDE].into_iter().for_each(|at| world.deposit(world.address(at), 1000));
+        world.wait(1).map(|()| world)
+    }
+
+    fn address(&self, account: usize) -> Address {
+        self.signers[account].address
     }
 
     fn wait(&mut self, seconds: u64) -> Verdict {
         self.run_us(seconds * SECOND_US)
     }
 
-    fn fund(&mut self, account: usize, amount: u64) -> Verdict {
-        self.deposit(Entry::new(amount, self.signers[account].address));
-        self.wait(1)
+    fn serve(&mut self, wallet: usize) -> Verdict {
+        self.start(wallet, Role::Service, self.signers.clone());
+        self.wait(2)
     }
 
-    fn forget_all(&mut self) {
-        self.head.forget_through(self.head.saved());
+    fn upgrade(&mut self) -> Verdict {
+        self.head.is_upgraded = true;
+        self.wait(2)
     }
 
-    /// Orders 5 under the id "rent", which is created the first time. Only a command is told when.
-    fn order_rent(&mut self, wallet: usize, account: usize) -> Verdict {
-        let payee = super::world::account(&self.owner, 9).address;
-        let output = Output { reference: "rent".into(), ..Output::new(5, payee) };
-        let order = Order { from: self.signers[account].address, output };
-        if self.books.invoices.is_empty() {
-            self.books.open("rent".into(), order.clone(), Some(self.wall_ms()));
-        }
-        let origin = self.books.origin(order.from);
-        let invoice = self.books.invoices.get_mut("rent").unwrap();
-        invoice.orders.push(Order { from: origin, ..order.clone() });
-        let action = Action::Pay(Order { from: origin, ..order });
-        let created_at_ms = invoice.created_at_ms.filter(|_| wallet == COMMAND);
-        self.request(wallet, Request { id: "rent".into(), action, created_at_ms })?;
-        self.wait(10)
+    fn lose_history(&mut self) {
+        self.head.gone_through = self.head.saved();
+        self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
     }
 
-    fn pay_by_command(&mut self) -> Verdict {
-        self.start_with(COMMAND, Role::Command, vec![self.signers[SIDE].clone()]);
-        self.order_rent(COMMAND, SIDE)?;
-        self.wallets[COMMAND].engine = None;
+    /// It is created now, and may be sent for either account. Returns its output.
+    fn invoice(&mut self, id: &str, amount: u64) -> Output {
+        let output = Output { reference: id.into(), ..Output::new(amount, outsider("payee")) };
+        let mut invoice = Invoice::default();
+        let order =
+            |at| Order { from: self.invoices.origin(self.address(at)), output: output.clone() };
+        (invoice.orders, invoice.created_at_ms) =
+            (vec![order(MAIN), order(SIDE)], Some(self.wall_ms()));
+        self.invoices.open(id.into(), invoice);
+        output
+    }
+
+    /// Returns the reply to a resend, a while later.
+    fn pay(&mut self, wallet: usize, id: &str, account: usize) -> Verdict<Reply> {
+        let request = self.order_for(wallet, id, account);
+        self.request(wallet, request.clone())?;
+        self.wait(5)?;
+        Ok(self.request(wallet, request)?.expect("it runs"))
+    }
+
+    fn pay_as_before(&mut self, id: &str, account: usize) -> Verdict {
+        let (output, memo) = (self.invoice(id, 5), Some(Memo::Paid(IdHash::of(id))));
+        self.spend_all(self.address(account), &Default::default(), vec![output], memo).map(drop)
+    }
+
+    fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {
+        let (link, last) =
+            (Link { book, from: book, note: note.bytes() }, self.head.record(book).last);
+        assert!(self.run_now(&witnessed(
+            link.into_body(self.head.id, last, Vec::new(), Vec::new()),
+            [owner()]
+        ))?);
         Ok(())
     }
-
-    fn stop_service(&mut self) {
-        self.wallets[SERVICE].engine = None;
-    }
-
-    fn balances(&self) -> [u64; 2] {
-        [MAIN, SIDE].map(|account| self.head.balance(self.signers[account].address))
-    }
 }
 
+fn is_saved(reply: &Reply) -> bool {
+    matches!(reply, Ok(Report { state: State::Ended { ending: Ending::Saved(_), .. }, .. }))
+}
+
+/// The story always gives what `is_right`, and without the rule it breaks the promise.
 #[track_caller]
-fn assert_pays_twice_without(rule: &'static str, story: impl FnOnce() -> Verdict<[u64; 2]>) {
-    assert_eq!(with_mutant(rule, story).unwrap().unwrap_err().promise, Promise::W1);
-}
-
-/// A service pays `paid_after_s` after its start, which is in history that is gone. The side account
-/// has `side` until then. A command gets the same id `asked_after_s` later.
-fn pay_from_both(side: u64, paid_after_s: u64, asked_after_s: u64) -> Verdict<[u64; 2]> {
-    let mut world = World::with_balances([1000, side])?;
-    world.start(SERVICE, Role::Service);
-    world.wait(paid_after_s)?;
-    world.forget_all();
-    world.order_rent(SERVICE, MAIN)?;
-    world.stop_service();
-    world.fund(SIDE, 100)?;
-    world.wait(asked_after_s)?;
-    world.pay_by_command()?;
-    Ok(world.balances())
-}
-
-#[test]
-fn a_command_sees_a_service_whose_start_is_in_history_that_is_gone() {
-    assert_eq!(pay_from_both(1000, HOUR_S + 100, 0).unwrap(), [995, 1100]);
-}
-
-#[test]
-fn a_command_sees_a_service_that_never_found_money_in_its_account() {
-    let story = || pay_from_both(0, HOUR_S + 100, 0);
-    assert_eq!(story().unwrap(), [995, 100]);
-    assert_pays_twice_without("wallet-lends-nothing", story);
-}
-
-#[test]
-fn a_command_leaves_an_id_that_a_service_may_have_paid_soon_after_a_sweep_that_is_gone() {
-    // The member keeps a day of history, or next to none.
-    for asked_after_s in [24 * HOUR_S, 0] {
-        let story = || pay_from_both(1000, HOUR_S - 100, asked_after_s);
-        assert_eq!(story().unwrap(), [995, 1100]);
-        assert_pays_twice_without("wallet-command-trusts-the-edge", story);
+fn assert_needs(
+    rule: &'static str,
+    promise: Promise,
+    story: impl Fn(u64) -> Verdict<Reply>,
+    is_right: impl Fn(&Reply) -> bool,
+) {
+    for seed in 0..SEEDS {
+        let reply = story(seed).unwrap();
+        assert!(is_right(&reply), "seed {seed}: {reply:?}");
     }
-}
-
-#[test]
-fn a_service_that_waits_hours_for_history_after_its_sweep_sweeps_again() -> Verdict {
-    // Only some orders of events let it die between a payment and its next sweep.
-    (0..20).try_for_each(wait_for_history_and_pay)
-}
-
-fn wait_for_history_and_pay(seed: u64) -> Verdict {
-    let mut world = World::with_balances([1000, 1000])?;
-    world.dice = Dice::new(seed);
-    world.start(SERVICE, Role::Service);
-    while world.head.served.len() < 2 {
-        world.run_us(100)?;
-    }
-    world.filling_until_us = world.now_us() + 2 * HOUR_S * SECOND_US;
-    let swept = world.head.saved();
-    world.wait(2 * HOUR_S - 15)?;
-    world.order_rent(SERVICE, MAIN)?;
-    while world.balances()[MAIN] == 1000 {
-        world.run_us(100)?;
-    }
-    world.stop_service();
-    world.head.forget_through(swept);
-    world.pay_by_command()?;
-    assert_eq!(world.balances(), [995, 1000]);
-    Ok(())
-}
-
-#[test]
-fn a_stopped_service_cannot_tell_from_its_entries_what_an_empty_account_paid() {
-    let story = || {
-        let mut world = World::with_balances([1000, 0])?;
-        world.start(SERVICE, Role::Service);
-        world.wait(10)?;
-        world.stop_service();
-        world.forget_all();
-        world.wait(2 * HOUR_S)?;
-        world.fund(SIDE, 100)?;
-        world.pay_by_command()?;
-        world.forget_all();
-        world.start(SERVICE, Role::Service);
-        world.order_rent(SERVICE, MAIN)?;
-        Ok(world.balances())
+    let breaks = |seed| {
+        with_mutant(rule, || story(seed))
+            .is_some_and(|it| it.is_err_and(|it| it.promise == promise))
     };
-    assert_eq!(story().unwrap(), [1000, 95]);
-    assert_pays_twice_without("wallet-vouches-for-empty-accounts", story);
+    assert!((0..SEEDS).any(breaks), "nothing notices the loss of {rule}");
+}
+
+fn is_too_old(reply: &Reply) -> bool {
+    matches!(reply, Err(Refusal::HistoryGone { .. }))
 }
 
 #[test]
-fn an_address_that_has_only_been_lent_to_still_takes_over_the_ids_of_a_sweep() {
-    let story = || {
-        let mut world = World::with_balances([1000, 100])?;
-        world.pay_by_command()?;
-        let old = std::mem::replace(&mut world.signers[SIDE], account(&world.owner, 2));
-        let new = world.signers[SIDE].address;
-        world.books.origins.insert(new, old.address);
-        world.start(SERVICE, Role::Service);
+fn a_command_leaves_an_id_that_an_old_service_may_have_paid_soon_after_a_sweep_that_is_gone() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.sweep_as_before(&mut Past::default())?;
+        world.lose_history();
         world.wait(10)?;
-        let all = Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(95, new) };
-        let inputs = world.head.coins(old.address).iter().map(|coin| coin.id).collect();
-        world.offer(Body::new(inputs, vec![all]).sign([&old.key]));
-        world.wait(10)?;
-        world.order_rent(SERVICE, SIDE)?;
-        Ok(world.balances())
+        world.pay_as_before("rent", MAIN)?;
+        world.upgrade()?;
+        world.start(0, Role::Command, vec![account(SIDE)]);
+        world.wait(2)?;
+        world.pay(0, "rent", SIDE)
     };
-    assert_eq!(story().unwrap(), [1000, 95]);
-    assert_pays_twice_without("wallet-counts-loans-as-use", story);
+    assert_needs("wallet-command-trusts-the-edge", Promise::W1, story, is_too_old);
 }
 
 #[test]
-fn one_unit_is_enough_to_lend_to_any_number_of_empty_accounts() -> Verdict {
-    for funds in [1, 1000] {
-        let mut world = World::with_balances([funds, 0])?;
-        let count = if funds == 1 { 5 } else { 256 };
-        world.signers = (0..count).map(|number| account(&world.owner, number)).collect();
-        world.start(SERVICE, Role::Service);
-        world.wait(3)?;
-        for signer in &world.signers[1..] {
-            let feed = world.head.page(signer.address, None, 10).unwrap();
-            assert_eq!(feed.items.len(), 2, "one loan, and its return");
-        }
-        let summary = world.wallets[SERVICE].engine.as_ref().unwrap().summary();
-        assert_eq!(summary.accounts[MAIN].available, u128::from(funds));
-    }
-    Ok(())
+fn a_command_pays_what_was_created_just_after_history_that_had_no_memos() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.lose_history();
+    world.wait(1).unwrap();
+    world.start(0, Role::Command, vec![account(SIDE)]);
+    world.wait(2).unwrap();
+    world.invoice("rent", 5);
+    assert!(is_saved(&world.pay(0, "rent", SIDE).unwrap()));
 }
 
 #[test]
-fn an_order_that_was_refused_as_too_old_is_not_paid_with_a_new_date() {
-    let dated = COMMAND;
-    // It is refused at once, or given up after the wallet has caught up.
-    for wait_s in [5, 0] {
-        let story = || {
-            let mut world = World::with_balances([1000, 1000])?;
-            world.start(dated, Role::Service);
-            world.order_rent(dated, MAIN)?;
-            world.wait(10)?;
-            world.head.begin_round(world.wall_ms());
-            world.forget_all();
-            world.replace_journal(dated, Disk::default());
-            world.start(dated, Role::Service);
-            world.wait(wait_s)?;
-            world.order_rent(dated, MAIN)?;
+fn a_thiefs_digest_does_not_pass_what_is_left_of_memos_for_all() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.pay_as_before("rent", MAIN)?;
+        let old = world.head.saved();
+        world.upgrade()?;
+        world.serve(0)?;
+        let of = Scope { head: world.head.id, account: world.address(MAIN) };
+        world.link_as_thief(
+            of.account,
+            Note::Memos { of, heir: None, digest: Some(Digest::default()) },
+        )?;
+        world.invoices.excuse_doubt(world.wall_ms());
+        world.head.gone_through = old;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-believes-any-digest", Promise::W1, story, is_too_old);
+}
 
-            world.start(dated, Role::Service);
+#[test]
+fn a_new_account_pays_nothing_until_its_formers_book_is_closed() {
+    let story = |closes: bool, seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        world.wait(2)?;
+        world.start(
+            1,
+            Role::Service,
+            vec![Signer { formers: vec![world.address(MAIN)], ..account(SIDE) }],
+        );
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        if closes {
+            world.rekey(MAIN, Some(world.address(SIDE)))?;
             world.wait(5)?;
-            let action = Action::Pay(world.books.invoices["rent"].orders[0].clone());
-            let created_at_ms = Some(world.wall_ms());
-            world.request(dated, Request { id: "rent".into(), action, created_at_ms })?;
-            world.wait(10)?;
-            Ok(world.balances())
-        };
-        assert_eq!(story().unwrap(), [995, 1000]);
-        assert_pays_twice_without("wallet-takes-a-new-date", story);
-    }
-}
-
-/// A command has paid from 1,000 in the side account. Its wallet is left with no journal.
-fn paid_by_command() -> Verdict<World> {
-    let mut world = World::with_balances([0, 1000])?;
-    world.pay_by_command()?;
-    world.replace_journal(COMMAND, Disk::default());
-    Ok(world)
-}
-
-#[test]
-fn a_feed_cannot_begin_in_the_middle_of_an_accounts_money() {
-    let story = || {
-        let mut world = paid_by_command()?;
-        world.liar.hidden_snapshots.extend(1..=world.head.saved());
-        world.pay_by_command()?;
-        Ok(world.balances())
+        }
+        world.pay(1, "rent", SIDE)
     };
-    assert_eq!(story().unwrap(), [0, 995]);
-    assert_pays_twice_without("wallet-needs-no-origin", story);
+    let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::OpenBook(_))));
+    assert_needs("wallet-adopts-an-open-book", Promise::W1, |seed| story(false, seed), is_barred);
+    assert!(is_saved(&story(true, 0).unwrap()));
 }
 
 #[test]
-fn money_that_has_all_left_an_account_cannot_be_hidden() {
-    let story = || {
-        let mut world = World::with_balances([0, 5])?;
-        world.liar.is_believed = false;
-        world.pay_by_command()?;
-        world.replace_journal(COMMAND, Disk::default());
-        world.liar.hidden_snapshots.extend(1..=world.head.saved());
-        world.fund(SIDE, 1000)?;
-        world.pay_by_command()?;
-        Ok(world.balances())
+fn a_liar_cannot_show_a_settled_book_without_its_last_links() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.settle();
+        world.wallets[1].is_lied_to = true;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
     };
-    assert_eq!(story().unwrap(), [0, 1000]);
-    assert_pays_twice_without("wallet-skims-at-any-member", story);
+    assert_needs("wallet-ends-on-any-record", Promise::W2, story, is_saved);
 }
 
-/// The unlisted half of a split could be another wallet's earmark, whose payment a liar holds back.
 #[test]
-fn a_listing_cannot_pass_an_entry_off_as_later_money() {
-    let story = || -> Verdict<bool> {
-        let mut world = World::with_balances([0, 200])?;
-        let address = world.signers[SIDE].address;
-        let inputs = vec![world.head.coins(address)[0].id];
-        world.offer(Body::new(inputs, vec![Output::new(100, address); 2]).sign([&world.owner]));
+fn a_whole_batch_keeps_its_money_from_later_orders() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoices.keeps_promises = true;
+        world.serve(0)?;
+        for id in ["wages-1", "wages-2", "rent"] {
+            world.invoice(id, 400);
+        }
+        world.invoices.all.get_mut("wages-2").unwrap().created_at_ms = Some(world.wall_ms() + 3000);
+        world.request_whole(
+            0,
+            ["wages-1", "wages-2"].map(|id| world.order_for(0, id, MAIN)).into(),
+        )?;
         world.wait(1)?;
-        let mut coins = world.head.coins(address);
-        coins.pop();
-        (world.liar.is_behind_until_listing, world.liar.listing) = (true, Some((0, coins)));
-        world.pay_by_command()?;
-        Ok(world.paths.count("wallet: caught up") > 0)
+        assert!(!is_saved(&world.pay(0, "rent", MAIN)?));
+        world.pay(0, "wages-2", MAIN)
     };
-    assert!(!story().unwrap());
-    assert!(with_mutant("wallet-believes-a-listings-date", story).unwrap().unwrap());
+    assert_needs("wallet-keeps-no-money", Promise::W2, story, is_saved);
 }
 
 #[test]
-fn a_listing_of_spent_entries_excuses_no_history_that_is_gone() {
-    let story = || {
-        let mut world = World::with_balances([0, 1000])?;
-        let side = vec![world.signers[SIDE].clone()];
-        world.start_with(SERVICE, Role::Service, side.clone());
-        world.wait(5)?;
-        world.stop_service();
-        let held = world.head.coins(side[0].address);
-        world.start_with(COMMAND, Role::Service, side.clone());
-        world.order_rent(COMMAND, SIDE)?;
-        world.wallets[COMMAND].engine = None;
-        world.forget_all();
-
-        world.liar.listing = Some((world.head.saved(), held));
-        world.start_with(SERVICE, Role::Service, side);
-        world.wait(5)?;
-        world.liar.listing = None;
-        world.order_rent(SERVICE, SIDE)?;
-        Ok(world.balances())
-    };
-    assert_eq!(story().unwrap(), [0, 995]);
-    assert_pays_twice_without("wallet-believes-held-entries", story);
-}
-
-#[test]
-fn a_former_address_cannot_be_shown_without_its_payments() {
-    for hides_the_move in [false, true] {
-        let story = || {
-            let mut world = paid_by_command()?;
-            let paid_in = world.head.saved();
-            let old = std::mem::replace(&mut world.signers[SIDE], account(&world.owner, 2));
-            let new = world.signers[SIDE].address;
-            world.books.origins.insert(new, old.address);
-            let all = Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(995, new) };
-            let inputs = world.head.coins(old.address).iter().map(|coin| coin.id).collect();
-            world.offer(Body::new(inputs, vec![all]).sign([&old.key]));
-            world.wait(1)?;
-            let payment = world.head.page(old.address, None, 100).unwrap().items.into_iter();
-            let is_payment = |it: &Item| matches!(it.kind, ItemKind::Spent { amount: 5, .. });
-            let hidden =
-                payment.filter(|it| is_payment(it) || (hides_the_move && it.snapshot > paid_in));
-            world.liar.hidden_spends.extend(hidden.map(|it| it.transfer));
-            world.liar.hidden_snapshots.extend((1..=paid_in).filter(|_| hides_the_move));
-            world.pay_by_command()?;
-            Ok(world.balances())
-        };
-        assert_eq!(story().unwrap(), [0, 995]);
-        assert_pays_twice_without("wallet-takes-formers-as-whole", story);
+fn a_whole_batch_that_is_not_covered_takes_no_id() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.serve(0).unwrap();
+    let ids = ["a", "b", "c"].map(|id| (world.invoice(id, 400), id).1);
+    world.request_whole(0, ids.map(|id| world.order_for(0, id, MAIN)).into()).unwrap();
+    world.wait(5).unwrap();
+    assert_eq!(world.paths.count("wallet: a whole batch is not covered"), 1);
+    for id in ids {
+        let look = Request::new(id.into(), Action::Look);
+        assert_eq!(world.request(0, look).unwrap(), Some(Err(Refusal::NotFound)));
     }
 }
 
 #[test]
-fn a_payment_just_before_the_settlement_cannot_be_hidden_and_called_failed() {
-    let story = || {
-        let mut world = paid_by_command()?;
-        world.liar.hidden_snapshots.extend(2..=world.head.saved());
-        let side = world.signers[SIDE].address;
-        let ItemKind::Entry(coin) = world.head.page(side, None, 1).unwrap().items[0].kind else {
-            unreachable!("its first item is the deposit")
-        };
-        (world.liar.listing, world.head.is_settled) = (Some((1, vec![coin])), true);
-        world.pay_by_command()
+fn history_that_has_turned_up_is_read_to_its_end_after_a_crash() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        (0..300).try_for_each(|_| world.run_round(&[]).map(drop))?;
+        world.pay_as_before("rent", SIDE)?;
+        let old = world.head.saved();
+        world.upgrade()?;
+        world.serve(0)?;
+        world.invoices.excuse_doubt(world.wall_ms());
+        // Only the book tells the second wallet of the side account.
+        for (gone_through, life_us) in [(old, SECOND_US), (0, 150 * seed), (0, SECOND_US)] {
+            world.head.gone_through = gone_through;
+            world.start(1, Role::Service, vec![account(MAIN)]);
+            world.run_us(life_us)?;
+        }
+        world.pay(1, "rent", MAIN)
     };
-    story().unwrap();
-    let careless = with_mutant("wallet-skips-the-last-rounds", story);
-    assert_eq!(careless.unwrap().unwrap_err().promise, Promise::W2);
-}
-
-/// Release 0.5.0 left such a cache: past history that is gone, with no note of that.
-fn pay_with_a_cache_that_skipped_history() -> Verdict<u64> {
-    let mut world = World::new(0);
-    (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
-    let (from, payee) = (world.signers[0].address, account(&world.owner, 1).address);
-    world.deposit(Entry::new(1000, from));
-    let order =
-        Order { from, output: Output { reference: "rent".into(), ..Output::new(5, payee) } };
-    world.books.open("rent".into(), order.clone(), None);
-    let request = Request { id: "rent".into(), action: Action::Pay(order), created_at_ms: None };
-    world.start(0, Role::Service);
-    world.request(0, request.clone())?;
-    world.run_us(10 * SECOND_US)?;
-    world.head.forget_through(world.head.saved());
-
-    world.replace_journal(0, Disk::default());
-    world.start(0, Role::Command);
-    world.run_us(10 * SECOND_US)?;
-    let mut cache = Cache::open(world.wallets[0].disk.clone()).unwrap();
-    let Memory { head, bookmarks, .. } = cache.memory().unwrap().unwrap();
-    let mut memory = Memory::new(head);
-    memory.bookmarks = bookmarks;
-    cache.set_memory(&memory).unwrap();
-    cache.write(true).unwrap();
-    world.wallets[0].disk.0.borrow_mut().seal = None;
-
-    world.start(0, Role::Command);
-    world.request(0, request)?;
-    world.run_us(10 * SECOND_US)?;
-    Ok(world.head.balance(payee))
+    let is_known = |it: &Reply| matches!(it, Err(Refusal::Conflict(_)));
+    assert_needs("wallet-leaves-a-reading-unfinished", Promise::W1, story, is_known);
 }
 
 #[test]
-fn a_command_does_not_believe_what_the_last_release_read() {
-    assert_eq!(pay_with_a_cache_that_skipped_history().unwrap(), 5);
-    let careless =
-        with_mutant("wallet-believes-old-commands", pay_with_a_cache_that_skipped_history);
-    assert_eq!(careless.unwrap().unwrap_err().promise, Promise::W1);
+fn an_ending_in_the_old_book_stands_against_a_thiefs_in_the_new_one() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        world.link_as_thief(
+            world.address(SIDE),
+            Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled),
+        )?;
+        world.serve(1)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-orders-books-by-adoption", Promise::W2, story, is_saved);
 }
 
 #[test]
-fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
-    let mut world = World::new(0);
-    (world.is_calm, world.signers) = (true, vec![account(&world.owner, 0)]);
-    world.wallets.resize_with(2, Default::default);
-    let from = world.signers[0].address;
-    world.deposit(Entry::new(1000, from));
-    let order = |amount| Order { from, output: Output::new(amount, from) };
-    let request = |action| Request { id: "rent".into(), action, created_at_ms: None };
-    world.books.open("rent".into(), order(5), None);
-    world.start(0, Role::Service);
-    world.wallets[0].is_frozen = true;
-    world.start(1, Role::Service);
-    world.request(1, request(Action::Cancel(None)))?;
-    world.run_us(10 * SECOND_US)?;
-    world.thaw(0);
-    world.request(0, request(Action::Pay(order(5))))?;
-    world.run_us(10 * SECOND_US)?;
-    let altered = world.request(0, request(Action::Pay(order(6))))?;
-    assert_eq!(altered, Some(Err(Refusal::Conflict(order(5).into()))));
-    Ok(())
+fn a_wallet_that_was_paused_at_its_start_adopts_the_book_that_an_account_has_had_since() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        world.wait(1)?;
+        world.run_round(&[])?;
+        world.start(0, Role::Service, world.signers.clone());
+        world.request(0, world.order_for(0, "rent", SIDE))?;
+        world.run_us(20 * seed)?;
+        world.wallets[0].frozen_until_us = world.agenda.now_us() + 10 * SECOND_US;
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.wait(2)?;
+        // It is refused if the wallet has bound the account in time.
+        let _ = world.pay(1, "rent", SIDE)?;
+        world.rekey(SIDE, Some(world.address(MAIN)))?;
+        world.wait(5)?;
+        world.pay(0, "rent", SIDE)
+    };
+    assert_needs("wallet-pays-once-it-has-bound", Promise::W1, story, is_saved);
 }
 
 #[test]
-fn an_id_that_an_older_release_called_failed_is_not_pending_while_that_is_written() -> Verdict {
-    let mut world = World::with_balances([1, 0])?;
-    world.stalled_until_us = u64::MAX;
-    world.start(SERVICE, Role::Service);
-    world.order_rent(SERVICE, MAIN)?;
-    world.wallets[SERVICE].engine.as_mut().unwrap().save().unwrap();
-    let mut cache = Cache::open(world.wallets[SERVICE].disk.clone()).unwrap();
-    let mut memory = cache.memory().unwrap().unwrap();
-    memory.told_early.insert(headwater_wallet_engine::IdHash::of("rent"));
-    cache.set_memory(&memory).unwrap();
-    cache.write(true).unwrap();
-    world.wallets[SERVICE].disk.0.borrow_mut().seal = None;
+fn entries_that_outlast_history_show_that_an_old_journal_lacks_nothing() {
+    let story = |pays_meanwhile: bool, seed| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        world.sweep_as_before(&mut past)?;
+        world.wallets[0].disk = world.old_journal(&past, 7, false);
+        match pays_meanwhile {
+            true => world.pay_as_before("rent", MAIN)?,
+            false => _ = (world.invoice("rent", 5), world.run_round(&[])?),
+        }
+        world.lose_history();
+        world.upgrade()?;
+        world.serve(0)?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert!(is_saved(&story(false, 0).unwrap()));
+    assert_needs("wallet-assumes-no-spender", Promise::W1, |seed| story(true, seed), is_too_old);
+}
 
-    world.start(SERVICE, Role::Service);
-    let look = Request { id: "rent".into(), action: Action::Look, created_at_ms: None };
-    assert_eq!(world.request(SERVICE, look.clone())?, Some(Err(Refusal::CatchingUp)));
-    world.stalled_until_us = 0;
-    world.wait(10)?;
-    assert!(world.request(SERVICE, look)?.unwrap().unwrap().state.is_final());
-    Ok(())
+#[test]
+fn a_payment_of_the_first_release_that_left_no_memo_is_known_by_its_transfer() {
+    let mut world = World::scripted(0, false).unwrap();
+    let (from, output) = (world.address(MAIN), world.invoice("rent", 1000));
+    let payment =
+        witnessed(Body::new(vec![world.head.coins(from)[0].id], vec![output.clone()]), [owner()]);
+    assert!(world.run_now(&payment).unwrap());
+    let mut import =
+        Import::new(Cache::open(world.wallets[0].disk.clone()).unwrap(), world.head.id);
+    let (order, ending) = (Some(Order { from, output }), Ending::Saved(payment.id()));
+    import.record(IdHash::of("rent"), Some("rent".into()), order, ending, None).unwrap();
+    import.address(from, 0);
+    import.finish().unwrap();
+    world.deposit(from, 1000);
+    world.upgrade().unwrap();
+    world.serve(0).unwrap();
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+    assert_eq!(world.paths.count("wallet: an old ending is corrected"), 0);
+}
+
+#[test]
+fn accounts_that_have_no_room_for_a_record_hold_up_no_other() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.head = Head::new(0, 96, true);
+    world.signers = (0..20).map(account).collect();
+    [MAIN, 19].into_iter().for_each(|at| world.deposit(world.address(at), 1000));
+    world.serve(0).unwrap();
+    let unbound =
+        world.signers.iter().map(|it| it.address).find(|it| world.head.record(*it).book.is_none());
+    let (from, output) = (unbound.unwrap(), world.invoice("stuck", 5));
+    world.deposit(from, 1000);
+    world.invoices.all.get_mut("stuck").unwrap().orders[MAIN] = Order { from, output };
+    world.wait(1).unwrap();
+    assert!(matches!(
+        world.pay(0, "stuck", MAIN).unwrap(),
+        Ok(Report { state: State::Pending(_), .. })
+    ));
+    world.invoice("rent", 5);
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+}
+
+#[test]
+fn a_payment_gathers_more_entries_than_one_transfer_takes() {
+    let mut world = World::scripted(0, true).unwrap();
+    (0..2000).for_each(|_| world.deposit(world.address(MAIN), 1));
+    world.serve(0).unwrap();
+    world.invoice("rent", 2900);
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+    assert_eq!(world.head.balance(world.address(MAIN)), 100);
 }

@@ -1,451 +1,526 @@
-//! Wallets that share their accounts, their shells, and the loop that moves them.
+//! Wallets, their ways to the head, and virtual time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use std::sync::Arc;
+
+use headwater_book::order_log;
+use headwater_book::*;
 use headwater_format::{
-    Address, Answer, Entry, HeadId, Invalid, Refusal, SecretKey, Transfer, decode,
-};
-use headwater_wallet_engine::{
-    Cache, Config, Effects, Engine, Event, HeadStatus, IdHash, Memory, Notice, Question, Reply,
-    Request, Role, Signer, State, order_log,
+    Address, Answer, Body, Entry, Invalid, PublicKey, Refusal as Refused, SecretKey, Transfer,
+    TransferId,
 };
 
-use super::books::Books;
 use super::disk::{Disk, SharedDisk};
-use super::head::Head;
-use super::liar::Liar;
+use super::head::{Head, LANES, witnessed};
+use super::invoices::Invoices;
 use crate::agenda::Agenda;
 use crate::dice::Dice;
 use crate::findings::Fingerprint;
 use crate::{Paths, Verdict, cast};
 
-pub const HEAD: HeadId = HeadId([3; 32]);
+pub const SECOND_US: u64 = 1_000_000;
 const START_MS: u64 = 1_800_000_000_000;
 const TICK_US: u64 = 100_000;
-pub const VALID_BLOCKS: u64 = 180;
-pub const ENGINE_WORKS: &str = "a cache that has opened can be read";
+const BLOCK_US: u64 = SECOND_US;
 
-/// One run of one wallet's process.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Run {
-    wallet: usize,
-    number: u64,
+pub fn key(role: &'static str, number: usize) -> Arc<SecretKey> {
+    type Keys = std::cell::RefCell<BTreeMap<(&'static str, usize), Arc<SecretKey>>>;
+    thread_local!(static KEYS: Keys = Keys::default());
+    KEYS.with_borrow_mut(|keys| {
+        keys.entry((role, number)).or_insert_with(|| cast::key(role, number).into()).clone()
+    })
 }
 
-pub enum Action {
-    /// These two are dropped once their run has ended, and wait while it is frozen.
+pub fn owner() -> PublicKey {
+    key("owner", 0).public()
+}
+
+/// One of the firm's, with its first key.
+pub fn account(number: usize) -> Signer {
+    let key = key("account", number);
+    let address = Address::new(owner(), Some(key.public()));
+    Signer { key, address, formers: Vec::new(), since: 0, former_since: 0 }
+}
+
+/// One that is somebody else's.
+pub fn outsider(role: &'static str) -> Address {
+    Address::owner_only(key(role, 0).public())
+}
+
+/// One run of a wallet, and one of its connections.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Run {
+    pub wallet: usize,
+    number: u64,
+    connection: u64,
+}
+
+pub enum Step {
     Tick(Run),
-    Deliver(Run, Event),
-    /// A transfer is on its way whatever becomes of its sender.
-    Arrive(Option<(Run, u64)>, Transfer),
     Ask(Run, Question),
+    Tell(Run, Event),
+    Submit(Run, Vec<Unsigned>),
     Round,
+    Block,
 }
 
 #[derive(Default)]
 pub struct Wallet {
     pub engine: Option<Engine<SharedDisk>>,
     pub disk: SharedDisk,
-    pub is_frozen: bool,
-    pub role: Option<Role>,
-    /// As at its start.
-    pub accounts: Vec<Address>,
-    /// What it has called ended since it got its journal.
-    pub ended: BTreeSet<String>,
-    pub lists_formers: bool,
-    runs: u64,
+    pub run: Run,
+    pub is_command: bool,
+    pub signers: Vec<Signer>,
     commits: u64,
-    backlog: Vec<Action>,
+    pub frozen_until_us: u64,
+    /// Its member lies.
+    pub is_lied_to: bool,
+    /// Its transfers arrive in order.
+    sent_until_us: u64,
+    ids: BTreeMap<IdHash, String>,
+    batches: BTreeMap<u64, Vec<Request>>,
+}
+
+struct Submission {
+    from: Option<(Run, u64)>,
+    lane: usize,
+    transfer: Transfer,
+    /// Its member has called it pending, and so keeps it while it lacks room.
+    is_logged: bool,
 }
 
 pub struct World {
     pub dice: Dice,
+    pub agenda: Agenda<Step>,
     pub paths: Paths,
     pub fingerprint: Fingerprint,
+    is_traced: bool,
     pub head: Head,
-    pub books: Books,
-    pub owner: SecretKey,
+    /// The head before, and whether the firm has its archive.
+    pub last_head: Option<(Head, bool)>,
+    pub invoices: Invoices,
+    /// As the operator would list them now.
     pub signers: Vec<Signer>,
-    /// The keys that accounts had before, and whether history shows each change.
-    pub old_keys: Vec<(Signer, bool)>,
-    pub loses_history: bool,
-    pub has_upgrades: bool,
+    pub disowned: Vec<TransferId>,
+    /// An old journal has an ending that a member made up.
+    pub has_false_hearsay: bool,
+    pub keys_made: usize,
     pub wallets: Vec<Wallet>,
     pub backups: Vec<Disk>,
-    /// What now and then comes on top of a message's delay.
-    pub hiccup_us: u64,
-    pub page_items: usize,
-    /// How often money comes just after a listing, where a sweep misses it and other wallets see it.
-    tease_percent: u64,
-    pub stalled_until_us: u64,
-    /// Until then, feeds answer that history is not here yet.
-    pub filling_until_us: u64,
-    /// Of the members' clocks, against the callers'.
-    pub skew_ms: i64,
-    pub is_calm: bool,
-    pub liar: Liar,
-    /// The operator has been asked to.
-    pub lists_formers: bool,
-    /// The accounts of each run that is a service's.
-    served_by: BTreeMap<Run, Vec<Address>>,
-    agenda: Agenda<Action>,
-    offered: Vec<(Option<(Run, u64)>, Transfer)>,
-    deposits: Vec<Entry>,
+    /// What `wallet init` must begin with, until the book has adopted it.
+    pub first_disk: Option<Disk>,
+    /// A wallet that lists everything has become current in this head.
+    pub has_adopted: bool,
+    pool: Vec<Submission>,
     is_round_due: bool,
-}
-
-pub fn account(owner: &SecretKey, number: usize) -> Signer {
-    let key = cast::key("wallet account", number);
-    let address = Address::new(owner.public(), Some(key.public()));
-    Signer::new(key, address)
+    /// All that was ever signed, which a liar may send at any time.
+    pub hoard: Vec<Transfer>,
+    pub longest_delay_us: u64,
+    pub skew_ms: i64,
+    pub stalled_until_us: u64,
+    pub pays_out: bool,
+    pub is_calm: bool,
+    pub feigns_gaps: bool,
 }
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let (mut dice, owner) = (Dice::new(seed), cast::key("wallet owner", 0));
+        let mut dice = Dice::new(seed);
+        let head = Head::new(0, dice.one_of(&[1_000_000, 1_000_000, 96]), true);
+        let mut agenda = Agenda::new();
+        agenda.after(BLOCK_US, Step::Block);
         Self {
-            signers: (0..dice.one_of(&[1, 2, 2, 3]))
-                .map(|number| account(&owner, number))
-                .collect(),
-            old_keys: Vec::new(),
-            loses_history: false,
-            has_upgrades: seed % 8 == 5,
-            wallets: (0..dice.one_of(&[1, 2, 2, 3, 3])).map(|_| Wallet::default()).collect(),
-            hiccup_us: dice.up_to(1_000_000),
-            page_items: dice.one_of(&[1, 3, 1000]),
-            tease_percent: dice.one_of(&[0, 0, 50]),
-            skew_ms: dice.within(0..=4000) as i64 - 2000,
-            dice,
-            owner,
+            agenda,
             paths: Paths::default(),
             fingerprint: Fingerprint::default(),
-            head: Head::default(),
-            books: Books::default(),
+            is_traced: std::env::var_os("HEADWATER_SIM_TRACE").is_some(),
+            head,
+            last_head: None,
+            invoices: Invoices::default(),
+            signers: (0..=dice.index(3)).map(account).collect(),
+            disowned: Vec::new(),
+            has_false_hearsay: false,
+            wallets: (0..=dice.index(3)).map(|_| Wallet::default()).collect(),
+            keys_made: 0,
             backups: Vec::new(),
-            stalled_until_us: 0,
-            filling_until_us: 0,
-            is_calm: false,
-            liar: Liar::new(seed),
-            lists_formers: false,
-            served_by: BTreeMap::new(),
-            agenda: Agenda::new(),
-            offered: Vec::new(),
-            deposits: Vec::new(),
+            first_disk: None,
+            has_adopted: false,
+            pool: Vec::new(),
             is_round_due: false,
+            hoard: Vec::new(),
+            longest_delay_us: dice.up_to(200_000),
+            skew_ms: dice.one_of(&[0, 0, -1500, 1500]),
+            stalled_until_us: 0,
+            pays_out: true,
+            is_calm: false,
+            feigns_gaps: false,
+            dice,
         }
     }
 
-    pub fn now_us(&self) -> u64 {
-        self.agenda.now_us()
+    pub fn trace(&self, what: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:10.3} {}", self.agenda.now_us() as f64 / 1e6, what());
+        }
     }
 
-    /// The callers' clock.
     pub fn wall_ms(&self) -> u64 {
-        START_MS + self.now_us() / 1000
+        START_MS + self.agenda.now_us() / 1000
+    }
+
+    pub fn delay_us(&mut self) -> u64 {
+        self.dice.up_to(self.longest_delay_us)
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.agenda.now_us() < self.stalled_until_us
     }
 
     pub fn run_us(&mut self, duration_us: u64) -> Verdict {
-        let limit_us = self.now_us() + duration_us;
-        while let Some(action) = self.agenda.next_by(limit_us) {
-            self.act(action)?;
+        let end_us = self.agenda.now_us() + duration_us;
+        while let Some(step) = self.agenda.next_by(end_us) {
+            self.step(step)?;
         }
         Ok(())
     }
 
-    pub fn start(&mut self, index: usize, role: Role) {
-        let signers = self.signers_for(index);
-        self.start_with(index, role, signers);
+    fn is_running(&self, run: Run) -> bool {
+        let wallet = &self.wallets[run.wallet];
+        wallet.engine.is_some() && wallet.run.number == run.number
     }
 
-    pub fn replace_journal(&mut self, index: usize, disk: Disk) {
-        self.wallets[index].disk = SharedDisk(std::rc::Rc::new(disk.into()));
-        self.wallets[index].ended.clear();
-    }
-
-    /// Ends the wallet's process, if it has one, and opens its journal as the shell does.
-    pub fn start_with(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
-        let wallet = &mut self.wallets[index];
-        let keys: Vec<_> = self.books.invoices.keys().map(|id| IdHash::of(id)).collect();
-        let opened = match role {
-            Role::Command => Cache::open_for(wallet.disk.clone(), &keys, &[]),
-            _ => Cache::open(wallet.disk.clone()),
-        };
-        let cache = opened.unwrap_or_else(|_| {
-            self.paths.reach("wallet: a damaged cache is set aside");
-            wallet.disk.0.borrow_mut().forget_rows();
-            Cache::open(wallet.disk.clone()).expect("an empty cache opens")
-        });
-        let old = wallet.disk.0.borrow().old.clone().map(|it| Cache::open(it).expect(ENGINE_WORKS));
-        let memory_of = |cache: &Cache<_>| cache.memory().expect(ENGINE_WORKS);
-        let memory = memory_of(&cache).or_else(|| Some(memory_of(old.as_ref()?)?.for_recheck()));
-        let mut memory = memory.unwrap_or_else(|| Memory::new(HEAD));
-        let old = old.filter(|_| memory.awaits_old_cache());
-        if role == Role::Command {
-            memory.rewind_for_lineages();
-        }
-        let tasks = order_log::read(&wallet.disk.0.borrow().orders).tasks;
-        wallet.disk.0.borrow_mut().orders = order_log::commit(HEAD, 0, &tasks);
-        let seed = u128::from(self.dice.any()).to_le_bytes();
-        let may_have_forgotten =
-            wallet.disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
-        wallet.accounts = signers.iter().map(|signer| signer.address).collect();
-        let config = Config { role, signers, seed, may_have_forgotten };
-        let engine = Engine::new(config, cache, memory, tasks).expect(ENGINE_WORKS);
-        let engine = wallet.engine.insert(engine);
-        old.into_iter().for_each(|old| engine.recheck(old).expect(ENGINE_WORKS));
-        (wallet.runs, wallet.commits, wallet.is_frozen) = (wallet.runs + 1, 1, false);
-        (wallet.role, wallet.lists_formers) = (Some(role), self.lists_formers);
-        let run = Run { wallet: index, number: wallet.runs };
-        if role != Role::Command {
-            self.served_by.insert(run, wallet.accounts.clone());
-        }
-        self.agenda.after(0, Action::Tick(run));
-    }
-
-    pub fn thaw(&mut self, index: usize) {
-        self.wallets[index].is_frozen = false;
-        self.wallets[index].backlog.drain(..).for_each(|action| self.agenda.after(0, action));
-    }
-
-    pub fn tell(&mut self, wallet: usize, event: Event) {
-        self.agenda
-            .after(0, Action::Deliver(Run { wallet, number: self.wallets[wallet].runs }, event));
-    }
-
-    /// None if the wallet does not answer, or lacks the account.
-    pub fn request(&mut self, index: usize, mut request: Request) -> Verdict<Option<Reply>> {
-        if let headwater_wallet_engine::Action::Pay(order) = &mut request.action {
-            let mut accounts = self.wallets[index].accounts.iter();
-            let Some(from) = accounts.find(|it| self.books.origin(**it) == order.from) else {
-                return Ok(None);
-            };
-            order.from = *from;
-        }
-        let wallet = &mut self.wallets[index];
-        // No real command cancels. One that reads all accounts can still do so truthfully.
-        let is_blind = wallet.accounts.len() < self.signers.len() && self.loses_history;
-        if is_blind && request.action == headwater_wallet_engine::Action::Cancel(None) {
-            return Ok(None);
-        }
-        let Some(engine) = wallet.engine.as_mut().filter(|_| !wallet.is_frozen) else {
-            return Ok(None);
-        };
-        let (id, reply) = (request.id.clone(), engine.request(request).expect(ENGINE_WORKS));
-        self.on_reply(index, &id, &reply)?;
-        self.poll(index)?;
-        Ok(Some(reply))
-    }
-
-    fn on_reply(&mut self, index: usize, id: &str, reply: &Reply) -> Verdict {
-        let ended = &mut self.wallets[index].ended;
-        match reply.as_ref().map(|report| report.state) {
-            Ok(State::Ended { .. }) => _ = ended.insert(id.into()),
-            Ok(State::Pending(_)) => {
-                // If its ending is gone from both the cache and history, it is being stopped.
-                let created_at_ms = self.books.invoices[id].created_at_ms;
-                let is_gone = self.head.gone().is_some_and(|it| created_at_ms <= Some(it.1));
-                require!(W2, !ended.contains(id) || is_gone, "{id} is pending again");
+    fn step(&mut self, step: Step) -> Verdict {
+        match step {
+            Step::Tick(run) | Step::Tell(run, _) | Step::Ask(run, _) if !self.is_running(run) => {}
+            Step::Tick(run) | Step::Tell(run, _) if self.is_frozen(run.wallet) => {
+                self.agenda.at(self.wallets[run.wallet].frozen_until_us, step)
             }
-            Err(_) => {}
-        }
-        let is_command = self.wallets[index].role == Some(Role::Command);
-        self.books.on_reply((id, reply), is_command, &self.head, &mut self.paths)
-    }
-
-    pub fn deposit(&mut self, entry: Entry) {
-        self.deposits.push(entry);
-        self.want_round();
-    }
-
-    /// For a transfer that no wallet sent.
-    pub fn offer(&mut self, transfer: Transfer) {
-        self.send(Action::Arrive(None, transfer));
-    }
-
-    fn send(&mut self, action: Action) {
-        let is_late = !self.is_calm && self.dice.percent(10);
-        let delay_us = self.dice.up_to(if is_late { self.hiccup_us } else { 2000 });
-        self.agenda.after(delay_us, action);
-    }
-
-    fn want_round(&mut self) {
-        if !std::mem::replace(&mut self.is_round_due, true) {
-            let delay_us = self.dice.up_to(10_000);
-            self.agenda.after(delay_us, Action::Round);
-        }
-    }
-
-    fn act(&mut self, action: Action) -> Verdict {
-        match action {
-            Action::Tick(run) | Action::Deliver(run, _) | Action::Ask(run, _)
-                if self.wallets[run.wallet].runs != run.number
-                    || self.wallets[run.wallet].engine.is_none() => {}
-            Action::Tick(run) | Action::Deliver(run, _) if self.wallets[run.wallet].is_frozen => {
-                self.wallets[run.wallet].backlog.push(action)
+            Step::Tick(run) => {
+                self.agenda.after(TICK_US, Step::Tick(run));
+                let status = self.status_for(run.wallet);
+                self.tell(run.wallet, Event::Status(status))?;
             }
-            Action::Tick(run) => {
-                let (is_settled, height) = (self.head.is_settled, self.told_height());
-                let status = HeadStatus {
-                    is_settled,
-                    needs_ledger: false,
-                    valid_from: height,
-                    valid_until: height + VALID_BLOCKS,
-                };
-                self.agenda.after(TICK_US, Action::Tick(run));
-                self.act(Action::Deliver(run, Event::Status(status)))?;
+            Step::Tell(run, Event::Answers(_)) if run != self.wallets[run.wallet].run => {}
+            Step::Tell(run, event) => self.tell(run.wallet, event)?,
+            Step::Ask(run, question) => {
+                let (answer, delay_us) = (self.answer(run.wallet, question), self.delay_us());
+                self.agenda.after(delay_us, Step::Tell(run, answer));
             }
-            Action::Deliver(run, event) => {
-                let (now_ms, engine) = (self.now_us() / 1000, &mut self.wallets[run.wallet].engine);
-                engine.as_mut().expect("it runs").handle(now_ms, event).expect(ENGINE_WORKS);
-                self.poll(run.wallet)?;
+            Step::Submit(run, transfers) => {
+                transfers.into_iter().for_each(|it| self.take_in(run, it))
             }
-            Action::Arrive(sender, _) if !self.is_calm && self.dice.percent(3) => {
-                self.answer(sender, Answer::Refused(Refusal::Busy))
-            }
-            Action::Arrive(sender, transfer) => {
-                self.offered.push((sender, transfer));
+            Step::Round => self.run_pool()?,
+            Step::Block => {
+                self.agenda.after(BLOCK_US, Step::Block);
+                self.head.height += 1;
+                if self.pays_out && self.dice.percent(50) {
+                    self.head.pay_out();
+                }
                 self.want_round();
             }
-            Action::Ask(run, question) => match self.look_up(&question) {
-                Some(event) => self.send(Action::Deliver(run, event)),
-                None => self.agenda.after(TICK_US, Action::Ask(run, question)),
-            },
-            Action::Round if self.now_us() < self.stalled_until_us => {
-                self.agenda.after(TICK_US, Action::Round)
-            }
-            Action::Round => self.run_round()?,
         }
         Ok(())
     }
 
-    fn answer(&mut self, sender: Option<(Run, u64)>, answer: Answer) {
-        if let Some((run, tag)) = sender {
-            // A connection that breaks takes its answers with it.
-            // Not one that is given again and again, or each resend of many would cause more than one.
-            let recurs = answer == Answer::for_invalid(Invalid::NotYetValid);
-            let is_lost = !self.is_calm && self.dice.percent(3) && !recurs;
-            let event = if is_lost { Event::Linked } else { Event::Answers(vec![(tag, answer)]) };
-            self.send(Action::Deliver(run, event));
-        }
+    pub fn is_frozen(&self, wallet: usize) -> bool {
+        self.agenda.now_us() < self.wallets[wallet].frozen_until_us
     }
 
-    fn run_round(&mut self) -> Verdict {
-        self.is_round_due = false;
-        if !self.head.is_settled {
-            self.head.begin_round(self.wall_ms().saturating_add_signed(self.skew_ms));
-            self.deposits.drain(..).for_each(|entry| self.head.deposit(entry));
-        }
-        for (sender, transfer) in std::mem::take(&mut self.offered) {
-            let judged = self.head.judge(&transfer);
-            if judged.is_none() {
-                let (id, (from, withdrawal)) = (transfer.id(), self.head.apply(&transfer));
-                self.fingerprint.mix((self.now_us(), id));
-                self.paths.reach_if(transfer.body.inputs.len() == 128, "wallet: a merge is full");
-                let is_payment =
-                    self.books.on_transfer(id, from, &transfer.body.outputs, withdrawal)?;
-                if let Some(accounts) = sender.and_then(|(run, _)| self.served_by.get(&run))
-                    && is_payment
-                {
-                    self.head.served.extend(accounts);
-                }
+    /// On whatever its disk has.
+    pub fn start(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
+        self.trace(|| format!("wallet {index} starts as {role:?} with {} accounts", signers.len()));
+        let (head, disk) = (self.head.id, self.wallets[index].disk.clone());
+        let mut cache = Cache::open(disk.clone()).unwrap_or_else(|_| {
+            self.paths.reach("wallet: a damaged cache is set aside");
+            disk.0.borrow_mut().forget_rows();
+            Cache::open(disk.clone()).expect("it is empty")
+        });
+        if cache.head().expect("it was checked").is_none() {
+            if self.first_disk.is_some() {
+                self.wallets[index].disk = self.new_disk();
+                return self.start(index, role, signers);
             }
-            self.answer(sender, judged.unwrap_or(Answer::Saved { snapshot: self.head.saved() }));
+            cache.begin(head).expect("the disk takes every write");
         }
-        Ok(())
+        let may_have_forgotten = disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
+        let tasks = order_log::read::<Task>(&disk.0.borrow().orders).tasks;
+        disk.0.borrow_mut().orders = order_log::commit(head, 0, &tasks);
+        // A command has no file of orders.
+        let tasks = if role == Role::Command { Vec::new() } else { tasks };
+        let config = Config {
+            role,
+            signers: signers.clone(),
+            seed: self.dice.any(),
+            may_have_forgotten,
+            disowned: self.disowned.clone(),
+        };
+        let old = &self.wallets[index];
+        let run = Run { wallet: index, number: old.run.number + 1, connection: 0 };
+        self.wallets[index] = Wallet {
+            ids: tasks.iter().map(|task| (task.key, task.id.clone())).collect(),
+            engine: Some(Engine::new(config, cache, tasks).expect("its cache was checked")),
+            is_command: role == Role::Command,
+            is_lied_to: old.is_lied_to,
+            disk,
+            run,
+            signers,
+            commits: 1,
+            ..Wallet::default()
+        };
+        self.agenda.after(0, Step::Tick(run));
     }
 
-    /// None if no member can say just now.
-    fn look_up(&mut self, question: &Question) -> Option<Event> {
-        let (head, snapshot) = (&self.head, self.head.saved());
-        Some(match *question {
-            Question::Entries { account, address, sweep } => {
-                let coins = head.coins(address);
-                if !self.is_calm && self.dice.percent(self.tease_percent) {
-                    self.head.begin_round(0);
-                    self.head.deposit(Entry::new(3000, address));
-                    self.wallets
-                        .iter_mut()
-                        .flat_map(|it| &mut it.engine)
-                        .for_each(|it| _ = it.want_all_read());
-                    (0..self.wallets.len()).for_each(|wallet| self.tell(wallet, Event::Linked));
-                }
-                let (snapshot, coins) = self.falsify_listing(snapshot, coins);
-                Event::Entries { account, sweep, snapshot, coins }
-            }
-            Question::Feed { .. } if self.now_us() < self.filling_until_us => {
-                self.paths.reach("wallet: history is not here yet");
-                return None;
-            }
-            Question::Feed { account, address, ref from, depth } => {
-                match head.page(address, from.as_deref(), self.page_items) {
-                    Some(mut page) => {
-                        page.is_last &= self.now_us() >= self.stalled_until_us;
-                        self.omit_from_feed(address, depth, &mut page);
-                        Event::Feed { account, page }
-                    }
-                    None => head.gone().map(|(first, until_ms)| Event::Gone {
-                        account,
-                        first,
-                        until_ms,
-                    })?,
-                }
-            }
-            Question::Clock => Event::Clock { time_ms: head.time_ms() },
-            Question::Payouts => Event::Payouts {
-                snapshot,
-                count: head.withdrawals,
-                final_below: head.final_withdrawals,
-            },
-        })
+    /// What `wallet init` makes.
+    pub fn new_disk(&self) -> SharedDisk {
+        SharedDisk::new(self.first_disk.clone().unwrap_or_default())
+    }
+
+    pub fn reconnect(&mut self, wallet: usize) {
+        self.wallets[wallet].run.connection += 1;
+        self.agenda.after(0, Step::Tell(self.wallets[wallet].run, Event::Connected));
+    }
+
+    pub fn tell(&mut self, wallet: usize, event: Event) -> Verdict {
+        if !matches!(event, Event::Status(_)) {
+            self.trace(|| format!("wallet {wallet} hears {:.300}", format!("{event:?}")));
+        }
+        let now_ms = self.agenda.now_us() / 1000;
+        let Some(engine) = &mut self.wallets[wallet].engine else { return Ok(()) };
+        engine.handle(now_ms, event).expect("its cache was checked");
+        self.poll(wallet)
+    }
+
+    /// None if the wallet is not there to answer.
+    pub fn request(&mut self, wallet: usize, request: Request) -> Verdict<Option<Reply>> {
+        if self.is_frozen(wallet) || self.wallets[wallet].engine.is_none() {
+            return Ok(None);
+        }
+        self.note_request(wallet, &request);
+        let engine = self.wallets[wallet].engine.as_mut().expect("it runs");
+        let reply = engine.request(request.clone()).expect("its cache was checked");
+        self.check_reply(wallet, &request, &reply)?;
+        self.poll(wallet).map(|()| Some(reply))
+    }
+
+    pub fn request_whole(&mut self, wallet: usize, requests: Vec<Request>) -> Verdict {
+        if self.is_frozen(wallet) || self.wallets[wallet].engine.is_none() {
+            return Ok(());
+        }
+        requests.iter().for_each(|request| self.note_request(wallet, request));
+        let (ticket, Wallet { engine, batches, .. }) = (self.dice.any(), &mut self.wallets[wallet]);
+        batches.insert(ticket, requests.clone());
+        engine.as_mut().expect("it runs").request_whole(ticket, requests);
+        self.poll(wallet)
+    }
+
+    fn note_request(&mut self, wallet: usize, request: &Request) {
+        self.wallets[wallet].ids.insert(IdHash::of(&request.id), request.id.clone());
+        self.invoices.note_request(request, &self.head);
     }
 
     fn poll(&mut self, index: usize) -> Verdict {
-        let (now_ms, wallet) = (self.now_us() / 1000, &mut self.wallets[index]);
-        let engine = wallet.engine.as_mut().expect("it runs");
-        let Effects { tasks, transfers, questions, decided, notices, .. } =
-            engine.poll(now_ms).expect(ENGINE_WORKS);
-        wallet.disk.0.borrow_mut().seal = Some(engine.whole_sum());
-        let run = Run { wallet: index, number: wallet.runs };
-        if !tasks.is_empty() {
-            wallet.disk.0.borrow_mut().orders.extend(order_log::commit(
-                HEAD,
-                wallet.commits,
-                &tasks,
-            ));
+        let wallet = &mut self.wallets[index];
+        let (engine, run) = (wallet.engine.as_mut().expect("it runs"), wallet.run);
+        let Effects { tasks, transfers, questions, decided, batches, notices } =
+            engine.poll(self.agenda.now_us() / 1000).expect("its cache was checked");
+        let mut disk = wallet.disk.0.borrow_mut();
+        disk.is_narrow |= wallet.signers.len() < self.signers.len();
+        disk.seal = Some(engine.whole_sum());
+        if !tasks.is_empty() && !wallet.is_command {
+            disk.orders.extend(order_log::commit(self.head.id, wallet.commits, &tasks));
+            disk.taken.extend(tasks.into_iter().map(|task| task.id));
             wallet.commits += 1;
         }
-        for (tag, bytes) in transfers {
-            self.send(Action::Arrive(Some((run, tag)), decode(&bytes).expect("a transfer")));
+        drop(disk);
+        let lists_all =
+            wallet.signers.iter().map(|it| it.address).eq(self.signers.iter().map(|it| it.address));
+        let book = engine.summary().book;
+        let has_book = self.signers.iter().all(|it| self.head.record(it.address).book == book);
+        if lists_all && has_book && engine.standing() == Standing::Current && !engine.is_settled() {
+            self.has_adopted = true;
+            self.first_disk.take_if(|_| engine.summary().pending == 0 && !wallet.is_command);
         }
-        questions.into_iter().for_each(|question| self.send(Action::Ask(run, question)));
-        for (key, reply) in decided {
-            let id = self
-                .books
-                .invoices
-                .keys()
-                .find(|id| IdHash::of(id) == key)
-                .expect("an ordered id")
-                .clone();
-            self.on_reply(index, &id, &reply)?;
+        for question in questions {
+            self.trace(|| format!("wallet {index} asks {:.200}", format!("{question:?}")));
+            let delay_us = self.delay_us();
+            self.agenda.after(delay_us, Step::Ask(run, question));
         }
-        for notice in notices {
-            self.check_accusation(&notice)?;
-            let is_lie = !matches!(notice, Notice::Corrected(_)) || !self.loses_history;
-            require!(W2, is_lie, "a true ending is taken back: {notice:?}");
-            self.paths.reach(match notice {
-                Notice::CaughtUp => "wallet: caught up",
-                Notice::OtherSpender { .. } => "wallet: another spender took its entries",
-                Notice::Replaced => "wallet: replaced by another",
-                Notice::Succeeds(_) => "wallet: history shows a former address",
-                Notice::LongRead(_) => "wallet: a read is too long",
-                Notice::Left(_) => "wallet: its key has been replaced",
-                Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
-                Notice::ReadsWhole { .. } => "wallet: a feed does not add up",
-                Notice::FalseListing(_) => "wallet: a listing does not fit whole history",
-                Notice::Corrected(_) => "wallet: an old ending is corrected",
-                Notice::Dropped { .. } => "wallet: a pending order is given up",
+        if !transfers.is_empty() {
+            self.trace(|| {
+                format!(
+                    "wallet {index} sends {:x?}",
+                    transfers.iter().map(|it| it.tag).collect::<Vec<_>>()
+                )
             });
+            let arrival_us =
+                (self.agenda.now_us() + self.delay_us()).max(self.wallets[index].sent_until_us);
+            self.wallets[index].sent_until_us = arrival_us;
+            self.agenda.at(arrival_us, Step::Submit(run, transfers));
+        }
+        for (ticket, outcome) in batches {
+            let requests =
+                self.wallets[index].batches.remove(&ticket).expect("a batch has one outcome");
+            self.check_batch(index, &requests, outcome)?;
+        }
+        for (key, reply) in decided {
+            let id = self.wallets[index].ids[&key].clone();
+            let request = Request {
+                created_at_ms: self.invoices.all[&id].created_at_ms,
+                ..Request::new(id, Action::Look)
+            };
+            self.check_reply(index, &request, &reply)?;
+        }
+        notices.into_iter().for_each(|notice| self.note(index, notice));
+        Ok(())
+    }
+
+    fn note(&mut self, wallet: usize, notice: Notice) {
+        self.trace(|| format!("wallet {wallet}: {notice:?}"));
+        self.paths.reach(match notice {
+            Notice::CaughtUp | Notice::LongRead(_) => return,
+            Notice::OtherSpender(_) => "wallet: another spender took its entries",
+            Notice::OtherWriter { .. } => "wallet: another writer took its tip",
+            Notice::Barred(Bar::Key(_)) => "wallet: its key has been replaced",
+            Notice::Barred(Bar::UnlistedBook(_)) => "wallet: it does not list its book",
+            Notice::Barred(Bar::OtherBook(_)) => "wallet: its accounts have two books",
+            Notice::Barred(Bar::OpenBook(_)) => "wallet: a book to adopt is open",
+            Notice::Barred(Bar::Moved(_)) => "wallet: its account was swept away",
+            Notice::Barred(Bar::Served(_)) => "wallet: a command leaves memos to the service",
+            Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
+            Notice::UnreadAdoption { .. } => "wallet: an adoption cannot be read",
+            Notice::FalseLinks => "wallet: a member's links are no chain",
+            Notice::Corrected(_) => "wallet: an old ending is corrected",
+            Notice::Dropped { id } => {
+                self.wallets[wallet].disk.0.borrow_mut().taken.remove(&id);
+                "wallet: a pending order is given up"
+            }
+        });
+    }
+
+    fn answer_with(&mut self, run: Run, tag: u64, answer: Answer) {
+        // The shell takes time to prove it.
+        let proof_us = if matches!(answer, Answer::Saved { .. }) { self.delay_us() } else { 0 };
+        let delay_us = self.delay_us() + proof_us;
+        self.agenda.after(delay_us, Step::Tell(run, Event::Answers(vec![(tag, answer)])));
+    }
+
+    fn take_in(&mut self, run: Run, unsigned: Unsigned) {
+        self.fingerprint.mix((self.agenda.now_us(), unsigned.id));
+        let transfer = witnessed(Body::clone(&unsigned.body), unsigned.keys());
+        self.hoard.push(transfer.clone());
+        let refusal = match self.head.outcome(unsigned.id, &transfer.body) {
+            _ if self.lies_to(run.wallet) => self.false_answer(),
+            Some(outcome) => Some(outcome),
+            None if self.is_stalled() && self.dice.percent(70) => {
+                Some(Answer::Refused(Refused::Stalled))
+            }
+            None if !self.is_calm && self.dice.percent(2) => Some(Answer::Refused(Refused::Busy)),
+            None => None,
+        };
+        if let Some(answer) = refusal {
+            return self.answer_with(run, unsigned.tag, answer);
+        }
+        let is_logged = self.dice.percent(20);
+        if is_logged {
+            self.agenda
+                .after(0, Step::Tell(run, Event::Answers(vec![(unsigned.tag, Answer::Pending)])));
+        }
+        self.pool.push(Submission {
+            from: Some((run, unsigned.tag)),
+            lane: run.wallet % LANES,
+            transfer,
+            is_logged,
+        });
+        self.want_round();
+    }
+
+    /// For the next round, from somebody who awaits no answer.
+    pub fn submit(&mut self, transfer: Transfer) {
+        let lane = self.dice.index(LANES);
+        self.pool.push(Submission { from: None, lane, transfer, is_logged: false });
+        self.want_round();
+    }
+
+    pub fn deposit(&mut self, address: Address, amount: u64) {
+        self.head.deposit(Entry::new(amount, address));
+        self.want_round();
+    }
+
+    pub fn want_round(&mut self) {
+        if (!self.pool.is_empty() || self.head.has_news())
+            && !std::mem::replace(&mut self.is_round_due, true)
+        {
+            let due_us = self.agenda.now_us().max(self.stalled_until_us) + self.delay_us();
+            self.agenda.at(due_us, Step::Round);
+        }
+    }
+
+    fn run_pool(&mut self) -> Verdict {
+        self.is_round_due = false;
+        let pool = std::mem::take(&mut self.pool);
+        let answers =
+            self.run_round(&pool.iter().map(|it| (it.lane, &it.transfer)).collect::<Vec<_>>())?;
+        for (submission, answer) in pool.into_iter().zip(answers) {
+            let lacks_room = matches!(
+                answer,
+                Answer::Refused(Refused::Invalid(
+                    Invalid::UnpaidListFull | Invalid::TooManyEntries
+                ))
+            );
+            self.paths.reach_if(
+                answer == Answer::for_invalid(Invalid::UnpaidListFull),
+                "wallet: a withdrawal lacks room",
+            );
+            self.paths.reach_if(
+                answer == Answer::for_invalid(Invalid::TooManyEntries),
+                "wallet: a split lacks room",
+            );
+            match submission.from {
+                _ if lacks_room && submission.is_logged => self.pool.push(submission),
+                Some((run, tag)) => self.answer_with(run, tag, answer),
+                None => {}
+            }
         }
         Ok(())
+    }
+
+    pub fn run_round(&mut self, transfers: &[(usize, &Transfer)]) -> Verdict<Vec<Answer>> {
+        if self.head.settled.is_some() {
+            let outcome = |it: &(_, &Transfer)| {
+                self.head.outcome(it.1.id(), &it.1.body).expect("it has settled")
+            };
+            return Ok(transfers.iter().map(outcome).collect());
+        }
+        let (answers, applied) =
+            self.head.run(self.wall_ms().saturating_add_signed(self.skew_ms), transfers);
+        for it in &applied {
+            self.trace(|| {
+                let note = it.body.link().map(|link| {
+                    (
+                        format!("{:.4}", link.book.account.unwrap_or(link.book.owner).to_string()),
+                        Note::read(&link.note),
+                    )
+                });
+                let outputs: Vec<_> = it
+                    .body
+                    .outputs
+                    .iter()
+                    .map(|it| (it.amount, String::from_utf8_lossy(&it.reference)))
+                    .collect();
+                format!(
+                    "snapshot {}: {:.8} {:.200} {outputs:?}",
+                    self.head.saved(),
+                    it.id.to_string(),
+                    format!("{note:?}")
+                )
+            });
+        }
+        self.invoices.on_round(&self.head, &applied).map(|()| answers)
+    }
+
+    /// In a round of its own. Returns whether it was saved.
+    pub fn run_now(&mut self, transfer: &Transfer) -> Verdict<bool> {
+        Ok(matches!(self.run_round(&[(0, transfer)])?[0], Answer::Saved { .. }))
     }
 }

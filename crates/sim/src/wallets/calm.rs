@@ -1,0 +1,132 @@
+//! The end of a story: every fault is healed, and every id must end.
+
+use std::collections::BTreeSet;
+
+use headwater_book::*;
+
+use super::world::{SECOND_US, World};
+use super::{Story, Trouble};
+use crate::Verdict;
+
+const PATIENCE_S: u64 = 120;
+
+impl Story {
+    pub(super) fn calm_down(&mut self) -> Verdict {
+        let (is_whole, world) = (!self.has(Trouble::GoneHistory), &mut self.world);
+        world.trace(|| "calm".into());
+        (world.is_calm, world.stalled_until_us) = (true, 0);
+        world.wallets.iter_mut().for_each(|it| (it.frozen_until_us, it.is_lied_to) = (0, false));
+        world.wallets.iter_mut().skip(1).for_each(|it| it.engine = None);
+        world.run_us(SECOND_US)?;
+        let mut must_restart = world.needs_restart();
+        if let Some(mut thief) = self.thief.take() {
+            (0..world.signers.len()).try_for_each(|at| world.replace_key(at))?;
+            world.disowned.append(&mut thief.links);
+            world.act_as_thief(&mut thief)?;
+            must_restart = true;
+        }
+        match must_restart {
+            true => world.start(0, Role::Service, world.signers.clone()),
+            false => world.reconnect(0),
+        }
+        world.tell(0, Event::TakeOver)?;
+
+        // Withdrawals that lack room hold up nothing else.
+        let is_withdrawal =
+            |it: &Task| it.order.as_ref().is_some_and(|it| it.output.to_main_ledger);
+        world.await_that("a pending id does not end", |world| {
+            world.bind_to_one_book(false)?;
+            let engine = world.wallets[0].engine.as_ref().expect("it runs");
+            Ok(engine.standing() == Standing::Current
+                && engine.open_tasks(usize::MAX).iter().all(is_withdrawal))
+        })?;
+        world.pays_out = true;
+        let mut open: Vec<_> = world.invoices.all.keys().cloned().collect();
+        world.await_that("an id never becomes final", |world| {
+            for id in std::mem::take(&mut open) {
+                if !world.insist_on(&id)? {
+                    open.push(id);
+                }
+            }
+            Ok(open.is_empty())
+        })?;
+        world.check_wallets_agree(is_whole)
+    }
+}
+
+impl World {
+    fn needs_restart(&self) -> bool {
+        let wallet = &self.wallets[0];
+        let keys = |signers: &[Signer]| {
+            signers.iter().map(|it| (it.address, it.key.public())).collect::<Vec<_>>()
+        };
+        wallet.engine.is_none() || wallet.is_command || keys(&wallet.signers) != keys(&self.signers)
+    }
+
+    fn await_that(
+        &mut self,
+        failure: &str,
+        mut holds: impl FnMut(&mut Self) -> Verdict<bool>,
+    ) -> Verdict {
+        for _ in 0..PATIENCE_S {
+            if holds(self)? {
+                return Ok(());
+            }
+            self.merge_others()?;
+            self.run_us(SECOND_US)?;
+        }
+        let engine = self.wallets[0].engine.as_ref().expect("it runs");
+        broken!(W3, "{failure}: {:?} {:?}", engine.standing(), engine.list_pending(1));
+    }
+
+    /// True once the first wallet gives a final answer.
+    fn insist_on(&mut self, id: &str) -> Verdict<bool> {
+        let request = self.order_for(0, id, 0);
+        let reply = match self.request(0, request.clone())? {
+            Some(Err(Refusal::HistoryGone { .. })) => {
+                self.request(0, Request { action: Action::Cancel, ..request })?
+            }
+            reply => reply,
+        };
+        Ok(match reply {
+            Some(Ok(report)) => report.state.is_final(),
+            reply => matches!(reply, Some(Err(Refusal::Conflict(_)))),
+        })
+    }
+
+    /// A wallet with no journal says the same of every id, and lists every payment of this head.
+    fn check_wallets_agree(&mut self, is_whole: bool) -> Verdict {
+        if self.first_disk.is_some() {
+            return Ok(());
+        }
+        self.wallets[0].disk = self.new_disk();
+        self.start(0, Role::Service, self.signers.clone());
+        self.await_that("a new wallet does not catch up", |world| {
+            Ok(world.wallets[0]
+                .engine
+                .as_ref()
+                .is_some_and(|it| it.standing() == Standing::Current))
+        })?;
+        let engine = self.wallets[0].engine.as_ref().expect("it runs");
+        let lacks = engine.summary().gone_until_ms.is_some();
+        let may_lack = !is_whole || self.last_head.is_some();
+        require!(W3, !lacks || may_lack, "a new wallet lacks history that is there");
+        let listed = engine.list(Place::FIRST, usize::MAX).expect("its cache is whole");
+        let listed: BTreeSet<_> = listed.into_iter().map(|it| it.0.key).collect();
+        for (id, invoice) in &self.invoices.all {
+            let is_here = invoice
+                .paid
+                .as_ref()
+                .is_some_and(|it| it.head == self.head.id && !invoice.is_loose);
+            require!(
+                W2,
+                !is_here || lacks || listed.contains(&IdHash::of(id)),
+                "{id} is paid, and not listed"
+            );
+        }
+        for id in self.invoices.all.keys().cloned().collect::<Vec<_>>() {
+            self.request(0, self.order_for(0, &id, 0))?;
+        }
+        self.run_us(3 * SECOND_US)
+    }
+}

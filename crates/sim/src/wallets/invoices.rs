@@ -1,0 +1,334 @@
+//! What callers ordered and were told, held against what the head paid.
+//!
+//! A payment is known by its reference, so nothing here believes the wallets' notes.
+
+use std::collections::BTreeMap;
+
+use headwater_book::*;
+use headwater_format::{Address, HeadId, TransferId};
+
+use super::head::{Applied, Head};
+use super::world::World;
+use crate::Verdict;
+
+/// How far past history that is gone a command may doubt an id.
+const COMMAND_MARGIN_MS: u64 = 3_600_000;
+
+#[derive(Default)]
+pub struct Invoice {
+    /// A caller may send an id again with another account. Each is from its account's first address.
+    pub orders: Vec<Order>,
+    pub created_at_ms: Option<u64>,
+    pub valid_until: Option<u64>,
+    pub paid: Option<Paid>,
+    /// The unpaid ending that a caller was told, other than `stopped`.
+    pub told: Option<Unpaid>,
+    pub is_stopped: bool,
+    sendings: u64,
+    pub is_cancelled: bool,
+    /// Since it was first sent, its address has had less than all open orders need.
+    was_short: bool,
+    /// A whole batch has promised it its money.
+    is_promised: bool,
+    /// A link or a memo of the firm's has ended it.
+    pub has_ended: bool,
+    /// A thief has ended it, and whether that came first.
+    pub forged: Option<bool>,
+    /// A wallet with a replaced key has signed its payment, which nobody can stop.
+    pub is_loose: bool,
+}
+
+pub struct Paid {
+    pub head: HeadId,
+    pub transfer: TransferId,
+    pub snapshot: u64,
+    pub order: Order,
+    pub withdrawal: Option<u64>,
+}
+
+#[derive(Default)]
+pub struct Invoices {
+    pub all: BTreeMap<String, Invoice>,
+    by_key: BTreeMap<IdHash, String>,
+    /// For each later address of an account its first, and for the first its last.
+    pub origins: BTreeMap<Address, Address>,
+    pub presents: BTreeMap<Address, Address>,
+    /// A wallet may lack history up to this time.
+    pub doubted_until_ms: Option<u64>,
+    /// Only one wallet spends, and it has its orders.
+    pub keeps_promises: bool,
+}
+
+impl Invoices {
+    pub fn open(&mut self, id: String, invoice: Invoice) {
+        self.by_key.insert(IdHash::of(&id), id.clone());
+        self.all.insert(id, invoice);
+    }
+
+    pub fn origin(&self, address: Address) -> Address {
+        self.origins.get(&address.account()).map_or(address, |it| it.sub_account(address.number))
+    }
+
+    pub fn present(&self, origin: Address) -> Address {
+        self.presents.get(&origin.account()).map_or(origin, |it| it.sub_account(origin.number))
+    }
+
+    fn at_origin(&self, order: &Order) -> Order {
+        Order { from: self.origin(order.from), ..order.clone() }
+    }
+
+    pub fn excuse_doubt(&mut self, until_ms: u64) {
+        self.doubted_until_ms = self.doubted_until_ms.max(Some(until_ms));
+    }
+
+    pub fn note_request(&mut self, request: &Request, head: &Head) {
+        let is_stale =
+            request.action.order().is_some_and(|it| self.present(self.origin(it.from)) != it.from);
+        let invoice = self.all.get_mut(&request.id).expect("callers ask about their own ids");
+        (invoice.sendings, invoice.was_short) =
+            (invoice.sendings + 1, invoice.was_short || is_stale);
+        invoice.is_cancelled |= request.action == Action::Cancel;
+        self.note_shortfalls(head);
+    }
+
+    fn note_shortfalls(&mut self, head: &Head) {
+        let is_open = |it: &Invoice| it.sendings > 0 && !it.has_ended;
+        let mut needs = BTreeMap::new();
+        for order in self.all.values().filter(|it| is_open(it)).flat_map(|it| &it.orders) {
+            *needs.entry(order.from).or_insert(0) += order.output.amount;
+        }
+        needs.retain(|from, need| head.balance(self.present(*from)) < *need);
+        for invoice in self.all.values_mut().filter(|it| is_open(it) && !needs.is_empty()) {
+            invoice.was_short |= invoice.orders.iter().any(|it| needs.contains_key(&it.from));
+        }
+    }
+
+    pub fn on_round(&mut self, head: &Head, applied: &[Applied]) -> Verdict {
+        for transfer in applied {
+            self.on_transfer(head, transfer)?;
+            let note = transfer.body.link().and_then(|it| Note::read(&it.note));
+            if let Some(Note::Unpaid(key, _)) = note {
+                self.all.get_mut(&self.by_key[&key]).expect("it has a key").has_ended = true;
+            }
+        }
+        self.note_shortfalls(head);
+        Ok(())
+    }
+
+    fn on_transfer(
+        &mut self,
+        head: &Head,
+        &Applied { id: transfer, ref body, from, withdrawal }: &Applied,
+    ) -> Verdict {
+        let mut outputs =
+            body.outputs.iter().map(|it| (String::from_utf8_lossy(&it.reference), it));
+        let Some(((id, output), from)) = outputs.find(|it| self.all.contains_key(&*it.0)).zip(from)
+        else {
+            return Ok(());
+        };
+        let order = Order { from, output: output.clone() };
+        require!(
+            W1,
+            self.all[&*id].orders.contains(&self.at_origin(&order)),
+            "{id} is paid as nobody ordered it"
+        );
+        require!(
+            W6,
+            body.outputs.len() == 1 || !head.is_upgraded,
+            "the receipt for {id} shows other money"
+        );
+        let invoice = self.all.get_mut(&*id).expect("it was ordered");
+        require!(W1, invoice.paid.is_none(), "{id} is paid twice");
+        require!(
+            W1,
+            invoice.valid_until.is_none_or(|it| head.header().ledger_height <= it),
+            "{id} is paid late"
+        );
+        require!(W2, !invoice.is_stopped || invoice.is_loose, "{id} is paid after it was stopped");
+        require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
+        invoice.paid =
+            Some(Paid { head: head.id, transfer, snapshot: head.saved(), order, withdrawal });
+        invoice.has_ended = true;
+        Ok(())
+    }
+}
+
+impl World {
+    pub fn check_batch(
+        &mut self,
+        wallet: usize,
+        requests: &[Request],
+        outcome: Result<Vec<Reply>, Refusal>,
+    ) -> Verdict {
+        self.trace(|| {
+            format!("wallet {wallet} answers a whole batch: {:.200}", format!("{outcome:?}"))
+        });
+        self.paths.reach_if(
+            matches!(outcome, Err(Refusal::TooLittle { .. })),
+            "wallet: a whole batch is not covered",
+        );
+        let Ok(replies) = outcome else { return Ok(()) };
+        self.paths.reach("wallet: a whole batch is taken");
+        for (request, reply) in requests.iter().zip(&replies) {
+            require!(W2, reply.is_ok(), "a whole batch is taken without {}", request.id);
+            self.check_reply(wallet, request, reply)?;
+        }
+        for request in requests {
+            let invoice = self.invoices.all.get_mut(&request.id).expect("it was sent");
+            invoice.is_promised = invoice.sendings == 1;
+        }
+        Ok(())
+    }
+
+    pub fn check_reply(&mut self, wallet: usize, request: &Request, reply: &Reply) -> Verdict {
+        let id = &request.id;
+        self.trace(|| {
+            let (action, state) =
+                (format!("{:?}", request.action), reply.as_ref().map(|it| it.state));
+            format!(
+                "wallet {wallet}: {action:.4} {id} {:.4} at {:?}: {:.200}",
+                format!("{:?}", IdHash::of(id).0[0]),
+                request.created_at_ms,
+                format!("{state:?}")
+            )
+        });
+        let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
+        let (invoices, disk) = (&self.invoices, self.wallets[wallet].disk.clone());
+        let (invoice, mut disk) = (&invoices.all[id], disk.0.borrow_mut());
+        let may_lack = invoices.doubted_until_ms.is_some();
+        let is_forged = invoice.forged.is_some_and(|is_first| is_first || may_lack);
+        match reply {
+            Ok(Report { state: State::Pending(_), .. }) => {
+                require!(W2, !disk.ended.contains(id) || may_lack, "{id} is pending again");
+            }
+            Ok(report @ Report { state: State::Ended { ending, .. }, .. }) => {
+                // A look takes no id, and leaves nothing in the journal.
+                if !self.wallets[wallet].is_command
+                    && (request.action != Action::Look || disk.taken.contains(id))
+                {
+                    disk.ended.insert(id.clone());
+                    disk.taken.insert(id.clone());
+                }
+                match *ending {
+                    Ending::Saved(_)
+                        if is_forged
+                            && report
+                                .order
+                                .as_ref()
+                                .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
+                    Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
+                    Ending::Unpaid(why) => self.check_verdict(request, why, is_forged)?,
+                }
+            }
+            Err(Refusal::HistoryGone { until_ms }) => {
+                self.paths.reach("wallet: an order is refused, as history is gone");
+                let is_due =
+                    invoices.doubted_until_ms.is_some_and(|it| it + margin_ms >= *until_ms);
+                require!(W3, is_due, "{id} is refused for history that is there");
+            }
+            Err(Refusal::Conflict(first)) => {
+                self.paths.reach("wallet: an id has another order");
+                let (first, own) = (
+                    invoices.at_origin(first),
+                    request.action.order().map(|it| invoices.at_origin(it)),
+                );
+                let is_stale = self.wallets[wallet]
+                    .signers
+                    .iter()
+                    .any(|it| invoices.present(invoices.origin(it.address)) != it.address);
+                require!(
+                    W2,
+                    invoice.orders.contains(&first) || is_forged,
+                    "{id} is said to have an order that nobody made"
+                );
+                require!(
+                    W2,
+                    Some(first) != own || may_lack || is_stale,
+                    "{id} conflicts with itself"
+                );
+            }
+            Err(Refusal::TooLittle { .. }) => {
+                require!(W2, invoice.was_short, "{id} is refused, and its money is there");
+            }
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    fn check_payment(&mut self, id: &str, transfer: TransferId, report: &Report) -> Verdict {
+        let Report { order, former, head, state: State::Ended { snapshot, payout, .. } } = report
+        else {
+            unreachable!("it has ended")
+        };
+        let Some(paid) = self.invoices.all[id].paid.as_ref().filter(|it| it.transfer == transfer)
+        else {
+            broken!(W2, "{id} is said to be saved by a transfer that did not pay it");
+        };
+        let order = order.clone().map(|it| Order { from: former.unwrap_or(it.from), ..it });
+        let told = (
+            order.as_ref(),
+            head.unwrap_or(self.head.id),
+            *snapshot,
+            payout.and_then(|it| it.number),
+        );
+        let truth = (Some(&paid.order), paid.head, Some(paid.snapshot), paid.withdrawal);
+        require!(W2, told == truth, "{id} is told as {told:?}, and was {truth:?}");
+        let is_out =
+            paid.head != self.head.id || paid.withdrawal.is_none_or(|it| it < self.head.paid_out);
+        require!(
+            W2,
+            is_out || !report.state.is_final(),
+            "{id} is final before the main ledger has paid it"
+        );
+        self.paths.reach_if(former.is_some(), "wallet: an id was paid from a former address");
+        self.paths.reach_if(head.is_some(), "wallet: an id was paid in the head before");
+        self.paths.reach_if(payout.is_some_and(|it| it.is_final), "wallet: a withdrawal is final");
+        Ok(())
+    }
+
+    fn check_verdict(&mut self, request: &Request, why: Unpaid, is_forged: bool) -> Verdict {
+        let (id, Invoices { all, doubted_until_ms, keeps_promises, .. }) =
+            (&request.id, &mut self.invoices);
+        let invoice = all.get_mut(id).expect("callers ask about their own ids");
+        if why == Unpaid::Stopped {
+            self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
+            let is_due = doubted_until_ms.is_some() || invoice.is_loose || is_forged;
+            require!(W3, is_due, "{id} is stopped for history that is there");
+            invoice.is_stopped = true;
+            return Ok(());
+        }
+        require!(W2, invoice.paid.is_none(), "{id} is paid, and said to be {why:?}");
+        let height = self
+            .last_head
+            .iter()
+            .map(|it| &it.0)
+            .chain([&self.head])
+            .map(|it| it.header().ledger_height)
+            .max();
+        let (is_true, path) = match why {
+            Unpaid::TooLittle => {
+                let is_broken = invoice.is_promised && *keeps_promises;
+                (invoice.was_short && !is_broken, "wallet: an order fails for lack of money")
+            }
+            Unpaid::Expired => (
+                invoice.valid_until.is_some() && invoice.valid_until < height,
+                "wallet: an order expires",
+            ),
+            Unpaid::Settled => (
+                self.head.settled.is_some() || self.last_head.is_some(),
+                "wallet: the head has settled",
+            ),
+            _ => (invoice.is_cancelled, "wallet: an order is cancelled"),
+        };
+        self.paths.reach(path);
+        require!(W2, is_true || is_forged, "{id} is {why:?} for no reason");
+        let may_differ = doubted_until_ms.is_some() && invoice.forged.is_some();
+        let told = *invoice.told.get_or_insert(why);
+        require!(
+            W2,
+            told == why || may_differ || self.last_head.is_some(),
+            "{id} was {told:?}, and is {why:?}"
+        );
+        Ok(())
+    }
+}

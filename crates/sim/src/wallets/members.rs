@@ -1,0 +1,158 @@
+//! What members tell a wallet, as far as its shell lets that through. A liar can leave out, repeat
+//! old truths, and invent whatever has no proof.
+
+use headwater_book::*;
+use headwater_format::{
+    Address, Answer, EntryId, Invalid, Refusal as Refused, Rejection, TransferId, hash_of,
+};
+
+use super::head::Head;
+use super::world::World;
+
+impl World {
+    /// Whether it does so this time.
+    pub fn lies_to(&mut self, wallet: usize) -> bool {
+        self.wallets[wallet].is_lied_to && self.dice.percent(50)
+    }
+
+    pub fn status_for(&mut self, wallet: usize) -> HeadStatus {
+        let Head { settled, links_from, height, .. } = self.head;
+        let height =
+            if self.lies_to(wallet) { self.dice.within(0..=2 * height + 50) } else { height };
+        HeadStatus {
+            settled,
+            needs_ledger: false,
+            links_from,
+            is_saving: !self.is_stalled(),
+            height,
+        }
+    }
+
+    /// None if it takes the transfer after all.
+    pub fn false_answer(&mut self) -> Option<Answer> {
+        let invalid = [
+            Invalid::InputMissing,
+            Invalid::UnpaidListFull,
+            Invalid::TooManyEntries,
+            Invalid::BadWitness,
+        ];
+        let invalid = self.dice.one_of(&invalid);
+        let answers = [
+            Answer::Pending,
+            Answer::Forgotten,
+            Answer::Refused(Refused::Busy),
+            Answer::Refused(Refused::Invalid(invalid)),
+            Answer::Rejected(Rejection::Expired),
+            Answer::Rejected(Rejection::Settled),
+            Answer::Rejected(Rejection::Spent { by: TransferId([1; 32]) }),
+        ];
+        self.dice.percent(50).then(|| self.dice.one_of(&answers))
+    }
+
+    pub fn answer(&mut self, wallet: usize, question: Question) -> Event {
+        let (lies, saved) = (self.lies_to(wallet), self.head.saved());
+        // The snapshot that it passes off as the newest.
+        let newest = if lies && self.dice.percent(70) {
+            saved + 1 - self.dice.up_to(saved + 1)
+        } else {
+            saved
+        };
+        match question {
+            Question::Record(account) => Event::Record(account, self.head.proven(account, newest)),
+            Question::Links { book, after, .. } if book.head == self.head.id => {
+                Event::Links(self.links(book.account, after, newest, lies))
+            }
+            Question::Spends { of, first, can_check, .. } if of.head == self.head.id => {
+                let mut page = spends(&self.head, of.account, first, newest, self.dice.up_to(200));
+                page.spends.retain(|_| !(lies && can_check && self.dice.percent(30)));
+                Event::Spends(page)
+            }
+            Question::Links { book: of, .. } | Question::Spends { of, .. } => {
+                self.read_archive(of, question)
+            }
+            Question::Entries { address, is_decisive } => {
+                let mut coins = self.head.coins(address);
+                coins.retain(|_| !lies || is_decisive || self.dice.percent(50));
+                if lies && self.dice.percent(30) {
+                    let id = EntryId(hash_of("invented entry", &self.dice.any()).0);
+                    coins.push(Coin { id, amount: self.dice.up_to(u64::MAX) });
+                }
+                Event::Entries(address, coins)
+            }
+            Question::Clock => Event::Clock { time_ms: self.head.time_ms(newest) },
+            Question::Payouts => {
+                let count = self.head.header().withdrawals.count;
+                Event::Payouts { snapshot: saved, count, final_below: self.head.paid_out }
+            }
+        }
+    }
+
+    fn read_archive(&mut self, of: Scope, question: Question) -> Event {
+        let Some((head, true)) = self.last_head.as_ref().filter(|it| it.0.id == of.head) else {
+            return Event::Unreadable;
+        };
+        self.paths.reach("wallet: an archive is read");
+        match question {
+            Question::Links { after, .. } => {
+                Event::Links(links(head, of.account, after, head.saved(), head.gone_through, 5))
+            }
+            Question::Spends { first, .. } => {
+                Event::Spends(spends(head, of.account, first, head.saved(), 50))
+            }
+            _ => unreachable!("only history is in an archive"),
+        }
+    }
+
+    fn links(&mut self, book: Address, after: TransferId, newest: u64, lies: bool) -> Links {
+        let (limit, mut gone_through) = (self.dice.up_to(40) as usize, self.head.gone_through);
+        let feigns = lies && self.feigns_gaps && self.dice.percent(20);
+        if feigns {
+            gone_through = self.dice.within(0..=newest).max(gone_through);
+        }
+        let mut page = links(&self.head, book, after, newest, gone_through, limit);
+        // The shell takes the time of a gap from what is proven to follow it.
+        if lies && page.gone_until_ms.is_some() {
+            let until_ms = page.links.first().map_or(self.head.time_ms(newest), |it| it.time_ms);
+            page.gone_until_ms = Some(until_ms);
+            self.invoices.excuse_doubt(until_ms);
+        } else if lies && !page.links.is_empty() && self.dice.percent(30) {
+            page.links.remove(self.dice.index(page.links.len()));
+        }
+        page
+    }
+}
+
+fn links(
+    head: &Head,
+    book: Address,
+    after: TransferId,
+    newest: u64,
+    gone_through: u64,
+    limit: usize,
+) -> Links {
+    let all = head.links.get(&book).map_or(&[][..], Vec::as_slice);
+    let next = all.iter().position(|it| it.0 == after).map_or(0, |at| at + 1);
+    let end = all.partition_point(|it| it.1.snapshot <= newest);
+    let kept = all.partition_point(|it| it.1.snapshot <= gone_through).min(end);
+    if next > end {
+        return Links { end: Some(head.proven(book, newest)), ..Links::default() };
+    }
+    let links = &all[next.max(kept)..end];
+    Links {
+        gone_until_ms: (next < kept).then(|| head.time_ms(gone_through)),
+        end: (links.len() <= limit).then(|| head.proven(book, newest)),
+        links: links.iter().take(limit).map(|it| it.1.clone()).collect(),
+    }
+}
+
+fn spends(head: &Head, address: Address, first: u64, newest: u64, rounds: u64) -> Spends {
+    if first <= head.gone_through {
+        let (gone_until_ms, through) = (Some(head.time_ms(head.gone_through)), head.gone_through);
+        let ends_memos = head.links_from.is_some_and(|it| it <= through + 1);
+        return Spends { gone_until_ms, ends_memos, through, ..Spends::default() };
+    }
+    let through = newest.min(first + rounds - 1).max(first - 1);
+    let all = head.spends.get(&address).into_iter().flatten();
+    let spends = all.filter(|it| (first..=through).contains(&it.snapshot)).cloned().collect();
+    Spends { spends, through, is_last: through >= newest, ..Spends::default() }
+}

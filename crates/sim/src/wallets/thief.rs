@@ -1,0 +1,132 @@
+//! A thief who has the accounts' keys, until the owner replaces them.
+
+use headwater_book::*;
+use headwater_format::{
+    Address, Body, Hash, HeadId, Link, Output, PublicKey, Transfer, TransferId,
+};
+
+use super::head::witnessed;
+use super::world::{World, key, outsider};
+use crate::Verdict;
+
+pub struct Thief {
+    keys: Vec<PublicKey>,
+    /// Its links that adopt.
+    pub links: Vec<TransferId>,
+}
+
+impl World {
+    pub fn steal_keys(&self) -> Thief {
+        Thief { keys: self.signers.iter().map(|it| it.key.public()).collect(), links: Vec::new() }
+    }
+
+    fn link_with(
+        &self,
+        keys: &[PublicKey],
+        link: Link,
+        coin: Option<Coin>,
+        outputs: Vec<Output>,
+    ) -> Transfer {
+        let last = self.head.record(link.book).last;
+        let needed =
+            [link.book, link.from.account()].map(|it| self.head.record(it).key.unwrap_or(it.owner));
+        let mut keys = keys.to_vec();
+        keys.sort_by_key(|it| !needed.contains(it));
+        keys.truncate(2);
+        witnessed(
+            link.into_body(self.head.id, last, coin.iter().map(|it| it.id).collect(), outputs),
+            keys,
+        )
+    }
+
+    pub fn act_as_thief(&mut self, thief: &mut Thief) -> Verdict {
+        let from = self.any_address();
+        let coin = self.dice.pick(self.head.coins(from));
+        let loot = coin.map(|it| Output::new(it.amount, outsider("thief")));
+        let Some(book) = self.head.record(from.account()).book.filter(|_| self.dice.percent(85))
+        else {
+            let body = Body::new(coin.iter().map(|it| it.id).collect(), loot.into_iter().collect());
+            let key =
+                thief.keys.iter().find(|it| self.head.record(from.account()).key == Some(**it));
+            return self.run_now(&witnessed(body, key.copied())).map(drop);
+        };
+        // An id that nobody has thought of yet is as good as taken, and no check can follow it.
+        let now_ms = self.head.time_ms(self.head.saved());
+        let ids = self.invoices.all.iter().filter(|it| {
+            it.1.created_at_ms <= Some(now_ms) && (it.1.has_ended || self.has_adopted)
+        });
+        let id = self
+            .dice
+            .pick(ids.filter(|it| !it.1.is_loose).map(|it| it.0.clone()).collect::<Vec<_>>());
+        let id =
+            id.filter(|_| self.has_adopted && self.first_disk.is_none() && self.dice.percent(60));
+        let mut link = Link { book, from, note: Vec::new() };
+        let Some(id) = id else {
+            link.note = self.false_adoption()?;
+            let transfer = self.link_with(&thief.keys, link, None, Vec::new());
+            if self.run_now(&transfer)? {
+                thief.links.push(transfer.id());
+                self.paths.reach("wallet: a thief adopts");
+                self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
+            }
+            return Ok(());
+        };
+        let (key, is_paid) = (IdHash::of(&id), self.dice.percent(50));
+        link.note =
+            if is_paid { Note::Paid(key) } else { Note::Unpaid(key, Unpaid::Cancelled) }.bytes();
+        let transfer = self.link_with(
+            &thief.keys,
+            link,
+            coin.filter(|_| is_paid),
+            loot.filter(|_| is_paid).into_iter().collect(),
+        );
+        let is_first = !self.invoices.all[&id].has_ended;
+        if self.run_now(&transfer)? {
+            self.paths.reach("wallet: a thief ends an id");
+            let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
+            (invoice.forged, invoice.has_ended) = (invoice.forged.max(Some(is_first)), true);
+        }
+        Ok(())
+    }
+
+    fn false_adoption(&mut self) -> Verdict<Vec<u8>> {
+        let (head, own) = (self.head.id, outsider("thief"));
+        let elsewhere = Scope { head: HeadId([9; 32]), account: own };
+        let firms = Scope { head, account: self.any_address().account() };
+        let some_last = Some(TransferId([9; 32])).filter(|_| self.dice.percent(50));
+        let note = match self.dice.index(6) {
+            0 => return Ok(vec![200, 1, 2]),
+            1 => Note::Book { of: elsewhere, last: some_last },
+            2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None },
+            3 => Note::Book { of: firms, last: some_last },
+            4 => {
+                // Once the firm's own adoption is there, even a digest that fits a part must do no harm.
+                let digest = if self.has_adopted {
+                    Digest::default()
+                } else {
+                    Digest { count: 1, hash: Hash([9; 32]) }
+                };
+                Note::Memos { of: firms, heir: None, digest: Some(digest) }
+            }
+            _ => {
+                self.write_own_book(own, firms)?;
+                Note::Book {
+                    of: Scope { head, account: own },
+                    last: Some(self.head.record(own).last),
+                }
+            }
+        };
+        Ok(note.bytes())
+    }
+
+    /// It adopts one of the firm's in turn, or one that cannot be read.
+    fn write_own_book(&mut self, book: Address, firms: Scope) -> Verdict {
+        let note = if self.dice.percent(50) {
+            Note::Book { of: firms, last: None }.bytes()
+        } else {
+            vec![201]
+        };
+        let link = Link { book, from: book, note };
+        self.run_now(&self.link_with(&[key("thief", 0).public()], link, None, Vec::new())).map(drop)
+    }
+}
