@@ -21,3 +21,14 @@ But an upgrade restarts the peers, and a new process signs again only once it ha
 Waiting for them was not built. Members that all have yet to run the round would wait for each other, so it needs a time limit, which a slow peer would miss.
 It also stays open if two members have yet to run the round, and a third ran it under 0.5.0. Nothing saved is lost in either case.
 `a_member_agrees_with_restarted_peers_that_ran_such_a_round_under_0_5` and `a_member_agrees_with_the_only_peer_that_ran_such_a_round_under_0_5` are expected to fail.
+
+## The seals do show it
+
+The first verdict above was too quick. Seals of 0.6.0 and later have a salt that ends in `lag1`, and releases with different peer protocols never share a round's run.
+So a round with such a seal was never run by 0.5.0, and takes the newest version among its seals. A round with none takes the oldest, as 0.5.0 gave it.
+That needs no signatures, no waiting and no second load, so the trial is gone from the voter. A liar cannot hold a head in version 1 by it, as an honest member's next seal has version 3.
+Both tests that were expected to fail now pass.
+
+**What it costs.** A round that 0.4.0 and 0.5.0 sealed, which a member first ran under 0.6.0 or 0.7.0, and which is still open at the upgrade from there, now gets version 1 at the other members.
+The head then stalls and closes, and nothing saved is lost. That takes three upgrades in one round, where the old case took two. Its seals are those of the old case, and signing both headers would break the rule of one signature a round.
+`a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release` is expected to fail.

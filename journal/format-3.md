@@ -1,0 +1,61 @@
+# Format 3: the head keeps each account's key and book
+
+**Problem.** The head knew nothing of accounts or payment ids, so wallets inferred both from history. After a change of key, a payment to the old address
+went unseen and the stolen key spent it. A wallet that had missed some history could pay an id again. Each patch in the wallet had bred another case.
+
+**Decision.** One record for each account, in the state and under a root in the header. A `Rekey` or a link changes it by spending an entry of no value.
+Screening, `input_missing` and `input_spent` then work on them as on any input.
+
+## New bytes beside the old
+
+Programs sign their own transfers, and history is hashed, so a transfer of the coin between plain addresses had to keep its bytes.
+
+| Option | Verdict |
+|---|---|
+| Raise the body's version | One constant serves bodies and manifests. Saved transfers would become `rejected`, and open heads' manifests invalid. |
+| New fields on `Output` and `Entry` | Changes every id. |
+| New kinds of address, and new operations | Chosen. The byte of an address's kind had only one value, so 2 marks a number and 4 an asset. Zero is refused for both, or one payment would have two ids. |
+
+The old vectors pass unchanged. An earlier release calls the new bytes undecodable. That is more than an answer: a forged link in a liar's lane is in `forged` for the new
+code and not for the old, and headers cover that list. So a round before version 3 treats new bytes as undecodable, whatever its release.
+
+The state holds only the coin. Nothing can bring another asset into a head, as the ledger issues none, and each asset must add up by itself. Entries, outputs, validation and headers have the asset.
+Owners' leaves and payouts by asset were not built. A certificate could list a withdrawal of another asset, or to a sub-account, so the ledger refuses that.
+
+## The tree of records
+
+| Option | Verdict |
+|---|---|
+| A dense tree in the order made, as for owners | It cannot prove that an account has no record. A new wallet must know that its book is empty. |
+| A sorted tree, with absence shown by two neighbours | An insertion moves every later leaf, and a proof shows two strangers. |
+| A sparse tree by the account's hash, cut short at single leaves | Chosen. It is the same in any order, so images list only the records. A round hashes each changed record and each node above one, once. |
+
+A busy book changes one record in a round, however many links it has. The root is salted in the summary. Without that, whoever held a receipt in a head with one book could test whether its link was the round's last.
+
+## Screening chains of links
+
+The first plan was to copy each transfer's records out with its inputs. That fails for a chain of transfers: the second spends an entry that only the lane has, so nobody knows yet whose record it needs.
+So the records are in a persistent map (`rpds`), and an excerpt or a frozen image takes all of them for the price of a pointer. `imbl` would have done too, but has another licence.
+Shards that are copied on write needed no library, and would copy about 330 KB for each changed record in the largest state.
+
+The lane keeps only the newest link and `Rekey` of each account, each under its own id. One entry for each account, kept while any of its transfers was in the lane, was the first idea.
+But a thief who kept streaming would have kept its replaced key alive in that member's screen. A link that follows the state's own tip always passes, so a wallet can leave a chain that has lost.
+With the mutant `links-wait-for-their-tips`, a chain of 200 links fails its test.
+
+## A closed book stays closed
+
+The first rule let a `Rekey` set any binding. An owner could bind book C to D, pay an id in D, and bind C to itself again. C's tip was unchanged, so a paused wallet's link then paid that id again.
+Now an account that has links and is bound elsewhere can never be its own book.
+
+## Sub-accounts in the state
+
+They share their owner's list with its other addresses, so images of version 2 keep their bytes. Listing an owner's plain addresses must not walk a million sub-accounts.
+An ordered index of all plain addresses would cost every head a tree operation for each address that is made or emptied. Only those that directly follow a sub-account are indexed, so a head with none pays nothing.
+
+## Reaching version 3
+
+Seals have a version, and a round takes the highest. An image has the version of its round, because members may have proposed a pending checkpoint's digest before the upgrade.
+
+An idle head seals one empty round, but only with all peers connected. Otherwise the first firm to upgrade an idle head would open a round that nobody can finish, and start the count towards a close.
+
+Old memos are matched by kind, exact length and the output's place. The two magic bytes alone would refuse one in 65,536 references of random bytes.
