@@ -1018,13 +1018,14 @@ components:
           items:
             type: object
             additionalProperties: false
-            required: [member, entries, withdrawals, can_add_entry, can_withdraw]
+            required: [member, entries, withdrawals, can_add_entry, can_withdraw, records_left]
             properties:
               member: { $ref: "#/components/schemas/Count" }
               entries: { $ref: "#/components/schemas/Count" }
               withdrawals: { $ref: "#/components/schemas/Count" }
               can_add_entry: { type: boolean }
               can_withdraw: { type: boolean }
+              records_left: { $ref: "#/components/schemas/Count" }
         open_transfers: { $ref: "#/components/schemas/Count" }
         exit_amount: { $ref: "#/components/schemas/Amount", description: "Not known, and 0, while `certified` is null and the head has not paid." }
         fanout_pages: { $ref: "#/components/schemas/Count" }

@@ -159,7 +159,12 @@ fn room_rows(node: &NodeStatus) -> Vec<Row> {
         entries += &format!("; {} added the most, {}", node.name_of(most.member), most.entries);
     }
     let mut rows = vec![("entries", entries)];
-    for &LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw } in &status.lanes {
+    for &LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw, records_left } in
+        &status.lanes
+    {
+        if records_left == 0 {
+            rows.push(("no room", format!("for more accounts through {}", node.name_of(member))));
+        }
         let full =
             [(can_add_entry, entries, "entries"), (can_withdraw, withdrawals, "withdrawals")];
         rows.extend(full.into_iter().filter(|(has_room, ..)| !has_room).map(|(_, used, what)| {

@@ -38,4 +38,5 @@ async fn dust_and_withdrawals_at_one_member_leave_room_at_the_other() {
     let rooms =
         lanes.iter().map(|it| (it.entries, it.withdrawals, it.can_add_entry, it.can_withdraw));
     assert_eq!(rooms.collect::<Vec<_>>(), [(56, 56, false, false), (1, 1, true, true)]);
+    assert!(lanes.iter().all(|it| it.records_left == 16));
 }

@@ -150,4 +150,6 @@ pub struct LaneRoom {
     pub withdrawals: u64,
     pub can_add_entry: bool,
     pub can_withdraw: bool,
+    /// How many more accounts can get their first link or `Rekey` through this member.
+    pub records_left: u64,
 }

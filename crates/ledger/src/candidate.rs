@@ -147,8 +147,9 @@ impl Candidate {
     }
 }
 
+/// The ledger has issued no asset but the coin.
 pub(crate) fn is_payable(entry: &Entry) -> bool {
-    entry.amount > 0 && !entry.address.has_small_order_key()
+    entry.amount > 0 && entry.asset.is_coin() && !entry.address.has_small_order_key()
 }
 
 fn certificate_of(operation: &Operation) -> Option<&Certificate> {

@@ -122,7 +122,8 @@ impl Ledger {
 
     /// Makes money that counts as there from block 0: spendable and final at once.
     pub fn faucet(&mut self, entries: &[Entry]) -> Result<Vec<EntryId>, ControlError> {
-        require(entries.iter().all(is_payable), ControlError::MalformedGrant)?;
+        let is_grantable = |entry: &Entry| is_payable(entry) && !entry.address.is_sub_account();
+        require(entries.iter().all(is_grantable), ControlError::MalformedGrant)?;
         // With all money within 64 bits, no balance can overflow.
         self.granted = (entries.iter())
             .try_fold(self.granted, |sum, entry| sum.checked_add(entry.amount))

@@ -115,7 +115,9 @@ impl From<BadCertificate> for OfferError {
 pub enum ControlError {
     #[error("{name} must be from {least} to {most}")]
     Setting { name: &'static str, least: u64, most: u64 },
-    #[error("a grant needs an amount above zero, and no key that anyone could sign for")]
+    #[error(
+        "a grant needs coins above zero, no sub-account, and no key that anyone could sign for"
+    )]
     MalformedGrant,
     #[error("all grants together must fit in 64 bits")]
     SupplyExhausted,

@@ -47,7 +47,8 @@ impl View {
             let Room { entries, withdrawals } = state.room_used_by(member);
             let can_add_entry = state.has_room(member, Room { entries: 1, withdrawals: 0 });
             let can_withdraw = state.has_room(member, Room { entries: 0, withdrawals: 1 });
-            LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw }
+            let records_left = state.records_left(member);
+            LaneRoom { member, entries, withdrawals, can_add_entry, can_withdraw, records_left }
         };
         Self {
             header: state.header().clone(),

@@ -119,7 +119,10 @@ fn the_ledgers_own_size_and_fee_limits_hold() {
 fn the_faucet_grants_all_or_nothing_and_keeps_the_supply_within_64_bits() {
     let mut ledger = testkit::ledger(Config::default());
     let good = to_stranger(0, 5);
-    assert_eq!(ledger.faucet(&[good, to_stranger(0, 0)]), Err(ControlError::MalformedGrant));
+    let other_asset = Entry { asset: headwater_format::Asset(1), ..good };
+    for bad in [to_stranger(0, 0), other_asset, Entry::new(5, good.address.sub_account(1))] {
+        assert_eq!(ledger.faucet(&[good, bad]), Err(ControlError::MalformedGrant));
+    }
     assert_eq!(
         ledger.faucet(&[good, to_stranger(0, u64::MAX)]),
         Err(ControlError::SupplyExhausted)

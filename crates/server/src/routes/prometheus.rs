@@ -93,6 +93,8 @@ impl Gauges {
         let (unpaid, full) = (lanes(|it| it.withdrawals), lanes(|it| (!it.can_add_entry).into()));
         self.labelled("lane_withdrawals", "Its withdrawals that are not final", "member", unpaid);
         self.labelled("lane_out_of_entries", "1 if it can add no entry", "member", full);
+        let records = lanes(|it| it.records_left);
+        self.labelled("lane_records_left", "Account records that it may make", "member", records);
         self.add("open_transfers", "Transfers with no outcome", status.open_transfers as u64);
         if let Some(amount) = status.known_exit_amount() {
             self.add("exit_amount", "What its funds key would be paid now", amount);
