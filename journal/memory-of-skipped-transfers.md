@@ -16,6 +16,9 @@ as after an upgrade or damage, is searched by its own list. Memory has only the 
 | Delete old files | Final verdicts turn back into `unknown`. |
 | A filter for each file | Smaller, but it still grows. |
 
-**Cost.** Once a node has such files, a look-up by id reads a page or two of each run. The files, at about 250 bytes a transfer, are still never deleted.
+**Cost.** Once a node has such files, a look-up by id reads a page or two of each run. The files take about 250 bytes a transfer.
+
+**Later.** They were never deleted, so they grew without bound even under `keep_days`. They now go at that age, like the history whose verdicts they complete, and a run of the index goes with its last file.
+With no limit they stay for good, as history does. A mate that still has them sends them again on a new link.
 
 **Test.** `memory_does_not_grow_with_the_skipped_transfers_in_files`.

@@ -25,5 +25,4 @@ The store works this out from its own files, as history expires at a start befor
 
 **Tests.** `crates/store/tests/store/settled.rs`, and `a_node_whose_old_history_has_expired_settles_before_its_log_and_then_needs_no_peer` on real processes.
 
-**Still open.** If no peer or store has those rounds either, the state is gone. Later history names the entries that were spent, but not what each held, so nothing leads back from a later checkpoint.
-Members are paid all the same, as the ledger needs only the certificate. `a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history` shows it.
+**Later.** If no peer or store had those rounds either, the state was gone. [history-keeps-what-can-settle.md](history-keeps-what-can-settle.md) ends that.

@@ -7,6 +7,7 @@ mod draft;
 mod folders;
 mod keys;
 mod payout;
+mod settlement;
 mod text;
 
 pub use documents::*;
@@ -14,6 +15,7 @@ pub use draft::*;
 pub use folders::{create_folder, remove};
 pub use keys::*;
 pub use payout::*;
+pub use settlement::{SETTLEMENT_FILE, Settlement};
 pub use text::*;
 
 /// Changes when the machine restarts, and so when unsynced writes may have been lost.

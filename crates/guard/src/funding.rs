@@ -8,7 +8,7 @@ use headwater_format::{
 use crate::bidding::{DutyOrder, Wait, Waits, Work};
 use crate::fuel::{WORKING_ENTRIES, cover, reserve_amount, spend, total};
 use crate::offering::{Job, Offering};
-use crate::{Context, rival};
+use crate::{Context, Knowledge, rival};
 
 /// Each costs a higher fee, and a withdrawal that misses out only waits for the next block.
 const MAX_SYNC_REPLACEMENTS_PER_TIP: u32 = 3;
@@ -59,7 +59,8 @@ pub(crate) fn offer_header(
     let (knows, number) = (context.knows, on_ledger.certificate.number());
     let has_rival = knows.own.is_some_and(|own| rival(context.view, own).is_some());
     let least = if has_rival { number.checked_add(1) } else { knows.publish };
-    let least = least.filter(|&least| least > number);
+    let owed = least.filter(|&least| least > number);
+    let least = owed.or(knows.would_publish.filter(|&least| least > number));
     offering.forget(|job| matches!(job, Job::Publish(other) if Some(other) != least));
     if let Some((least, certificate)) = least.zip(knows.highest_accepted(on_ledger))
         && certificate.number() >= least
@@ -85,7 +86,9 @@ fn offer_routine(
     }
     // Until that header is on the ledger, a hidden one could undo what is being saved. The member
     // then signs no more until its reserve is whole.
-    let is_owed = matches!(job, Job::Publish(_)) && !context.knows.closing;
+    let Knowledge { publish, would_publish, closing, .. } = *context.knows;
+    let is_owed = !closing
+        && matches!(job, Job::Publish(least) if Some(least) == publish || Some(least) != would_publish);
     let has_no_other = || cover(context.fuel.working.iter().copied(), fee).is_none();
     let from_reserve = || {
         let may = is_owed && has_no_other() && offering.can_spare(job, &context.fuel, fee);

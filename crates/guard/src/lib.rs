@@ -49,6 +49,8 @@ pub struct Knowledge<'a> {
     pub closing: bool,
     /// The ledger should have a header with at least this number, as soon as there is one.
     pub publish: Option<u64>,
+    /// Likewise, but not worth any of the reserve.
+    pub would_publish: Option<u64>,
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
 }
@@ -56,8 +58,8 @@ pub struct Knowledge<'a> {
 impl<'a> Knowledge<'a> {
     /// All that a watchtower or an exit kit knows.
     pub fn of_certificate(best: Option<&'a Certificate>, closing: bool) -> Self {
-        let (first, approved, publish) = (None, None, None);
-        Self { best, own: best, first, approved, closing, publish, page: &|_| None }
+        let (first, approved, publish, would_publish) = Default::default();
+        Self { best, own: best, first, approved, closing, publish, would_publish, page: &|_| None }
     }
 
     /// None if the ledger is as far, or holds a rival that these do not follow on from.
@@ -90,7 +92,7 @@ struct OfferInputs {
     disputed: Option<u64>,
     disputed_own: Option<u64>,
     /// Once the best certificate has reached it.
-    publish: Option<u64>,
+    publish: [Option<u64>; 2],
     /// Its deposits credited and withdrawals made.
     funding: Option<(u64, u64)>,
     approved: Option<(Hash, u64)>,
@@ -107,7 +109,8 @@ impl OfferInputs {
             has_first: knows.first.is_some(),
             disputed: best.filter(|best| in_dispute || best.last).map(|best| best.number),
             disputed_own: knows.own.filter(|_| in_dispute).map(Certificate::number),
-            publish: knows.publish.filter(|&least| best.is_some_and(|best| best.number >= least)),
+            publish: [knows.publish, knows.would_publish]
+                .map(|it| it.filter(|&least| best.is_some_and(|best| best.number >= least))),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
             approved: approving.map(|deposits| (deposits.approved, deposits.count)),
         }

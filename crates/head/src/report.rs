@@ -311,7 +311,7 @@ impl Report<'_> {
             signed: signed.map_or(certificates.best_number(), |(number, _)| number),
             certified: header.map(|header| header.number),
             saved: self.votes.holds().told().min(self.ledger.last_snapshot()),
-            history_from: self.filling.history_from(),
+            history_from: self.filling.payers_from(),
             snapshot_height: header.map_or(0, |header| header.ledger_height),
             ledger: self.ledger_status(),
             entries: self.executor.entry_count(),

@@ -4,7 +4,9 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, read_manifest, write_new};
+use headwater_files::{
+    Readers, SETTLEMENT_FILE, Settlement, pretty_json, read_json, read_manifest, replace, write_new,
+};
 use headwater_format::{AppliedRound, Certificate, Manifest, Round, decode};
 use headwater_store::{PartName, decode_part, encode_part};
 
@@ -21,6 +23,8 @@ pub struct Archive {
     files: Vec<(Range<u64>, String)>,
     /// The newest round with a certificate. Nothing vouches for later ones.
     last: Option<u64>,
+    /// Files may have later rounds, but the head never had them.
+    settled: Option<Box<Certificate>>,
 }
 
 impl Archive {
@@ -28,11 +32,12 @@ impl Archive {
         let name = folder.display();
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
-        let mut found = Vec::new();
+        let (settled, mut found) = (read_settlement(folder, &manifest)?, Vec::new());
         for file in std::fs::read_dir(folder).with_context(|| format!("cannot read {name}"))? {
             let name = file?.file_name().into_string().unwrap_or_default();
             found.extend(rounds_of(&name).map(|rounds| (rounds, name)));
         }
+        found.retain(|(rounds, _)| settled.as_ref().is_none_or(|it| rounds.start <= it.number()));
         found.sort_by_key(|(rounds, _)| (rounds.start, rounds.end));
         let (mut files, mut twins) = (Vec::<(Range<u64>, String)>::new(), Vec::new());
         for (rounds, file) in found {
@@ -51,7 +56,7 @@ impl Archive {
                 twins.push((rounds, file));
             }
         }
-        let mut archive = Self { folder: folder.into(), manifest, files, last: None };
+        let mut archive = Self { folder: folder.into(), manifest, files, last: None, settled };
         // A member writes its last part anew if the final round came with no certificate.
         let is_whole = |file: &(_, _)| {
             archive.read(file).is_ok_and(|it| it.last().is_some_and(|it| it.certificate.is_some()))
@@ -103,6 +108,14 @@ impl Archive {
         Ok(())
     }
 
+    /// Durable on return. No reader goes past that certificate afterwards.
+    pub(crate) fn settle(&mut self, certificate: Certificate) -> Result<()> {
+        certificate.verify(&self.manifest).context("the member sent a false certificate")?;
+        let text = pretty_json(&Settlement { certificate });
+        replace(&self.folder.join(SETTLEMENT_FILE), text, Readers::OwnerOnly)?;
+        Self::open(&self.folder).map(|settled| *self = settled)
+    }
+
     fn read(&self, (numbers, name): &(Range<u64>, String)) -> Result<Vec<AppliedRound>> {
         let path = self.folder.join(name);
         let bytes = std::fs::read(&path);
@@ -112,14 +125,35 @@ impl Archive {
             false => decode_part(&bytes).map(|(_, rounds)| rounds).map_err(Into::into),
         };
         let damaged = || format!("{} is damaged: restore it from a backup", path.display());
-        let rounds = rounds.with_context(damaged)?;
+        let mut rounds = rounds.with_context(damaged)?;
         ensure!(
             rounds.iter().map(|round| round.header.number).eq(numbers.clone()),
             "{} does not hold the snapshots that its name says",
             path.display()
         );
+        let Some(settled) = &self.settled else { return Ok(rounds) };
+        rounds.retain(|round| round.header.number <= settled.number());
+        if let Some(last) = rounds.last_mut().filter(|it| it.header.number == settled.number()) {
+            ensure!(
+                last.header == settled.header,
+                "{} has another snapshot {} than the one that the head settled on",
+                path.display(),
+                settled.number()
+            );
+            last.certificate = Some(Certificate::clone(settled));
+        }
         Ok(rounds)
     }
+}
+
+fn read_settlement(folder: &Path, manifest: &Manifest) -> Result<Option<Box<Certificate>>> {
+    let path = folder.join(SETTLEMENT_FILE);
+    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        return Ok(None);
+    }
+    let Settlement { certificate } = read_json(&path)?;
+    certificate.verify(manifest).with_context(|| format!("{} is damaged", path.display()))?;
+    Ok(Some(certificate.into()))
 }
 
 fn rounds_of(file_name: &str) -> Option<Range<u64>> {

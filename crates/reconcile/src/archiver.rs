@@ -90,16 +90,6 @@ impl Archiver {
                 "the member has no certificate for snapshot {newest} yet: run this again"
             );
         }
-        let last = self.chain.after();
-        if last > newest {
-            let status = self.client.status().await?.member;
-            let settled = status.saved;
-            ensure!(
-                status.condition != Condition::Settled || last <= settled,
-                "the head settled on snapshot {settled}, which undid the archive's later ones, up to \
-                 {last}: end its statements with --to {settled}, or start a new archive"
-            );
-        }
         Ok(())
     }
 
@@ -143,7 +133,12 @@ impl Archiver {
             self.chain = Chain::new(self.archive.manifest(), status.history_from - 1);
         }
         while self.chain.after() < status.saved && self.take_more(false).await? {}
-        Ok(status.condition == Condition::Settled)
+        if status.condition != Condition::Settled {
+            return Ok(false);
+        }
+        self.write()?;
+        self.archive.settle(self.client.latest_snapshot().await?)?;
+        Ok(true)
     }
 
     /// False if the member had nothing more.

@@ -37,7 +37,7 @@ fn file_name(prefix: &str, number: u64) -> String {
     format!("{prefix}{number:012}")
 }
 
-fn numbers<'a>(prefix: &'a str, names: &'a [String]) -> impl Iterator<Item = u64> + 'a {
+fn numbers<'a>(prefix: &'a str, names: &'a [String]) -> impl Iterator<Item = u64> + Clone + 'a {
     names.iter().filter_map(move |name| {
         let number = name.strip_prefix(prefix)?.parse().ok()?;
         (file_name(prefix, number) == *name && number < u64::MAX).then_some(number)
@@ -326,7 +326,7 @@ impl Database {
     }
 
     /// Keeps the certified one, all newer, and the newest older one that the log still follows on
-    /// from: that is the way back if the certified one rots.
+    /// from: that is the way back if the certified one rots. So do those that a settlement may need.
     pub(crate) fn prune_checkpoints(&self, certified: u64) -> io::Result<()> {
         let first_round = self.rounds().start;
         let complete = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
@@ -334,8 +334,9 @@ impl Database {
         // A member that is catching up may be writing one that is already out of date.
         let in_hand = self.shared.checkpoints.partial.lock().keys().next_back().copied();
         let names = self.shared.disk.list()?;
-        let is_outdated =
-            |&number: &u64| number < certified && ![fallback, in_hand].contains(&Some(number));
+        let mut kept = self.pinned_checkpoints(numbers(COMPLETE, &names));
+        kept.extend(fallback.into_iter().chain(in_hand));
+        let is_outdated = |number: &u64| *number < certified && !kept.contains(number);
         if let Some(number) = numbers(COMPLETE, &names).find(is_outdated)
             && !names.iter().any(|name| name == REUSABLE)
         {

@@ -38,7 +38,7 @@ pub use database::Database;
 pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
-    Thinning, check_rounds, decode_part, encode_part,
+    Thinning, Trust, check_rounds, decode_part, encode_part,
 };
 pub use links::{Bookmark, LinkPage};
 pub use log::Log;

@@ -61,7 +61,7 @@ impl Database {
         at: Horizon,
     ) -> Result<(Vec<S::Item>, Cursor), HistoryError> {
         let from = from.max(Cursor::start_of(1));
-        if from.snapshot < self.history_from() {
+        if from.snapshot < self.payers_from() {
             return Err(self.lack_of(from.snapshot));
         }
         let (found, work, weight, outline) = Default::default();

@@ -1,14 +1,14 @@
 //! What a store's folder shows of the newest rounds: all that was saved, and no more.
 
-use headwater_files::ExitKit;
-use headwater_reconcile::Archive;
+use headwater_files::{ExitKit, SETTLEMENT_FILE};
+use headwater_reconcile::{Archive, verify};
 
 use super::*;
 
 async fn wait_until_stored(pair: &Pair, last: u64) {
     let stored = stored_folder(&pair.net);
     let reach = || Some(*Archive::open(&stored).ok()?.snapshots()?.end());
-    pair.until(|| reach() == Some(last) && newest_in(&stored, ".part") == last).await;
+    pair.until(|| reach() == Some(last)).await;
 }
 
 #[tokio::test]
@@ -53,15 +53,21 @@ async fn the_store_shows_no_round_that_was_certified_and_never_saved() {
     run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
     assert!(newest_in(&stored, ".part") <= saved);
 
-    // An earlier release would have stored it.
-    std::fs::copy(&unsaved, stored.join(name(&unsaved))).unwrap();
+    let undone = std::fs::read(&unsaved).unwrap();
     net.member(member(0)).start().unwrap();
+    pair.until(|| stored.join(SETTLEMENT_FILE).exists()).await;
     wait_until_stored(&pair, saved).await;
-    assert_eq!(files_in(&stored, ".unsaved").len(), 1);
+
+    // As a mate would that has yet to hear of the settlement.
+    net.member(member(0)).kill();
+    std::fs::write(stored.join(name(&unsaved)), undone).unwrap();
+    assert!(newest_in(&stored, ".part") > saved);
+    let verified = verify(&Archive::open(&stored).unwrap(), &net.plan().manifests[0]).unwrap();
+    assert_eq!(verified.last, saved);
 }
 
 #[tokio::test]
-async fn an_archive_with_snapshots_that_the_settlement_left_out_is_not_called_complete() {
+async fn an_archive_ends_at_the_settlement_although_it_has_later_snapshots() {
     let mut pair = Pair::start(|_| String::new()).await;
     let settled = pair.first.1;
     let certificate = pair.net.client(member(0)).unwrap().snapshot(settled).await.unwrap();
@@ -78,5 +84,8 @@ async fn an_archive_with_snapshots_that_the_settlement_left_out_is_not_called_co
     run(&at, &format!("exit kit.json {keys} --ledger {}", net.plan().ledger_url()));
     net.member(member(0)).start().unwrap();
     net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    assert_fails(&books, &save, &format!("settled on snapshot {settled},"));
+    assert_eq!(run(&books, &save)["last"], settled);
+    let archive = Archive::open(&books.join("books")).unwrap();
+    assert_eq!(*archive.snapshots().unwrap().end(), settled);
+    assert!(archive.rounds_after(settled).unwrap().is_empty());
 }

@@ -4,7 +4,6 @@ mod ends;
 mod gaps;
 mod new_disks;
 mod stores;
-mod undone;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

@@ -113,18 +113,17 @@ fn exit_on(net: &Net, old: &Certificate) {
 }
 
 #[tokio::test]
-async fn a_node_whose_old_history_has_expired_settles_before_its_log_and_then_needs_no_peer() {
+async fn a_node_whose_old_history_has_gone_has_given_the_ledger_a_header_that_it_can_rebuild() {
     let mut pair = Pair::start(|_| "[history]\nkeep_days = 1e-8\n".into()).await;
     let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
     pair.outgrow_the_logs().await;
     pair.trade_until(|pair| !pair.has_first(0, ".part")).await;
     exit_on(&pair.net, &old);
-    pair.net.member(member(1)).start().unwrap();
     for _ in 0..2 {
         pair.restart();
         let status = pair.net.wait_for_status(member(0), |it| it.condition == Condition::Settled);
-        assert_eq!(status.await.saved, old.number());
-        pair.net.member(member(1)).kill();
+        let status = status.await;
+        assert!(status.saved > old.number() && status.halted.is_none(), "{status:?}");
     }
 }
 
@@ -321,7 +320,8 @@ async fn a_command_reads_history_that_another_member_called_gone() {
     assert_eq!(run(&at, &pay(1))["resumed"], false);
 }
 
-/// The least of S3: it has no bulk delete, and checks only the access key's id.
+/// The least of S3: it has no bulk delete, and checks only the access key's id. As with Object Lock, an
+/// upload needs a checksum.
 #[derive(Default)]
 struct PlainS3 {
     key_id: &'static str,
@@ -338,15 +338,28 @@ async fn answer_as_s3(
     let is_allowed = headers["authorization"].to_str().unwrap().contains(s3.key_id);
     let found = match (method, query.get("prefix")) {
         _ if !is_allowed => Err(StatusCode::FORBIDDEN),
+        (Method::PUT, _) if !headers.contains_key("x-amz-checksum-sha256") => {
+            Err(StatusCode::BAD_REQUEST)
+        }
         (Method::GET, Some(prefix)) => {
             let row = |(key, bytes): (&String, &Bytes)| {
                 let (size, time) =
                     (bytes.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
                 format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents>")
             };
-            let rows: String =
-                s3.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(row).collect();
-            Ok(format!("<ListBucketResult>{rows}</ListBucketResult>").into())
+            let page = match query.get("continuation-token") {
+                // The first page has only what a stranger's script has left.
+                None => {
+                    let strays = ["/note.txt", "../x", "%01"].map(|it| format!("{prefix}{it}"));
+                    let rows = strays.map(|key| row((&key, &Bytes::new()))).concat();
+                    format!("{rows}<NextContinuationToken>a b+c</NextContinuationToken>")
+                }
+                Some(token) => {
+                    assert_eq!(token, "a b+c");
+                    s3.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(row).collect()
+                }
+            };
+            Ok(format!("<ListBucketResult>{page}</ListBucketResult>").into())
         }
         (Method::GET, None) => s3.objects.get(path).cloned().ok_or(StatusCode::NOT_FOUND),
         (Method::PUT, _) => Ok(s3.objects.insert(path.into(), body)).map(|_| Bytes::new()),

@@ -60,6 +60,11 @@ async fn a_new_disk_takes_no_forged_payer_and_its_status_names_both_sources() ->
     wait_for_history(net, VICTIM, is_disputed).await;
 
     restart(FORGER, &|data| Ok(fs::remove_dir_all(data.join("history"))?))?;
-    wait_for_history(net, VICTIM, |it| it.missing_snapshots == 0 && it.troubles.is_empty()).await;
+    // Nothing tells the victim which of the two was honest, and no header proves a deposit.
+    let is_filled_in = |it: &headwater_client::api::HistoryStatus| {
+        it.missing_snapshots == 0 && matches!(&it.troubles[..], [only] if only.contains("unproven"))
+    };
+    wait_for_history(net, VICTIM, is_filled_in).await;
+    net.wait_for_status(member(VICTIM), |it| it.history_from > 1).await;
     Ok(())
 }

@@ -80,6 +80,22 @@ fn one_fee_is_asked_for_on_top_of_the_reserve_and_publishes_an_owed_header() {
 }
 
 #[test]
+fn a_header_that_only_lets_history_go_is_not_paid_from_the_reserve() {
+    let fee = testkit::terms().dispute_fee;
+    for (on_top, is_published) in [(vec![], false), (vec![fee], true)] {
+        let mut world = alone_with(&[vec![fee; RESERVE_DISPUTES as usize], on_top].concat());
+        (0..12).for_each(|_| _ = world.step());
+        let wanted = world.heads[0].certify().number();
+        world.heads[0].members[1].would_publish = Some(wanted);
+        (0..5).for_each(|_| _ = world.step());
+        let on_ledger = world.ledger.head(world.heads[0].script.id).unwrap();
+        assert_eq!(on_ledger.certificate.number() == wanted, is_published);
+        let (head, view) = (&world.heads[0], world.heads[0].view(&world.ledger, 1));
+        assert!(head.members[1].guard.has_reserve(&view));
+    }
+}
+
+#[test]
 fn routine_work_runs_dry_before_it_touches_the_reserve() {
     let mut world = World::funded(&[2]);
     let terms = testkit::terms();

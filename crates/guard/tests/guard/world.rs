@@ -21,6 +21,7 @@ pub struct Member {
     /// Set once higher certificates are only shown to it by others.
     pub own: Option<Certificate>,
     pub publish: Option<u64>,
+    pub would_publish: Option<u64>,
 }
 
 /// A head whose members agree at once on all that the ledger shows them.
@@ -80,6 +81,7 @@ impl Head {
             best: Some(&self.best),
             own: Some(member.own.as_ref().unwrap_or(&self.best)),
             publish: member.publish,
+            would_publish: member.would_publish,
             first: Some(&self.first),
             approved: Some((&self.best, &self.script.approved)),
             closing: member.closing,
@@ -162,7 +164,15 @@ impl World {
     ) -> Member {
         self.grant(&fuel, amounts);
         let guard = Guard::new(script.manifest.clone(), fuel.clone(), closer);
-        Member { guard, fuel, is_up: true, closing: false, own: None, publish: None }
+        Member {
+            guard,
+            fuel,
+            is_up: true,
+            closing: false,
+            own: None,
+            publish: None,
+            would_publish: None,
+        }
     }
 
     pub fn grant(&mut self, key: &SecretKey, amounts: &[u64]) {

@@ -14,6 +14,10 @@ pub(crate) struct StoreUpkeep {
     /// When the last one started, and how much of the log it could see.
     started_us: u64,
     saw: LogPosition,
+    /// The ledger's final header, as the store was last told.
+    on_ledger: u64,
+    /// What the ledger must get before old history can go.
+    pub header_to_sync: Option<u64>,
     is_log_over_limit: bool,
     retry: Retry,
     /// While a checkpoint that failed has yet to be tried again.
@@ -52,7 +56,8 @@ impl StoreUpkeep {
         self.is_log_over_limit
     }
 
-    pub fn run_if_wanted(&mut self, turns: DiskTurns, out: &mut Outbox) {
+    pub fn run_if_wanted(&mut self, on_ledger: u64, turns: DiskTurns, out: &mut Outbox) {
+        self.is_wanted |= std::mem::replace(&mut self.on_ledger, on_ledger) < on_ledger;
         self.is_wanted |= self.has_checkpoint_failed && self.checkpoint_retry.is_due(out);
         if (self.is_wanted || self.saw < out.durable())
             && !self.is_running
@@ -63,7 +68,7 @@ impl StoreUpkeep {
             // One more follows the last record, as the log is cut only once history has its rounds.
             (self.is_running, self.is_wanted) = (true, self.saw < out.durable());
             (self.started_us, self.saw) = (out.now_us(), out.durable());
-            out.run(Task::Upkeep);
+            out.run(Task::Upkeep { on_ledger });
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use headwater_format::{AppliedRound, Manifest};
 use headwater_mutants::mutant;
-use headwater_store::{Database, Filled, check_rounds};
+use headwater_store::{Database, Filled, Trust, check_rounds};
 
 use super::fill::Taking;
 use crate::notice::Notice;
@@ -17,6 +17,7 @@ pub(crate) struct Offers {
     /// The one to take, if the others agree.
     pub first: Vec<u8>,
     pub first_member: usize,
+    pub me: usize,
     /// Each with its member.
     pub others: Vec<(usize, Vec<u8>)>,
 }
@@ -27,12 +28,12 @@ pub(super) fn needs_comparing(rounds: &[AppliedRound]) -> bool {
 
 impl Offers {
     /// The first offer, cut down to the rounds that were compared. A majority proves nothing, as
-    /// all members but one may collude.
+    /// all members but one may collude, so it also says whether all peers have those rounds.
     pub(super) fn agreed(
         self,
         db: &Database,
         manifest: &Manifest,
-    ) -> io::Result<Result<Vec<AppliedRound>, Taking>> {
+    ) -> io::Result<Result<(Vec<AppliedRound>, Trust), Taking>> {
         let plausible = |part: &[u8]| {
             let checked = |rounds: Vec<_>| match check_rounds(manifest, None, &rounds) {
                 Ok(_) => Ok(rounds),
@@ -44,7 +45,7 @@ impl Offers {
             Ok(first) => first,
             Err(filled) => return Ok(Err(Taking::Done(filled))),
         };
-        let mut compared = first.len();
+        let (mut compared, mut agreeing) = (first.len(), vec![(self.first_member, first.len())]);
         for (member, part) in &self.others {
             let other = match plausible(part)? {
                 Ok(other) => other,
@@ -56,12 +57,17 @@ impl Offers {
                 let (number, peers) = (round.header.number, [self.first_member, *member]);
                 return Ok(Err(Taking::Disputed(Notice::HistoryDisputed { number, peers })));
             }
+            agreeing.push((*member, other.len()));
             // An offer ends after one round only if its source has no more.
             if other.len() > 1 {
                 compared = compared.min(other.len());
             }
         }
-        Ok(Ok(first.split_off(first.len() - compared)))
+        let has_all = |member| agreeing.iter().any(|it| it.0 == member && it.1 >= compared);
+        let is_backed =
+            has_all(self.me) || (0..manifest.members.len()).all(|it| it == self.me || has_all(it));
+        let trust = if is_backed { Trust::AllPeers } else { Trust::SomePeers };
+        Ok(Ok((first.split_off(first.len() - compared), trust)))
     }
 }
 

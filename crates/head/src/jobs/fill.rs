@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_format::{AppliedRound, Manifest};
-use headwater_store::{Database, Filled, MOST_UNCERTIFIED};
+use headwater_store::{Database, Filled, MOST_UNCERTIFIED, Trust};
 
 use super::compare::{Offers, needs_comparing};
 use crate::notice::Notice;
@@ -60,10 +60,12 @@ pub(crate) struct FillProgress {
     /// The object store is being asked for the newest of them.
     pub awaits_store: bool,
     pub history_from: u64,
+    pub payers_from: u64,
     pub holes: Vec<Range<u64>>,
     pub final_from: Option<u64>,
     /// Some file gives errors.
     pub has_unread: bool,
+    pub header_to_sync: Option<u64>,
 }
 
 /// The count of [`FillJob::uncertified`] after these rounds. None if certificates were left out: a
@@ -78,8 +80,9 @@ impl FillJob {
     pub(super) fn run(self, db: &Database) -> FillProgress {
         let Self { step, mut uncertified } = self;
         let is_trusted = matches!(step, FillStep::Take { is_trusted: true, .. });
-        let mut take = |manifest: &Manifest, rounds: Result<Vec<_>, Taking>| {
-            let rounds = match rounds {
+        let trust = if is_trusted { Trust::Mate } else { Trust::SomePeers };
+        let mut take = |manifest: &Manifest, rounds: Result<(Vec<_>, Trust), Taking>| {
+            let (rounds, trust) = match rounds {
                 Ok(rounds) => rounds,
                 Err(taking) => return Ok(Some(taking)),
             };
@@ -87,8 +90,7 @@ impl FillJob {
                 return Ok(Some(Taking::Done(Filled::False("it leaves out certificates".into()))));
             };
             uncertified = count;
-            let fill = if is_trusted { Database::fill_from_mate } else { Database::fill_history };
-            fill(db, manifest, rounds).map(|it| Some(Taking::Done(it)))
+            db.fill_on_word(manifest, rounds, trust).map(|it| Some(Taking::Done(it)))
         };
         let filled = match step {
             FillStep::Look => Ok(None),
@@ -97,7 +99,7 @@ impl FillJob {
                     Ok(it) if !is_trusted && needs_comparing(&it) => {
                         Ok(Some(Taking::Uncompared(part)))
                     }
-                    rounds => take(&manifest, rounds.map_err(Taking::Done)),
+                    rounds => take(&manifest, rounds.map(|it| (it, trust)).map_err(Taking::Done)),
                 })
             }
             FillStep::TakeIfAgreed { manifest, offers } => {
@@ -126,9 +128,11 @@ impl FillJob {
             wanted,
             awaits_store,
             history_from,
+            payers_from: db.payers_from(),
             holes,
             final_from,
             has_unread: db.has_unread(),
+            header_to_sync: db.header_to_sync(),
         }
     }
 }

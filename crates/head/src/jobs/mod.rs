@@ -137,7 +137,9 @@ pub(crate) enum Task {
         wanted: Vec<Hash>,
         pieces: Vec<Vec<u8>>,
     },
-    Upkeep,
+    Upkeep {
+        on_ledger: u64,
+    },
     Mend {
         checkpoint: u64,
         rounds: Vec<FetchedRound>,
@@ -249,7 +251,7 @@ impl Job {
             | Task::ResumeDownload { .. }
             | Task::StoreDownload { .. }
             | Task::Mend { .. }
-            | Task::Upkeep => JobKind::Disk,
+            | Task::Upkeep { .. } => JobKind::Disk,
             Task::Judge { .. } | Task::Lookup { .. } => JobKind::ClientDisk,
             Task::Serve { .. } | Task::Fill(_) | Task::FileSkipped { .. } => JobKind::PeerDisk,
         }
@@ -325,7 +327,7 @@ impl Job {
             Task::Mend { checkpoint, rounds } => {
                 Finished::Mended(mend::run(db, checkpoint, rounds))
             }
-            Task::Upkeep => Finished::Upkeep(upkeep::run(db)),
+            Task::Upkeep { on_ledger } => Finished::Upkeep(upkeep::run(db, on_ledger)),
         };
         Done(finished, self.1)
     }

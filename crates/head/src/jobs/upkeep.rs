@@ -14,7 +14,9 @@ pub(crate) struct Upkeep {
     pub is_log_cut_off: bool,
 }
 
-pub(super) fn run(db: &Database) -> io::Result<Upkeep> {
+/// `on_ledger` is the highest header in a final block.
+pub(super) fn run(db: &Database, on_ledger: u64) -> io::Result<Upkeep> {
+    db.note_ledger_header(on_ledger);
     // A peer catches up from the certified checkpoint, and this member restarts from one that it
     // has itself, so the log stays from the older of the two.
     let newest = db.certified().and_then(|number| db.certificate(number).ok().flatten());

@@ -58,7 +58,9 @@ impl Follower {
         // Routine work is the leader's: three guards would only outbid each other.
         let has_ended = keeper.votes.certificates().best().is_some_and(|best| best.header.last)
             && !mutant("leave-the-end-to-the-leader");
-        if (keeper.life.is_closing() || has_ended) && !mutant("only-the-leader-guards") {
+        // Its limit on history's age may be its own.
+        let is_needed = keeper.life.is_closing() || has_ended || keeper.wants_sync();
+        if is_needed && !mutant("only-the-leader-guards") {
             keeper.guard();
         }
     }

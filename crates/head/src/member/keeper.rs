@@ -340,8 +340,14 @@ impl Keeper {
         let is_over_limit = self.upkeep.is_log_over_limit();
         self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
         if self.executor.is_loaded() {
-            self.upkeep.run_if_wanted(turns, &mut self.out);
+            self.upkeep.run_if_wanted(self.ledger.final_number(), turns, &mut self.out);
         }
+    }
+
+    /// Old history waits for a header that the ledger lacks.
+    pub fn wants_sync(&self) -> bool {
+        let head = self.ledger.view().and_then(|view| view.head.as_ref());
+        head.is_some_and(|head| self.upkeep.header_to_sync > Some(head.certificate.number()))
     }
 
     pub fn guard(&mut self) {
@@ -352,6 +358,7 @@ impl Keeper {
                 best: certificates.best().map(Arc::as_ref),
                 own: certificates.own(&self.life).map(Arc::as_ref),
                 publish: self.votes.least_to_publish(),
+                would_publish: self.upkeep.header_to_sync,
                 first: certificates.first(),
                 approved: certificates.approved(),
                 closing: false,

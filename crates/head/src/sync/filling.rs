@@ -4,8 +4,8 @@
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
 //! said that it lacks it. A follower asks its mates instead, and gives up only what one of
 //! them has. Once the head has ended, those that are out of reach are not waited for: they may never
-//! return. Version 1 history is taken from a peer only if every other that has it agrees. No
-//! source gives more rounds without a certificate than an honest one can have. Below a gap, only a
+//! return. Version 1 history is taken from a peer only if every other that has it agrees, and its
+//! payers count only if all have it. No source gives more rounds without a certificate than an honest one can have. Below a gap, only a
 //! mate's rounds are taken with no header to lead down to them.
 
 #[cfg(test)]
@@ -83,6 +83,7 @@ pub(crate) struct Filling {
     is_follower: bool,
     has_ended: bool,
     history_from: u64,
+    payers_from: u64,
     holes: Vec<Range<u64>>,
     held: Option<Held>,
     /// History leads from this round to the final snapshot.
@@ -117,6 +118,7 @@ impl Filling {
             is_follower: false,
             has_ended: false,
             history_from: 1,
+            payers_from: 1,
             holes: Vec::new(),
             held: None,
             final_from: None,
@@ -134,8 +136,9 @@ impl Filling {
         }
     }
 
-    pub fn history_from(&self) -> u64 {
-        self.history_from
+    /// Where history starts for clients.
+    pub fn payers_from(&self) -> u64 {
+        self.payers_from
     }
 
     /// None until it has looked.
@@ -354,7 +357,7 @@ impl Filling {
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {
         let FillProgress { filled, uncertified, wanted, awaits_store, history_from, holes, .. } =
             progress;
-        self.final_from = progress.final_from;
+        (self.final_from, self.payers_from) = (progress.final_from, progress.payers_from);
         let mut next = Stage::Waiting { until_us: out.now_us() + LOOK_GAP_US };
         match filled {
             Ok(None) => {}
@@ -363,7 +366,13 @@ impl Filling {
                 if let Some(wanted) = wanted.clone().filter(|_| wanted == self.wanted) {
                     let (first_member, others) =
                         (self.chooser.current().member(&self.identity), Vec::new());
-                    next = Stage::Uncompared(Offers { wanted, first, first_member, others });
+                    next = Stage::Uncompared(Offers {
+                        wanted,
+                        first,
+                        first_member,
+                        me: self.identity.me,
+                        others,
+                    });
                 }
             }
             Ok(Some(Taking::Disputed(dispute))) => {

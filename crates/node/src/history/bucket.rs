@@ -4,10 +4,10 @@ use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use headwater_files::read_secret;
+use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, read_secret};
 use headwater_format::HeadId;
 use headwater_store::PartName;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -15,17 +15,22 @@ use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, Retry
 use tokio::{sync::watch, time::timeout};
 
 use super::config::{HistoryConfig, S3Config};
+use super::listing::{self, Object, S3Lister};
 use crate::Config;
+
+pub const MANIFEST_FILE: &str = "manifest.json";
 
 /// A call may take this long, and as long again for each mebibyte.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// For each next step of a listing.
 const LISTING_PATIENCE: Duration = Duration::from_secs(10);
+const LISTED_AHEAD: usize = 1000;
 
 #[derive(Clone)]
 enum Kind {
     /// Opened at each use, as it may be a mount that comes and goes.
     Folder(PathBuf),
-    S3(Arc<dyn ObjectStore>),
+    S3(Arc<dyn ObjectStore>, Arc<S3Lister>),
 }
 
 pub struct Bucket {
@@ -35,6 +40,8 @@ pub struct Bucket {
     shared: Path,
     /// The one that this node writes to, and then any other that it reads.
     folders: Vec<Path>,
+    /// Those of the nodes of its group, which only one with a limit on age uses.
+    nodes_folders: Vec<Path>,
 }
 
 /// An object with the name of a part.
@@ -79,8 +86,17 @@ fn s3(config: &S3Config) -> Result<Kind> {
         .with_secret_access_key(secret)
         .with_retry(RetryConfig { max_retries: 1, ..RetryConfig::default() })
         .with_disable_bulk_delete(true)
-        .with_http_connector(Connector(client));
-    Ok(Kind::S3(Arc::new(store.build().context("`history.s3`")?)))
+        // A bucket with Object Lock takes no upload without one.
+        .with_checksum_algorithm(Checksum::SHA256)
+        .with_http_connector(Connector(client.clone()));
+    let bucket = config.endpoint.join(&format!("/{}", config.bucket)).to_string();
+    let lister = S3Lister {
+        client,
+        bucket: bucket.parse().context("`history.s3.endpoint`")?,
+        region: config.region.clone(),
+        credential: AwsCredential { key_id: id.into(), secret_key: secret.into(), token: None },
+    };
+    Ok(Kind::S3(Arc::new(store.build().context("`history.s3`")?), Arc::new(lister)))
 }
 
 async fn within<T>(patience: Duration, call: impl Future<Output = Result<T>>) -> Result<T> {
@@ -104,7 +120,9 @@ impl Bucket {
         if config.keep_days.is_some() {
             folders.reverse();
         }
-        Ok(Some(Self { config, kind: watch::Sender::new(kind), shared, folders }))
+        let nodes = node.group.iter().flat_map(|group| group.nodes.keys());
+        let nodes_folders = nodes.map(|name| Path::from(format!("{shared}-{name}"))).collect();
+        Ok(Some(Self { config, kind: watch::Sender::new(kind), shared, folders, nodes_folders }))
     }
 
     pub fn keep_ms(&self) -> Option<u64> {
@@ -120,7 +138,7 @@ impl Bucket {
     async fn store(&self) -> Result<Arc<dyn ObjectStore>> {
         let kind = self.kind.borrow().clone();
         match kind {
-            Kind::S3(store) => Ok(store),
+            Kind::S3(store, _) => Ok(store),
             Kind::Folder(path) => {
                 let opened = tokio::task::spawn_blocking(|| LocalFileSystem::new_with_prefix(path));
                 Ok(Arc::new(opened.await??.with_fsync(true)))
@@ -148,19 +166,65 @@ impl Bucket {
         Ok(self.read(self.marker_path(name), None, 0).await?.is_some())
     }
 
-    /// Whether a node that has settled has set this part aside.
-    pub async fn has_as_unsaved(&self, part: PartName) -> Result<bool> {
-        for folder in &self.folders {
-            if self.read(folder.clone().join(format!("{part}.unsaved")), None, 0).await?.is_some() {
-                return Ok(true);
+    /// Into each folder of this member that is an archive, as the node that fills it may be away.
+    pub async fn put_settlement(&self, bytes: Vec<u8>) -> Result<()> {
+        for folder in self.nodes_folders.iter().chain([&self.shared]) {
+            if self.folders[0] == *folder
+                || self.read(folder.clone().join(MANIFEST_FILE), None, 0).await?.is_some()
+            {
+                self.write(folder.clone().join(SETTLEMENT_FILE), bytes.clone()).await?;
             }
         }
-        Ok(false)
+        Ok(())
+    }
+
+    /// A folder shows a file whose name may not last, if the process that wrote it was killed.
+    pub async fn make_durable(&self, part: PartName) -> Result<()> {
+        let Kind::Folder(root) = self.kind.borrow().clone() else { return Ok(()) };
+        let folders: Vec<_> = self.folders.iter().map(|it| root.join(it.as_ref())).collect();
+        let sync = move || {
+            let mut holding = folders.iter().filter(|it| it.join(part.to_string()).exists());
+            // That syncs it, and the folders above it.
+            create_folder(holding.next().context("it has gone")?, Readers::OwnerOnly)
+        };
+        within(PATIENCE, async { tokio::task::spawn_blocking(sync).await? }).await
     }
 
     pub async fn has_any_object(&self) -> Result<bool> {
-        let first = async { Ok(self.store().await?.list(Some(&self.shared)).try_next().await?) };
-        Ok(within(LISTING_PATIENCE, first).await?.is_some())
+        Ok(!self.objects_in(&self.shared).await?.is_empty())
+    }
+
+    async fn objects_in(&self, folder: &Path) -> Result<Vec<Object>> {
+        let kind = self.kind.borrow().clone();
+        let lister = match kind {
+            Kind::S3(_, lister) => lister,
+            Kind::Folder(root) => {
+                // A mount that is missing must not pass for an empty one.
+                within(PATIENCE, self.store()).await?;
+                let folder = root.join(folder.as_ref());
+                let (found, mut objects) = tokio::sync::mpsc::channel(LISTED_AHEAD);
+                tokio::task::spawn_blocking(move || {
+                    listing::of_folder(&folder).try_for_each(|it| found.blocking_send(it).ok())
+                });
+                let mut all = Vec::new();
+                while let Some(object) =
+                    within(LISTING_PATIENCE, async { objects.recv().await.transpose() }).await?
+                {
+                    all.push(object);
+                }
+                return Ok(all);
+            }
+        };
+        let (mut objects, mut token) = (Vec::new(), None);
+        loop {
+            let page;
+            (page, token) =
+                within(LISTING_PATIENCE, lister.page(folder.as_ref(), token.as_deref())).await?;
+            objects.extend(page);
+            if token.is_none() {
+                return Ok(objects);
+            }
+        }
     }
 
     /// None if there is no such part.
@@ -211,20 +275,17 @@ impl Bucket {
     }
 
     pub async fn list(&self) -> Result<Vec<Listed>> {
-        let (store, mut listed) = (within(PATIENCE, self.store()).await?, Vec::new());
+        let mut listed = Vec::new();
         for folder in &self.folders {
-            let mut objects = store.list(Some(folder));
-            while let Some(object) =
-                within(LISTING_PATIENCE, async { Ok(objects.try_next().await?) }).await?
-            {
-                listed.extend(object.location.filename().and_then(PartName::parse).map(|part| {
-                    Listed {
-                        part,
-                        has_its_size: object.size == part.bytes(),
-                        is_own: *folder == self.folders[0],
-                        written_ms: object.last_modified.timestamp_millis().max(0) as u64,
-                    }
-                }));
+            for Object { name, bytes, written_ms } in self.objects_in(folder).await? {
+                let is_own = *folder == self.folders[0];
+                let found = |part: PartName| Listed {
+                    part,
+                    has_its_size: bytes == part.bytes(),
+                    is_own,
+                    written_ms,
+                };
+                listed.extend(PartName::parse(&name).map(found));
             }
         }
         Ok(listed)

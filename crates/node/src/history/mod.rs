@@ -2,6 +2,7 @@
 
 mod bucket;
 mod config;
+mod listing;
 mod offsite;
 
 use std::thread::{self, Thread};

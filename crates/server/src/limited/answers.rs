@@ -127,7 +127,7 @@ async fn saved_transfer(app: &App, grant: &Grant, id: TransferId) -> Result<(Bod
     };
     let Answer::Saved { snapshot } = app.lookup(id).await? else { return Err(lacking()) };
     let found = app.read_history(move |db| {
-        Ok(db.applied_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
+        Ok(db.proven_round(snapshot)?.transfers.into_iter().find(|it| it.transfer.id() == id))
     });
     let found = found.await?.ok_or_else(lacking)?;
     let is_own = names_own(&found.transfer.body, grant)

@@ -27,7 +27,7 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
         for number in numbers(after, saved) {
             // Without a certificate there is nothing to give yet, so a hole is then an error.
-            let round = match db.applied_round(number) {
+            let round = match db.proven_round(number) {
                 Err(_) if certified > 0 => break,
                 read => read?,
             };

@@ -257,19 +257,40 @@ fn expire_first_rounds(world: &mut World) -> Verdict {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+/// The oldest certificate on which the ledger would still settle.
+fn on_ledger(world: &World) -> Arc<Certificate> {
+    let head = &world.heads[0];
+    Arc::new(head.model.certificates[&head.books.highest].clone())
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_node_settles_on_a_snapshot_from_before_its_log_with_no_old_history() {
-        let script = || {
-            let mut world = funded()?;
-            expire_first_rounds(&mut world)?;
-            let old = outlive_a_snapshot(&mut world)?;
-            let disk = settled(&world, world.nodes[0].disk.copy(), &old);
-            Verdict::Ok(start_beside(&world, &[disk]).0.condition)
-        };
-        assert!(script().unwrap() == Condition::Settled, "known issue: it stays `closing`");
+#[test]
+fn a_node_settles_on_the_ledgers_oldest_choice_although_its_history_has_expired() -> Verdict {
+    // With no blocks, the ledger cannot be given a newer header.
+    for has_blocks in [true, false] {
+        let mut world = funded()?;
+        expire_first_rounds(&mut world)?;
+        world.run_blocks(30)?;
+        let first = on_ledger(&world);
+        outlive_a_snapshot(&mut world)?;
+        world.trade(90)?;
+        let expire =
+            |world: &World| world.nodes[0].db().expect("it is up").expire_history(u64::MAX, 0);
+        expire(&world);
+        if has_blocks {
+            world.run_blocks(30)?;
+            assert!(on_ledger(&world).number() > first.number());
+            expire(&world);
+            let db = world.nodes[0].db().expect("it is up");
+            assert_eq!(db.deletable_before(), db.expired_before());
+            outlive_a_snapshot(&mut world)?;
+            world.trade(90)?;
+            expire(&world);
+        }
+        let old = on_ledger(&world);
+        assert!(world.nodes[0].db().is_some_and(|db| db.history_from() > old.number()));
+        let disk = settled(&world, world.nodes[0].disk.copy(), &old);
+        let (status, _) = start_beside(&world, &[disk]);
+        assert_eq!((status.condition, status.saved), (Condition::Settled, old.number()));
     }
+    Ok(())
 }

@@ -3,7 +3,9 @@
 //! Parts are made from certified rounds, which may never be saved. So a part is stored only once
 //! its last round is saved, and one that would keep saved rounds waiting is made to end earlier.
 
-use std::io;
+use std::{io, sync::Arc};
+
+use headwater_format::Certificate;
 
 use super::block::Packer;
 use super::keys::post;
@@ -34,11 +36,13 @@ impl Database {
         self.shared.last.get().map(|last| last.number())
     }
 
+    pub fn final_certificate(&self) -> Option<Arc<Certificate>> {
+        self.shared.last.get().cloned()
+    }
+
     /// The checkpoint from which each start rebuilds the final state. 0 is the empty head.
     pub(crate) fn final_base(&self) -> Option<u64> {
-        let last = self.final_snapshot()?;
-        let checkpoints = self.checkpoints().into_iter().map(|checkpoint| checkpoint.number);
-        Some(checkpoints.filter(|number| *number <= last).max().unwrap_or(0))
+        self.final_snapshot().map(|_| self.base())
     }
 
     /// The first round that history must keep for that, as the log does not lead all the way.

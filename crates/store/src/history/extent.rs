@@ -35,7 +35,7 @@ impl Database {
 
     /// Why history cannot give that round.
     pub(crate) fn lack_of(&self, number: u64) -> HistoryError {
-        let first = self.history_from();
+        let first = self.payers_from();
         if number.max(1) >= first {
             return HistoryError::NotHereYet;
         }
@@ -53,10 +53,11 @@ impl Database {
     /// One part that starts before the limit always stays. So every start finds the same limit
     /// again, and a new disk is filled in only that far back. What the final state is rebuilt from
     /// stays too, and is filled in again if it had gone. A limit that had passed the final snapshot
-    /// is taken back, as by a restart.
+    /// is taken back, as by a restart. No file goes from [`Self::deletable_before`] on.
     pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
         let history = self.history();
         *history.keep_ms.lock() = Some(keep_ms);
+        self.shared.skipped.expire(now_ms.saturating_sub(keep_ms));
         let last = self.final_snapshot().unwrap_or(u64::MAX);
         let holdings = history.holdings.lock();
         let has_passed = last < holdings.expired_before();
@@ -78,11 +79,11 @@ impl Database {
         let oldest_kept = oldest_kept.or(old.last());
         let needed = self.final_state_needs_from().unwrap_or(if has_passed { 0 } else { u64::MAX });
         history.holdings.lock().revive_from(needed);
-        let Some(first) = oldest_kept.map(|part| needed.min(part.rounds().start)) else { return };
+        let first = oldest_kept.map_or(0, |part| needed.min(part.rounds().start));
         history.holdings.lock().expire_before(first);
-        old.into_iter()
-            .filter(|it| it.rounds().end <= first)
-            .for_each(|it| history.remove_part(it));
+        let deletable_before = self.deletable_before();
+        let released = history.holdings.lock().release_before(deletable_before);
+        released.into_iter().for_each(|part| history.remove_part(part));
         let mut runs = history.index().runs().to_vec();
         runs.retain(|run| run.rounds().all(|rounds| rounds.end <= first));
         if !runs.is_empty() {
@@ -140,11 +141,12 @@ impl Database {
             self.room_for_parts() + LEAVING_PARTS * self.shared.config.largest_segment_bytes();
         let keeps_up = troubles.is_empty() && history.holdings.lock().local().bytes() <= most_bytes;
         let part_share = if has_store && keeps_up { 0.0 } else { 1.0 };
-        troubles.extend(self.loss());
+        troubles.extend(self.loss().into_iter().chain(self.unproven_payers()));
         let may_have_lost_records = self.may_have_lost_records();
 
         let holdings = history.holdings.lock();
         let (local_bytes, stored_bytes) = (holdings.local().bytes(), holdings.stored().bytes());
+        let held_back_bytes = holdings.held_back_bytes();
         let since_ms = holdings.parts_from(0).next().map(|part| part.first_ms());
         if !has_store {
             let stored = holdings.stored().from(PartName::before(0));
@@ -174,7 +176,7 @@ impl Database {
             since_ms,
             written_through: self.written_through(),
             missing_snapshots,
-            bytes: local_bytes + index_bytes,
+            bytes: local_bytes + held_back_bytes + index_bytes,
             stored_bytes: has_store.then_some(stored_bytes),
             days_until_full: will_fill.then(|| full_in_ms / DAY_MS as f64),
             troubles,

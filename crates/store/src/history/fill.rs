@@ -31,6 +31,16 @@ pub enum Filled {
     False(String),
 }
 
+/// Who vouches for what a version 1 header does not.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    /// Also for a round that has none before it to be checked against.
+    Mate,
+    /// Or this member's own log.
+    AllPeers,
+    SomePeers,
+}
+
 /// Each round's ids, and whether the first round could be checked in full.
 type Checked = (Vec<Vec<TransferId>>, bool);
 
@@ -42,6 +52,7 @@ pub struct Filling {
     blocks: Vec<Vec<Packed>>,
     postings: Vec<Posting>,
     unpacked_bytes: u64,
+    unproven: RangeSet<u64>,
 }
 
 impl Database {
@@ -64,7 +75,8 @@ impl Database {
     /// The first round of the unbroken history that leads to the snapshot that the head settled on.
     pub fn final_history_from(&self) -> Option<u64> {
         let last = self.final_snapshot()?;
-        self.held_history().into_iter().find(|it| it.contains(&last)).map(|it| it.start)
+        let first = self.rounds_at_hand().get(&last)?.start.max(self.expired_before()).max(1);
+        (first <= last).then_some(first)
     }
 
     /// The newest hole, also if nobody had its rounds before.
@@ -131,16 +143,16 @@ impl Database {
         manifest: &Manifest,
         rounds: Vec<AppliedRound>,
     ) -> io::Result<Filled> {
-        self.fill(manifest, rounds, false, || self.hole_in_turn())
+        self.fill_on_word(manifest, rounds, Trust::AllPeers)
     }
 
-    /// Likewise, and also a version 1 round that has none before it to be checked against.
-    pub fn fill_from_mate(
+    pub fn fill_on_word(
         &self,
         manifest: &Manifest,
         rounds: Vec<AppliedRound>,
+        trust: Trust,
     ) -> io::Result<Filled> {
-        self.fill(manifest, rounds, true, || self.hole_in_turn())
+        self.fill(manifest, rounds, trust, || self.hole_in_turn())
     }
 
     /// As [`Self::fill_history`], for the hole that the rounds lie in, whoever's turn it is.
@@ -150,7 +162,7 @@ impl Database {
         rounds: Vec<AppliedRound>,
     ) -> io::Result<Filled> {
         let last = rounds.last().map_or(0, |last| last.header.number);
-        self.fill(manifest, rounds, false, || {
+        self.fill(manifest, rounds, Trust::AllPeers, || {
             self.holes().into_iter().find(|it| it.contains(&last))
         })
     }
@@ -172,7 +184,7 @@ impl Database {
         &self,
         manifest: &Manifest,
         mut rounds: Vec<AppliedRound>,
-        is_trusted: bool,
+        trust: Trust,
         hole: impl FnOnce() -> Option<Range<u64>>,
     ) -> io::Result<Filled> {
         let mut filling = self.history().filling.lock();
@@ -190,19 +202,24 @@ impl Database {
             Ok(checked) => checked,
             Err(filled) => return Ok(filled),
         };
-        let taken = rounds.iter().zip(&ids).skip(usize::from(!is_first_checked && !is_trusted));
+        let taken =
+            rounds.iter().zip(&ids).skip(usize::from(!is_first_checked && trust != Trust::Mate));
         let Some(first) = taken.clone().next().map(|(round, _)| round.header.clone()) else {
             return Ok(Filled::Nothing);
         };
-        let (rounds, (blocks, postings, unpacked_bytes)) =
+        let (rounds, (blocks, postings, unpacked_bytes, unproven)) =
             (wanted.end..wanted.end, Default::default());
-        let new = Filling { rounds, first: first.clone(), blocks, postings, unpacked_bytes };
+        let new =
+            Filling { rounds, first: first.clone(), blocks, postings, unpacked_bytes, unproven };
         let mut open = filling.take().unwrap_or(new);
         let (secret, mut packer) = (self.history().index().secret(), Packer::default());
         for (round, ids) in taken {
             let kept = round.into();
             packer.push(&kept)?;
             post(secret, &kept, ids, &mut open.postings);
+            if trust == Trust::SomePeers && round.header.is_v1() {
+                open.unproven.insert(round.header.number..round.header.number + 1);
+            }
             open.unpacked_bytes += encoded_len(round) as u64;
         }
         open.blocks.push(packer.finish()?);
@@ -373,10 +390,17 @@ impl Database {
         Ok(())
     }
 
-    fn store(&self, Filling { rounds, first, blocks, postings, .. }: Filling) -> io::Result<()> {
+    fn store(&self, filling: Filling) -> io::Result<()> {
+        let (history, Filling { rounds, first, blocks, postings, unproven, .. }) =
+            (self.history(), filling);
+        // No part holds these rounds, so what was said of them before does not matter.
+        history.change_unproven(|all| {
+            all.remove(rounds.clone());
+            all.extend(unproven);
+        })?;
         let mut file = self.create_part(FILLED.0)?;
         blocks.iter().rev().try_for_each(|blocks| file.append(blocks))?;
-        let part = file.finish(&*self.history().disk, rounds, first.highest_time_ms())?;
+        let part = file.finish(&*history.disk, rounds, first.highest_time_ms())?;
         self.publish_part(part, FILLED.1, postings)
     }
 

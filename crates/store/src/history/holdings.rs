@@ -1,6 +1,6 @@
 //! Which part has which rounds, and where each part is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, ops::Range};
 
 use rangemap::{RangeMap, RangeSet};
@@ -27,6 +27,8 @@ pub struct Holdings {
     damaged: BTreeSet<PartName>,
     /// Not held, but in a part that gives errors, which may pass.
     unread: RangeSet<u64>,
+    /// Expired, but on the disk until no settlement can need them. Each says if it is local, and stored.
+    held_back: BTreeMap<PartName, (bool, bool)>,
     gone_before: u64,
     /// Earlier rounds are past the operator's limit.
     expired_before: u64,
@@ -227,12 +229,39 @@ impl Holdings {
         self.expired_before
     }
 
+    /// Readers no longer see the parts that end before `round`.
     pub fn expire_before(&mut self, round: u64) {
         self.expired_before = self.expired_before.max(round);
+        let old = self.parts.range(..PartName::before(round)).filter(|it| it.rounds().end <= round);
+        for part in old.copied().collect::<Vec<_>>() {
+            self.held_back.insert(part, (self.local.has(part), self.stored.has(part)));
+            self.remove(part);
+        }
+    }
+
+    /// The expired parts that end before `round`, for the caller to delete.
+    pub fn release_before(&mut self, round: u64) -> Vec<PartName> {
+        let released =
+            self.held_back.extract_if(..PartName::before(round), |it, _| it.rounds().end <= round);
+        released.map(|(part, _)| part).collect()
+    }
+
+    pub fn held_back_bytes(&self) -> u64 {
+        self.held_back.iter().filter(|(_, (is_local, _))| *is_local).map(|(it, _)| it.bytes()).sum()
     }
 
     pub fn revive_from(&mut self, round: u64) {
-        self.expired_before = self.expired_before.min(round);
+        if round >= self.expired_before {
+            return;
+        }
+        self.expired_before = round;
+        let revived: Vec<_> =
+            self.held_back.extract_if(.., |it, _| it.rounds().end > round).collect();
+        for (part, (is_local, is_stored)) in revived {
+            self.hold(part, part.rounds());
+            self.local.set(part, is_local);
+            self.stored.set(part, is_stored);
+        }
     }
 }
 

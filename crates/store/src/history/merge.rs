@@ -29,7 +29,11 @@ impl Database {
     /// lost, and rewriting damaged parts. It may run beside [`Database::write_history`].
     pub fn tidy_history(&self) -> io::Result<Backlog> {
         let mut merging = self.history().merging.lock();
-        if self.history().shrink_trash()? || self.mend_part()? || self.index_part()? {
+        if self.history().shrink_trash()?
+            || self.mend_part()?
+            || self.index_part()?
+            || self.prove_payers()?
+        {
             return Ok(Backlog::Some);
         }
         let mut tiers = BTreeMap::<_, Vec<_>>::new();

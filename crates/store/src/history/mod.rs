@@ -21,8 +21,10 @@ mod read;
 mod remote;
 mod repair;
 mod run;
+mod settling;
 mod share;
 mod stored;
+mod unproven;
 mod varint;
 mod write;
 mod zstd_frame;
@@ -35,7 +37,7 @@ use parking_lot::Mutex;
 
 pub(crate) use block::{Outline, Place};
 pub use check::{FalseRound, check_rounds};
-pub use fill::Filled;
+pub use fill::{Filled, Trust};
 pub(crate) use holdings::with;
 pub(crate) use keys::{Key, Posting};
 pub use offer::Offer;
@@ -91,7 +93,7 @@ pub(crate) struct History {
     /// It had no part at this start.
     began_empty: bool,
     /// Parts from before this start, until a header in them has shown their head.
-    unproven: Mutex<BTreeSet<PartName>>,
+    unclaimed: Mutex<BTreeSet<PartName>>,
     holdings: Mutex<Holdings>,
     index: Mutex<Arc<Index>>,
     recent: Mutex<index::Recent>,
@@ -112,6 +114,8 @@ pub(crate) struct History {
     saved: Mutex<Horizon>,
     /// The operator's limit on history's age.
     keep_ms: Mutex<Option<u64>>,
+    ledger_header: Mutex<settling::LedgerHeader>,
+    unproven: Mutex<unproven::Unproven>,
     /// By task.
     troubles: Mutex<BTreeMap<&'static str, String>>,
     /// Kept here, as the folder may be too large to list often.
@@ -155,8 +159,10 @@ impl History {
             lost: Mutex::new(names.iter().filter_map(lost).collect()),
             saved: Mutex::default(),
             keep_ms: Mutex::default(),
+            ledger_header: Mutex::default(),
             troubles: Mutex::new(trouble.into_iter().collect()),
-            unproven: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),
+            unproven: Mutex::new(unproven::Unproven::from_names(&names)),
+            unclaimed: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),
             head,
             disk,
         };

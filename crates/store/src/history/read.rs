@@ -248,7 +248,7 @@ impl History {
         });
         let opened = self.unless_lost(part, is_local, part.rounds(), read)?;
         if let Some(Opened { file: Some(file), table }) = opened.as_deref()
-            && self.unproven.lock().contains(&part)
+            && self.unclaimed.lock().contains(&part)
         {
             match head_of(&**file, table) {
                 Ok(head) if head != self.head => {
@@ -258,7 +258,7 @@ impl History {
                 Err(error) if !is_damage(&error) => {
                     return self.unless_lost(part, is_local, part.rounds(), Err(error));
                 }
-                _ => _ = self.unproven.lock().remove(&part),
+                _ => _ = self.unclaimed.lock().remove(&part),
             }
         }
         Ok(opened.inspect(|opened| _ = self.cache.lock().parts.put(part, opened.clone())))

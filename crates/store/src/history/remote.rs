@@ -178,13 +178,16 @@ impl Database {
     }
 
     /// The part to read back from the object store next, after putting it there if need be: a new
-    /// one, or the oldest if it should leave the disk. Never one with a round that is not saved.
+    /// one, or the oldest if it should leave the disk. Never one with a round that is not saved, or is unproven.
     pub fn next_to_store(&self) -> Option<PartName> {
         let (room, saved) = (self.room_for_parts(), self.saved().saved);
-        let holdings = self.history().holdings.lock();
+        let (unproven, holdings) = (self.history().unproven(), self.history().holdings.lock());
         let is_over = holdings.local().bytes() > room;
-        let is_fit =
-            |it: &PartName| it.rounds().end - 1 <= saved && !holdings.damaged().contains(it);
+        let is_fit = |it: &PartName| {
+            it.rounds().end - 1 <= saved
+                && !holdings.damaged().contains(it)
+                && !unproven.overlaps(&it.rounds())
+        };
         let mut fit = holdings.local().from(PartName::before(0)).filter(is_fit);
         fit.find(|it| is_over || !holdings.stored().has(*it))
     }

@@ -113,7 +113,22 @@ impl Filed {
         if !lists.is_empty() {
             self.index.add(&lists)?;
         }
-        Ok(self.index.merge()? || !lists.is_empty())
+        let first = self.files.lock().first().map_or(0, |files| files.start);
+        Ok(self.index.merge(first)? || !lists.is_empty())
+    }
+
+    /// Deletes the files that were written before `limit_ms`. The newest stays, as it numbers the next.
+    pub fn expire(&self, limit_ms: u64) {
+        let mut numbers = self.files.lock().clone().into_iter().flatten().peekable();
+        while let Some(number) = numbers.next().filter(|_| numbers.peek().is_some()) {
+            let name = name_of(number);
+            if !self.disk.written_ms(&name).is_ok_and(|it| it < limit_ms)
+                || self.disk.remove(&name).is_err()
+            {
+                break;
+            }
+            self.files.lock().remove(number..number + 1);
+        }
     }
 
     pub fn get(&self, id: &TransferId) -> io::Result<Option<SkippedTransfer>> {
@@ -263,6 +278,22 @@ mod tests {
             disk.crash();
             assert!(Filed::open(&disk).unwrap().get(&all[0].id).unwrap().is_some(), "{writes}");
         }
+    }
+
+    #[test]
+    fn files_and_their_index_do_not_grow_under_a_limit_on_age() {
+        let disk = FakeDisk::new(1);
+        let (filed, mut sizes) = (Filed::open(&disk).unwrap(), Vec::new());
+        for file in 0..100u32 {
+            disk.set_clock_ms(file.into());
+            filed.expire(file.saturating_sub(2).into());
+            copy(&filed, file..file + 1);
+            disk.folder(FOLDER).sync_directory().unwrap();
+            sizes.push(disk.used_bytes());
+        }
+        assert!(sizes[50..].iter().max() <= sizes[..20].iter().max().map(|it| it * 5 / 4).as_ref());
+        let is_known = |file: u32| filed.get(&skipped(file * PER_FILE).id).unwrap().is_some();
+        assert_eq!([0, 96, 97, 99].map(is_known), [false, false, true, true]);
     }
 
     #[test]

@@ -78,8 +78,12 @@ impl Index {
         self.finish(writer)
     }
 
-    /// Makes one of two runs of about the same size. False if there are none.
-    pub fn merge(&self) -> io::Result<bool> {
+    /// Makes one of two runs of about the same size, and drops those that have only files before
+    /// `first`. False if there are no such two.
+    pub fn merge(&self, first: u64) -> io::Result<bool> {
+        let runs = self.runs.lock().clone();
+        let expired = runs.iter().filter(|run| run.rounds().all(|files| files.end <= first));
+        expired.for_each(|run| self.remove(run));
         let mut runs = self.runs.lock().clone();
         runs.sort_by_key(|run| run.postings());
         let Some(pair) = runs.array_windows().find(|[a, b]| b.postings() <= 2 * a.postings())

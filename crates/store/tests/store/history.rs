@@ -109,6 +109,13 @@ pub fn fill(from: &Database, to: &Database) {
     to.pause_filling(0, false).unwrap();
 }
 
+/// No settlement can need its history any more.
+pub fn let_ledger_pass(head: &Head) {
+    let number = head.db.certified().unwrap();
+    crate::checkpoints::write_checkpoint(&head.db, number).unwrap();
+    head.db.note_ledger_header(number);
+}
+
 pub fn files(head: &Head, suffix: &str) -> Vec<String> {
     head.disk.list().unwrap().into_iter().filter(|name| name.ends_with(suffix)).collect()
 }

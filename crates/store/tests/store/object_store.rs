@@ -6,7 +6,7 @@ use headwater_format::{Answer, Chunk};
 use headwater_store::{Database, Disk, Filled, HistoryError, Offer, PartName, Record};
 
 use crate::head::Head;
-use crate::history::{NOT_HERE_YET, Past, files, fill, take_offer};
+use crate::history::{NOT_HERE_YET, Past, files, fill, let_ledger_pass, take_offer};
 use crate::model::{MANIFEST, saved};
 
 type Bucket = BTreeMap<PartName, Vec<u8>>;
@@ -152,6 +152,7 @@ fn history_expires_only_when_both_clocks_agree() {
     past.head.db.expire_history(keep_ms, keep_ms);
     assert_eq!(size(&past), before);
     for clock_ms in [now_ms, u64::MAX] {
+        let_ledger_pass(&past.head);
         past.head.db.expire_history(clock_ms, keep_ms);
         past.head.keep_up();
         let (db, first) = (&past.head.db, past.head.db.history_from());

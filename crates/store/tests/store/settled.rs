@@ -4,7 +4,7 @@ use headwater_format::Answer;
 use headwater_store::{Backlog, Filled, Horizon, Record, decode_part};
 
 use crate::head::Head;
-use crate::history::{Past, fill};
+use crate::history::{Past, files, fill, let_ledger_pass};
 use crate::model::{MANIFEST, certificate, saved};
 use crate::object_store::upload;
 
@@ -41,6 +41,8 @@ fn history_does_not_start_after_the_final_snapshot() {
 fn history_that_the_final_state_needs_is_fetched_again_and_stays_in_spite_of_a_limit() {
     let past = Past::new(Head::busy(), 600);
     let mut own = past.head.copy();
+    // As on a new disk, which never had those rounds.
+    let_ledger_pass(&own);
     own.db.expire_history(u64::MAX, KEEP_MS);
     let last = own.db.history_from() + 5;
     assert!(last > 100);
@@ -147,4 +149,45 @@ fn a_part_that_the_store_lacks_is_lost_only_while_saved_rounds_of_it_are() {
     assert_eq!(own.db.lost_parts(), parts[..1]);
     fill(&past.head.db, &own.db);
     assert_eq!(own.db.lost_parts(), []);
+}
+
+#[test]
+fn expired_history_is_deleted_only_once_the_ledger_is_past_a_checkpoint_that_stays() {
+    let past = Past::new(Head::busy(), 600);
+    let mut own = past.head.copy();
+    let write_checkpoint = |own: &Head, number| {
+        own.db.begin_checkpoint(number, &[]).unwrap();
+        own.db.put_pieces(number, &[[1]]).unwrap();
+        own.db.finish_checkpoint(number).unwrap();
+        own.db.upkeep(number).unwrap();
+    };
+    let expire = |own: &Head| {
+        own.db.expire_history(u64::MAX, KEEP_MS);
+        files(own, ".part").len()
+    };
+    let parts = files(&own, ".part").len();
+    own.db.note_ledger_header(5);
+    assert_eq!((expire(&own), own.db.header_to_sync()), (parts, None));
+    assert!(own.db.history_from() > 100 && own.db.applied_round(1).is_err());
+
+    let mut settled = own.copy();
+    expire(&settled);
+    settle(&mut settled, &past, 5);
+    expire(&settled);
+    assert!((1..=5).all(|number| settled.db.applied_round(number).is_ok()));
+
+    write_checkpoint(&own, 100);
+    assert_eq!(own.db.header_to_sync(), Some(100));
+    [590, 595, 600].into_iter().for_each(|number| write_checkpoint(&own, number));
+    assert_eq!((expire(&own), own.db.header_to_sync()), (parts, Some(100)));
+    own.db.note_ledger_header(110);
+    assert!(expire(&own) < parts);
+    // A start does not know the ledger's header yet.
+    own.restart();
+    expire(&own);
+    own.db.upkeep(600).unwrap();
+    settle(&mut own, &past, 110);
+    expire(&own);
+    assert_eq!(own.db.checkpoints()[0].number, 100);
+    assert!((101..=110).all(|number| own.db.applied_round(number).is_ok()));
 }

@@ -4,7 +4,9 @@ use headwater_format::*;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_mutants::with_mutant;
 use headwater_state::State;
-use headwater_store::{Database, FakeDisk, Record, StoreConfig, encode_part};
+use headwater_store::{
+    Backlog, Cursor, Database, FakeDisk, Horizon, Party, Record, StoreConfig, encode_part,
+};
 
 use super::*;
 use crate::config::tests::{process, two_members};
@@ -16,7 +18,9 @@ use crate::message::Message;
 use crate::timing::LOOK_GAP_US;
 
 const PAID_IN: u64 = 3;
-const LAST: u64 = 6;
+/// It spends what that payment made.
+const PAID_AGAIN_IN: u64 = 5;
+const LAST: u64 = 7;
 
 /// What a peer does when it is asked.
 #[derive(Clone, Copy)]
@@ -36,12 +40,15 @@ fn rounds(head: &TestHead) -> Vec<Round> {
     let entries = vec![Entry::new(5, address)];
     let deposit = HeadEvent { height: 1, kind: EventKind::Absorbed { number: 0, id, entries } };
     let body = Body::new(vec![EntryId::of_deposit(id, 0)], vec![Output::new(5, address)]);
-    let payment = encode(&body.sign([&payer]));
+    let next = Body::new(vec![EntryId::of_output(body.id(), 0)], vec![Output::new(5, address)]);
+    let payments =
+        [(PAID_IN, body), (PAID_AGAIN_IN, next)].map(|it| (it.0, encode(&it.1.sign([&payer]))));
     let run = |number| {
         let (version, (chunks, clock_ms, proposals)) = (SealVersion::V1, Default::default());
         let seal = Seal { round: number, version, chunks, clock_ms, final_height: 1, proposals };
         let mut parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
-        parcels[0].chunks = Chunk::pack((number == PAID_IN).then_some(&payment[..]));
+        parcels[0].chunks =
+            Chunk::pack(payments.iter().filter(|it| it.0 == number).map(|it| &it.1[..]));
         state.replay(RoundInputs { number, parcels, events: vec![deposit.clone()], forged: vec![] })
     };
     (1..=LAST).map(run).collect()
@@ -65,8 +72,8 @@ fn offer(peer: Peer, rounds: &[Round], until: u64) -> Offer {
     Offer::Part(encode_part(&offered).unwrap().1)
 }
 
-fn newcomer(head: &TestHead, last: &Round) -> Database {
-    let disk = Arc::new(FakeDisk::new(0));
+fn newcomer(disk: &FakeDisk, head: &TestHead, last: &Round) -> Database {
+    let disk = Arc::new(disk.clone());
     let opened = headwater_store::open(disk, head.manifest.head_id(), StoreConfig::default());
     let (mut log, db, _) = opened.unwrap();
     let (header, hash) = (last.header.clone(), last.header.hash());
@@ -79,9 +86,15 @@ fn newcomer(head: &TestHead, last: &Round) -> Database {
 
 /// Whether history has the true payer, if it has the payment. Also whether a dispute was reported.
 fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
+    let (db, rounds, is_disputed) = filled(&FakeDisk::new(0), peers, has_ended);
+    let true_one = AppliedRound::new(&rounds[PAID_IN as usize - 1], None);
+    (db.applied_round(PAID_IN).ok().map(|it| it.transfers == true_one.transfers), is_disputed)
+}
+
+fn filled(disk: &FakeDisk, peers: [Peer; 2], has_ended: bool) -> (Database, Vec<Round>, bool) {
     let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
     let rounds = rounds(&head);
-    let db = newcomer(&head, &rounds[LAST as usize - 1]);
+    let db = newcomer(disk, &head, &rounds[LAST as usize - 1]);
     let (manifest, head_key) = (head.manifest.clone(), head.members[0].head.clone());
     let identity = Arc::new(Identity::new(&Config { manifest, head_key, ..two_members().0 }));
     let (mut filling, mut links) = (Filling::new(identity.clone()), Links::new(identity.clone()));
@@ -105,7 +118,7 @@ fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
                     let found = Found::History(offer(peers[links[0] as usize - 1], &rounds, until));
                     filling.on_fetched(links[0], asked, found, &mut out);
                 }
-                Effect::Notice(Notice::HistoryDisputed { number: PAID_IN, .. }) => {
+                Effect::Notice(Notice::HistoryDisputed { number: PAID_AGAIN_IN, .. }) => {
                     is_disputed = true
                 }
                 _ => {}
@@ -113,8 +126,8 @@ fn fill_from(peers: [Peer; 2], has_ended: bool) -> (Option<bool>, bool) {
         }
     }
     assert_eq!(db.history_from(), 1, "nothing is given up");
-    let true_one = AppliedRound::new(&rounds[PAID_IN as usize - 1], None);
-    (db.applied_round(PAID_IN).ok().map(|it| it.transfers == true_one.transfers), is_disputed)
+    while db.tidy_history().unwrap() != Backlog::None {}
+    (db, rounds, is_disputed)
 }
 
 #[test]
@@ -144,13 +157,37 @@ fn a_peer_that_may_have_it_is_waited_for_until_the_head_has_ended() {
     assert_eq!(fill_from([Honest, Unlinked], true), (Some(true), false));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: one peer's word on a version 1 payer")]
-    fn a_changed_payer_is_not_taken_from_the_only_peer_that_has_the_round() {
-        let (has_true_payer, _) = fill_from([Peer::Forger, Peer::Says(|| Offer::Gone)], false);
-        assert!(has_true_payer != Some(false), "known issue: one peer's word on a version 1 payer");
+#[test]
+fn a_changed_payer_is_not_shown_from_the_only_peer_that_has_the_round() {
+    use Peer::*;
+    let at = Horizon { saved: LAST, settled: false };
+    let disk = FakeDisk::new(0);
+    for (other, has_ended) in [(Says(|| Offer::Gone), false), (Unlinked, true)] {
+        disk.wipe();
+        let (_, rounds, _) = filled(&disk, [Forger, other], has_ended);
+        disk.crash();
+        let head = rounds[0].header.head;
+        let (_, db, _) =
+            headwater_store::open(Arc::new(disk.clone()), head, StoreConfig::default()).unwrap();
+        db.note_saved(at);
+        while db.tidy_history().unwrap() != Backlog::None {}
+        for snapshot in [PAID_IN, PAID_AGAIN_IN] {
+            let id = rounds[snapshot as usize - 1].results.ids[0];
+            assert_eq!(db.verdict(id, None, None, at).unwrap(), Answer::Saved { snapshot });
+            assert!(db.proven_round(snapshot).is_err());
+            assert!(db.payments(Party::Everyone, Cursor::start_of(snapshot), 10, at).is_err());
+            assert_eq!(db.offer_history(1..snapshot + 1).unwrap(), Offer::Gone);
+        }
+        assert_eq!((db.payers_from(), db.next_to_store()), (PAID_AGAIN_IN + 1, None));
+        assert!(db.history_status(0).unwrap().troubles.iter().any(|it| it.contains("unproven")));
     }
+}
+
+#[test]
+fn a_payer_counts_once_all_peers_agree_or_the_maker_of_its_input_is_held() {
+    use Peer::*;
+    let payers_from = |peers| filled(&FakeDisk::new(0), peers, false).0.payers_from();
+    assert_eq!(payers_from([Honest, Slow]), 1);
+    // The first payment spends a deposit, which no header proves.
+    assert_eq!(payers_from([Honest, Says(|| Offer::Gone)]), PAID_IN + 1);
 }

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
-use headwater_files::pretty_json;
-use headwater_store::{Horizon, PartName};
+use headwater_files::{Settlement, pretty_json};
+use headwater_store::PartName;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::{BETWEEN_SCRUBS, LOOK_AROUND, Offsite};
 use crate::clock;
+use crate::history::bucket::MANIFEST_FILE;
 
 const BETWEEN_AUDITS: Duration = Duration::from_secs(24 * 3600);
 /// With a limit on history's age, so that objects outlive it by little.
@@ -25,8 +26,8 @@ pub struct Findings {
     pub suspects: BTreeSet<PartName>,
     /// Objects to delete once others hold their rounds.
     pub damaged: BTreeSet<PartName>,
-    /// No object has a round past the one that the head settled on.
-    ends_at_settlement: bool,
+    /// The store says which snapshot the head settled on.
+    has_settlement: bool,
     /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
     pub gap: Option<Range<u64>>,
 }
@@ -38,6 +39,7 @@ impl Offsite {
                 // Nothing tells yet whether the head is new, or this disk.
                 return self.bucket.has_marker("store").await.map(|_| false);
             }
+            self.store_settlement().await?;
             if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
                 self.audit().await?;
             }
@@ -46,7 +48,6 @@ impl Offsite {
                 Some(part) => self.examine(part).await?,
                 None => self.delete_replaced().await?,
             }
-            self.set_unsaved_aside().await?;
             self.report_lost().await?;
             Ok(suspect.is_some())
         })
@@ -74,31 +75,14 @@ impl Offsite {
         .await;
     }
 
-    /// Release 0.6.0 stored rounds that were only certified. They are kept under another name.
-    async fn set_unsaved_aside(&self) -> Result<()> {
-        let Horizon { saved, settled } = self.db.saved();
-        let is_replaced = |first: u64| {
-            let has_unsaved = |(part, _): &(PartName, _)| part.rounds().end > saved + 1;
-            !self.db.stored_parts().iter().any(has_unsaved)
-                && self.db.has_stored(&(first..saved + 1))
-        };
-        if !settled || self.findings.borrow().ends_at_settlement || !is_replaced(saved.max(1)) {
-            return Ok(());
-        }
-        for object in self.bucket.list().await? {
-            let part = object.part;
-            if !object.is_own || part.rounds().end <= saved + 1 {
-                continue;
-            }
-            if !is_replaced(part.rounds().start) {
-                return Ok(());
-            }
-            if let Some(bytes) = self.get_from_own_store(part).await? {
-                self.bucket.put(format!("{part}.unsaved"), bytes).await?;
-                self.bucket.delete(part).await?;
-            }
-        }
-        self.findings.borrow_mut().ends_at_settlement = true;
+    /// The store may have rounds that the settlement undid, or get them from a mate that has yet to
+    /// hear of it. Readers stop at this.
+    async fn store_settlement(&self) -> Result<()> {
+        let last = self.db.final_certificate().filter(|_| !self.findings.borrow().has_settlement);
+        let Some(certificate) = last.map(Arc::unwrap_or_clone) else { return Ok(()) };
+        self.require_own_store().await?;
+        self.bucket.put_settlement(pretty_json(&Settlement { certificate }).into()).await?;
+        self.findings.borrow_mut().has_settlement = true;
         Ok(())
     }
 
@@ -112,12 +96,13 @@ impl Offsite {
         self.findings.borrow_mut().suspects.extend(missing);
         self.findings.borrow_mut().damaged.extend(cut.into_iter().map(|it| it.part));
 
+        self.findings.borrow_mut().has_settlement = false;
         // With it, the folder is an archive.
-        self.bucket.put("manifest.json", pretty_json(&self.manifest).into()).await?;
+        self.bucket.put(MANIFEST_FILE, pretty_json(&self.manifest).into()).await?;
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
-            let first = self.db.expired_before();
+            let first = self.db.deletable_before();
             let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
             // A new disk has only the head's clock to go by, so the object must be old too.
             for object in listed.iter().filter(|it| it.is_own && it.written_ms <= limit_ms) {

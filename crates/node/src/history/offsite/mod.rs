@@ -116,9 +116,6 @@ impl Offsite {
         let Some(bytes) = self.on_disk(move |db| db.local_part(part)).await? else {
             return Ok(());
         };
-        // A mate may know of a settlement before this node does.
-        let is_undone = self.bucket.has_as_unsaved(part).await?;
-        ensure!(!is_undone, "{part} is not stored again, as a settlement has undone rounds of it");
         self.bucket.put(part, bytes).await.with_context(|| part.to_string())?;
         ensure!(self.read_back(part).await?, "it does not give back {part} as it was given");
         Ok(())
@@ -126,6 +123,7 @@ impl Offsite {
 
     async fn read_back(&self, part: PartName) -> Result<bool> {
         let Some(bytes) = self.get_from_own_store(part).await? else { return Ok(false) };
+        self.bucket.make_durable(part).await?;
         self.on_disk(move |db| db.on_read_back(part, &bytes)).await
     }
 

@@ -1,0 +1,12 @@
+//! The file that tells readers of an archive, or of an object store's folder, where history ends.
+
+use headwater_format::Certificate;
+use serde::{Deserialize, Serialize};
+
+pub const SETTLEMENT_FILE: &str = "settlement.json";
+
+/// What the head has finally settled on. Later snapshots were undone.
+#[derive(Serialize, Deserialize)]
+pub struct Settlement {
+    pub certificate: Certificate,
+}
