@@ -22,3 +22,11 @@ Now the signal handler itself ends the process, until the service first waits fo
 A watchtower's stop also hung, on its last write of the kit, which now gets 5 s.
 
 The tests of files that hang at a start now end by stopping the process.
+
+## Two more ways back for a replaced token
+
+A model tester read the fix above, and found that it did not always fail closed. A copy that was made while the key's folder could be written, as in a first run by hand, stays when that folder
+becomes read-only. It then misses the replacement, cannot be removed, and comes back after a lost disk. So a copy now counts only if it can be written again at that moment.
+
+The copy was also named after the fuel key alone. The next head's watchtower, with the same key, silently took the last head's token, and each could overwrite the other's copy. The name now has the head in it.
+The tests are in `watch_token.rs`.

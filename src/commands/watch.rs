@@ -53,7 +53,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
     let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
-    let default = args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key));
+    let default =
+        args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key, head));
     let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
     // A contest needs no token, so damage in the data folder must not end the process.
     let complain = |error: &anyhow::Error| {

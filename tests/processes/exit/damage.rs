@@ -254,7 +254,7 @@ async fn a_watchtower_on_an_empty_disk_has_its_token_again() -> Result<()> {
 
 #[tokio::test]
 async fn a_watchtower_on_an_empty_disk_never_has_a_token_that_was_replaced() -> Result<()> {
-    let (_stage, tower) = Stage::with_watchtower().await?;
+    let (stage, tower) = Stage::with_watchtower().await?;
     let (data, new) = (tower.folder.path().join("data"), "0123456789abcdef".repeat(3) + "\n");
     let file = data.join("token");
     let old = read_secret(&file)?;
@@ -272,7 +272,8 @@ async fn a_watchtower_on_an_empty_disk_never_has_a_token_that_was_replaced() -> 
     assert_eq!(token_on_empty_disk().await?, new);
 
     // As where the fuel key's folder cannot be written.
-    std::fs::remove_file(tower.folder.path().join("fuel.key.last-token"))?;
+    let head = stage.devnet.plan().manifests[0].head_id().to_string();
+    std::fs::remove_file(tower.folder.path().join(format!("fuel.key.{}.token", &head[..10])))?;
     assert!(![old, new].contains(&token_on_empty_disk().await?));
     wait_for_log(&tower.process, "made a new token").await;
     Ok(())
