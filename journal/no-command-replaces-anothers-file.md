@@ -18,7 +18,10 @@ Every write now goes through `Draft`, and must say what it may replace: nothing,
 The check runs before the work, and again before the rename. A link or a pipe is never replaced.
 
 A statement is known by its first bytes, which have been the same in every release. A workbook is a zip file, so its first sheet is opened. Ours has its headings inline, and spreadsheets move them to a table of
-shared strings when they save, so a workbook that somebody has worked in is kept. That is from the formats' descriptions; no spreadsheet was run. A CSV statement that somebody has added notes to cannot be told from ours.
+shared strings when they save, so a workbook that somebody has worked in is kept. That is from the formats' descriptions; no spreadsheet was run. A CSV statement is ours only if its heading is exactly one that a release wrote,
+so one with a column of notes is kept. The first version compared only the first eight headings, and replaced it. Notes inside our own cells cannot be told.
+
+The first version also refused an empty file, which broke scripts that get their name from `mktemp`. Nothing is lost with such a file, so it is taken.
 
 ## Tests
 

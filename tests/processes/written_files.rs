@@ -15,13 +15,18 @@ async fn a_statement_replaces_only_a_statement() {
         let output = Command::new(BINARY).current_dir(&at).args(arguments.split(' ')).output();
         output.unwrap().status.success()
     };
-    for out in ["s.csv", "s.xlsx", "s.json --json", "s.json"] {
+    // As `mktemp` leaves it.
+    std::fs::write(at.join("empty"), "").unwrap();
+    for out in ["s.csv", "s.xlsx", "s.json --json", "s.json", "empty"] {
         assert!(write(out) && write(out), "{out}");
     }
     std::fs::write(at.join("wages.csv"), "id,to,amount\n").unwrap();
     std::fs::copy(at.join("funds.key"), at.join("budget.xlsx")).unwrap();
     symlink("funds.key", at.join("link")).unwrap();
-    for out in ["funds.key", "manifest.json", "token", "wages.csv", "budget.xlsx", "link"] {
+    let statement = std::fs::read_to_string(at.join("s.csv")).unwrap();
+    std::fs::write(at.join("noted.csv"), statement.replace('\n', ",checked\n")).unwrap();
+    let others = ["funds.key", "manifest.json", "token", "wages.csv", "budget.xlsx", "link"];
+    for out in others.into_iter().chain(["noted.csv"]) {
         let before = std::fs::read(at.join(out)).unwrap();
         assert!(!write(out), "{out}");
         assert_eq!(std::fs::read(at.join(out)).unwrap(), before, "{out}");

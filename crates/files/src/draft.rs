@@ -21,7 +21,7 @@ pub enum Readers {
 #[derive(Clone, Copy)]
 pub enum Replaces {
     Nothing,
-    /// A plain file that this test knows as an earlier output of the same writer.
+    /// A plain file that this test knows as an earlier output of the same writer, or an empty one.
     Earlier(fn(File) -> bool),
     /// Only for a name that the program chose in a folder of its own, or a file that it has just read.
     Anything,
@@ -68,15 +68,16 @@ impl Draft {
 fn may_replace(path: &Path, replaces: Replaces) -> Result<bool> {
     let is_earlier = match replaces {
         Replaces::Anything => return Ok(true),
-        Replaces::Earlier(test) => test,
-        Replaces::Nothing => |_| false,
+        Replaces::Earlier(test) => Some(test),
+        Replaces::Nothing => None,
     };
     let found = match path.symlink_metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
         found => found.with_context(|| unwritable(path))?,
     };
+    let is_spare = |test| found.len() == 0 || File::open(path).is_ok_and(test);
     ensure!(
-        found.is_file() && File::open(path).is_ok_and(is_earlier),
+        found.is_file() && is_earlier.is_some_and(is_spare),
         "{} exists already, and is left as it is: choose another name",
         path.display()
     );

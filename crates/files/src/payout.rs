@@ -68,3 +68,25 @@ impl Payout {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Address, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_payout_replaces_only_a_payout() {
+        let total = Entry::new(0, Address::owner_only(SecretKey::from_seed([1; 32]).public()));
+        let payout = |snapshot| Payout { snapshot, accounts: vec![], total, ledger_entry: None };
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(PAYOUT_FILE);
+        for snapshot in [1, 2] {
+            payout(snapshot).write(&path).unwrap();
+            assert_eq!(Payout::read(&path).unwrap(), payout(snapshot));
+        }
+        std::fs::write(&path, "id,to,amount\n").unwrap();
+        assert!(payout(3).write(&path).is_err());
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), "id,to,amount\n");
+    }
+}

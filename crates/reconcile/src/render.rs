@@ -34,8 +34,8 @@ const COLUMNS: [&str; 14] = [
     "others_amount",
     "others_balance",
 ];
-/// Every release has started its tables with these.
-const FIRST_COLUMNS: usize = 8;
+/// Releases up to 0.7.0 had only these.
+const OLD_COLUMNS: usize = 12;
 
 /// Stands for a payment id whose text is lost. No id of a wallet's starts with it.
 const UNKNOWN_ID: &str = "?";
@@ -53,7 +53,7 @@ pub enum Format {
 pub fn is_statement(file: File) -> bool {
     let start = String::from_utf8_lossy(&first_bytes(&file)).into_owned();
     let is_json = start.starts_with(r#"{"head":""#) && start.contains(r#"","basis":""#);
-    is_json || has_columns(&start, file, &COLUMNS[..FIRST_COLUMNS])
+    is_json || has_columns(&start, file, &[&COLUMNS, &COLUMNS[..OLD_COLUMNS]])
 }
 
 /// One or more statements: in one table, or as one line of JSON each.

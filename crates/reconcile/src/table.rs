@@ -82,15 +82,18 @@ impl<W: Write + Send> Table<W> {
     }
 }
 
-/// Whether a [`Table`] that starts with these columns wrote `file`, which starts with `start`.
-pub fn has_columns(start: &str, file: File, columns: &[&str]) -> bool {
+/// Whether a [`Table`] with one of these lists of columns wrote `file`, which starts with `start`.
+pub fn has_columns(start: &str, file: File, lists: &[&[&str]]) -> bool {
     // A spreadsheet that saves a workbook moves these texts to another part. That file is its user's.
     let is_book = |mut book: zip::ZipArchive<File>| {
         let sheet = book.by_name("xl/worksheets/sheet1.xml").map_or(Vec::new(), first_bytes);
         let sheet = String::from_utf8_lossy(&sheet);
-        columns.iter().all(|name| sheet.contains(&format!("<is><t>{name}</t></is>")))
+        let has = |name: &&str| sheet.contains(&format!("<is><t>{name}</t></is>"));
+        lists.iter().any(|columns| columns.iter().all(has))
     };
-    start.trim_start_matches('\u{feff}').starts_with(&columns.join(","))
+    // So is one with a column of notes.
+    let heading = start.trim_start_matches('\u{feff}').lines().next();
+    lists.iter().any(|columns| heading == Some(&columns.join(",")))
         || zip::ZipArchive::new(file).is_ok_and(is_book)
 }
 
