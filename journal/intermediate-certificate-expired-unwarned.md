@@ -21,3 +21,8 @@ and the metric paged, although every client connected. The rule now follows a cl
 For a server's own file the clients' authorities are unknown, and a cross-certificate has the same shape as an upper intermediate. Two options were weighed.
 The machine's own roots would settle public chains, but not a private authority's. So an upper link counts while it is valid, which gives the 21 days of warning, and once it has expired it only draws a warning.
 If clients did need it, they fail loudly by then. The tests are in `crates/http/tests/expiry.rs`.
+
+## A standby gateway's certificate
+
+The probe took the first address of a name that answered. On real processes, with two gateways under one name and one day left on the second one's certificate, the node gave no warning.
+That gateway would have failed just when it was needed. The probe now asks each address, and the earliest end counts. The test is `the_certificate_of_each_address_of_a_name_counts`.

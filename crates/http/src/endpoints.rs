@@ -323,7 +323,11 @@ impl Endpoint {
     }
 }
 
-fn pinned(mut builder: ClientBuilder, url: &ServiceUrl, address: Option<SocketAddr>) -> Client {
+pub(crate) fn pinned(
+    mut builder: ClientBuilder,
+    url: &ServiceUrl,
+    address: Option<SocketAddr>,
+) -> Client {
     if let Some((url, address)) = url.parsed().ok().zip(address) {
         builder = builder.resolve(url.host_str().unwrap_or_default(), address);
     }

@@ -1,16 +1,18 @@
 //! When certificates expire. An expired one at the watchtower or the ledger stops the head.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use crate::ServiceUrl;
 use crate::shown_chain::shown_chain;
+use crate::{ServiceUrl, names};
 
 const DAY_S: i64 = 86_400;
 const WARNING_DAYS: i64 = 21;
@@ -119,13 +121,26 @@ fn links_in(path: &Path) -> Result<Vec<Link>> {
 }
 
 impl Dependency {
-    /// Of the first to end, among the certificates that it shows now and the CA file.
     async fn expiry(&self) -> Result<Expiry> {
-        let (shown, ca_file) = (shown_chain(&self.url).await?, self.ca_file.clone());
+        let url = self.url.parsed()?;
+        let (host, port) = (url.host_str(), url.port_or_known_default());
+        let name = format!("{}:{}", host.unwrap_or_default(), port.unwrap_or_default());
+        self.expiry_at(&names::look_up(&name).await.unwrap_or_default()).await
+    }
+
+    /// Of the first to end, among the certificates that its gateways show now and the CA file. A
+    /// standby's must be sound before it is needed.
+    async fn expiry_at(&self, addresses: &[SocketAddr]) -> Result<Expiry> {
+        let mut addresses: Vec<_> = addresses.iter().copied().map(Some).collect();
+        // A proxy may know a name that does not resolve here.
+        addresses.resize(addresses.len().max(1), None);
+        let shown = join_all(addresses.into_iter().map(|it| shown_chain(&self.url, it))).await;
+        let ca_file = self.ca_file.clone();
         // The file's disk may hang, and this thread has other work.
         let trusted =
             spawn_blocking(move || ca_file.as_deref().map(links_in)).await?.transpose()?;
-        let shown = Expiry::of_chain(links(&shown)?, trusted.as_deref())?;
+        let end = |chain: Result<Vec<_>>| Expiry::of_chain(links(&chain?)?, trusted.as_deref());
+        let shown = shown.into_iter().flat_map(end).min().context("it showed no certificate")?;
         Ok(shown.min(trusted.map_or(Ok(shown), |all| Expiry::of_authorities(&all))?))
     }
 
@@ -148,5 +163,34 @@ pub(crate) fn note(expiries: &watch::Sender<Expiries>, name: &str, expiry: Expir
     expiries.send_modify(|all| _ = all.insert(name.into(), expiry));
     if let Some(warning) = expiry.warning() {
         tracing::warn!("the certificate of {name} {warning}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::{CertificateParams, KeyPair, date_time_ymd};
+
+    use super::*;
+    use crate::{Listener, TlsFiles};
+
+    async fn gateway(folder: &Path, until_year: i32) -> SocketAddr {
+        let (mut params, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        params.not_after = date_time_ymd(until_year, 1, 1);
+        let tls = TlsFiles { certificate: folder.join("own.pem"), key: folder.join("own.key") };
+        std::fs::write(&tls.certificate, params.self_signed(&key).unwrap().pem()).unwrap();
+        std::fs::write(&tls.key, key.serialize_pem()).unwrap();
+        let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), Some(&tls)).await.unwrap();
+        let address = listener.address();
+        tokio::spawn(listener.serve(axum::Router::new(), 4, std::future::pending()));
+        address
+    }
+
+    #[tokio::test]
+    async fn the_certificate_of_each_address_of_a_name_counts() {
+        let folder = tempfile::tempdir().unwrap();
+        let both = [gateway(folder.path(), 2200).await, gateway(folder.path(), 2100).await];
+        let ledger = Dependency { url: "https://localhost".into(), ca_file: None };
+        let end = Expiry(date_time_ymd(2100, 1, 1).unix_timestamp());
+        assert_eq!(ledger.expiry_at(&both).await.unwrap(), end);
     }
 }

@@ -1,5 +1,6 @@
 //! Reads the certificates that a server shows. An HTTP client reports only the first.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 
+use crate::endpoints::pinned;
 use crate::{ServiceUrl, client_builder};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -17,15 +19,19 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 struct Onlooker(OnceLock<Vec<CertificateDer<'static>>>);
 
-/// The server's own comes first. They are not verified, so an expired one is read too.
-pub(crate) async fn shown_chain(url: &ServiceUrl) -> Result<Vec<CertificateDer<'static>>> {
+/// The server's own comes first. They are not verified, so an expired one is read too. With no
+/// `address`, it asks the first of the URL's that answers.
+pub(crate) async fn shown_chain(
+    url: &ServiceUrl,
+    address: Option<SocketAddr>,
+) -> Result<Vec<CertificateDer<'static>>> {
     let onlooker = Arc::new(Onlooker::default());
     let tls = ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
         .with_safe_default_protocol_versions()?
         .dangerous()
         .with_custom_certificate_verifier(onlooker.clone())
         .with_no_client_auth();
-    let client = client_builder(url, None)?.tls_backend_preconfigured(tls).build()?;
+    let client = pinned(client_builder(url, None)?.tls_backend_preconfigured(tls), url, address);
     let _refused = url.request(&client, reqwest::Method::HEAD).timeout(PROBE_TIMEOUT).send().await;
     onlooker.0.get().cloned().context("it showed no certificate")
 }
