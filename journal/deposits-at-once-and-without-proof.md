@@ -12,6 +12,10 @@ Deposits from one address that started together all chose the same entry, and th
 
 A refused transaction is in no queue, so a new draft cannot deposit twice. The first version waited for the block before it looked whether the winner had its own id, and an existing test with blocks by hand hung. It looks first now.
 
+A model tester then ran nine at once with different fees, as they get by themselves on a crowded ledger, and four failed. A higher bid is not refused: it replaces the queued one, whose command had stopped drafting.
+That one was in a queue, so a rollback could still bring it back, and a new draft at once could deposit twice. It is now drafted again once it has expired and one of its inputs is spent.
+Only the run that signed it does so. A later run cannot know whether the user has made the deposit by hand meanwhile, which would spend the same entry.
+
 ## `credited` on a member's word
 
 A token with `accounts` sees no certificate, and the command then said `credited` because the member did. Any member could get that by answering `forbidden`.
@@ -20,4 +24,4 @@ Failing would tell the user to try again for money that the head has. So the com
 
 ## Tests
 
-Neither test in `deposits.rs` passes against 0.7.0.
+Each test in `deposits.rs` failed before its fix.

@@ -39,6 +39,41 @@ async fn more_deposits_at_once_than_the_payer_has_entries_are_each_made_once() {
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 9 * 5000 + 36);
 }
 
+#[tokio::test]
+async fn a_deposit_whose_entry_a_higher_bid_took_from_the_queue_is_made_anew() {
+    let net = with_money().await;
+    let url = net.plan().member(member(0)).api_url();
+    let (ledger, admin) = (net.ledger_client(), net.ledger_admin().unwrap());
+    let block_ms = ledger.info().await.unwrap().config.block_ms;
+    admin.set_block_ms(3_600_000).await.unwrap();
+    let folder = &net.folder(member(0));
+    let start = |amount_and_more: &str, name: &str| {
+        let arguments = format!(
+            "deposit {amount_and_more} --key funds.key --manifest manifest.json --url {url} \
+             --token-file token --ledger {}",
+            net.plan().ledger_url()
+        );
+        let log = std::fs::File::create(folder.join(name)).unwrap();
+        let mut command = std::process::Command::new(BINARY);
+        command.current_dir(folder).args(arguments.split(' ')).stderr(log).spawn().unwrap()
+    };
+    let mut running = Vec::new();
+    for (order, name) in [("5000 --fee 10", "low"), ("7000 --fee 500", "high")] {
+        running.push(start(order, name));
+        let is_queued = || async {
+            anyhow::ensure!(std::fs::read_to_string(folder.join(name))?.contains("its fee is"));
+            Ok(())
+        };
+        headwater_devnet::wait_for(None, is_queued).await.unwrap();
+    }
+    assert_eq!(ledger.info().await.unwrap().queued, 1);
+    admin.set_block_ms(block_ms).await.unwrap();
+    for mut command in running {
+        assert!(command.wait().unwrap().success());
+    }
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 12_000);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_deposit_is_not_called_credited_on_a_members_word() {
     let net = with_money().await;

@@ -1,5 +1,6 @@
 mod purse;
 
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -72,6 +73,8 @@ struct Order {
     manifest: Manifest,
     purse: Purse,
     entry: Entry,
+    /// What this run has signed. An earlier run's order may have been made good by hand since.
+    drafted: Option<DepositId>,
 }
 
 impl Order {
@@ -87,7 +90,7 @@ impl Order {
         }
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
-        Ok(Self { client, manifest, purse, entry: Entry::new(amount, address) })
+        Ok(Self { client, manifest, purse, entry: Entry::new(amount, address), drafted: None })
     }
 
     fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
@@ -117,14 +120,15 @@ impl Order {
         Ok(made.or(recalled))
     }
 
-    /// Follows the transfer until it is spendable in the head, or never can be.
+    /// Follows the transfer until it is spendable in the head, or never can be. The order continues
+    /// if this run drafted it, and it lost an input to another transaction.
     async fn finish(
-        mut self,
+        &mut self,
         transfer: &Transfer,
         journal: Option<Journal>,
         deadline: Instant,
         out: Output,
-    ) -> Result<()> {
+    ) -> Result<ControlFlow<()>> {
         let (id, Entry { amount, address, .. }) = (transfer.id(), self.entry);
         out.progress(format_args!("deposit {id}"));
         out.progress(format_args!("its fee is {}", transfer.body.fee));
@@ -153,7 +157,7 @@ impl Order {
                      refunded when it ends, so do not deposit it again"
                 ),
             };
-            return out.payment(&report, text, journal);
+            return out.payment(&report, text, journal).map(Break);
         }
         // This transfer has failed, but its order need not have.
         if let Some(rival) = in_time(deadline, self.purse.rival_of(transfer)).await? {
@@ -161,8 +165,14 @@ impl Order {
             out.progress("another run has made this deposit: following that one");
             return Box::pin(self.finish(&rival, journal, deadline, out)).await;
         }
-        out.result(&report, describe(stage));
+        let is_displaced = (stage, self.drafted) == (DepositStage::NotOnLedger, Some(id))
+            && in_time(deadline, self.purse.has_lost_input(transfer)).await?;
         journal.map_or(Ok(()), Journal::discard)?;
+        if is_displaced {
+            out.progress("another transaction took its entry, and it has expired: making it anew");
+            return Ok(Continue(()));
+        }
+        out.result(&report, describe(stage));
         bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
     }
 }
@@ -178,9 +188,13 @@ async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -
 async fn deposit(args: &Args, out: Output) -> Result<()> {
     let (key, from) = args.payer.signer()?;
     let mut order = Order::new(args, Some(key), from).await?;
-    let (transfer, journal) =
-        in_time(args.payer.ledger_deadline(), begin(args, &mut order, out)).await?;
-    order.finish(&transfer, Some(journal), args.payer.ledger_deadline(), out).await
+    let deadline = args.payer.ledger_deadline();
+    loop {
+        let (transfer, journal) = in_time(deadline, begin(args, &mut order, out)).await?;
+        if order.finish(&transfer, Some(journal), deadline, out).await?.is_break() {
+            return Ok(());
+        }
+    }
 }
 
 async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer, Journal)> {
@@ -212,7 +226,10 @@ async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer,
             anyhow::Ok((purse.lock(&transfer, &journal).await?, transfer))
         };
         match locking.await {
-            Ok((true, transfer)) => return Ok((transfer, journal)),
+            Ok((true, transfer)) => {
+                order.drafted = Some(transfer.id());
+                return Ok((transfer, journal));
+            }
             Ok((false, transfer)) => lost = Some(transfer),
             Err(error) => (failure, view) = (Some(error), purse.look().await?),
         }
@@ -285,7 +302,8 @@ pub async fn send(
         Ok(())
     };
     in_time(deadline, offering).await?;
-    Order { client, manifest, purse, entry }.finish(transfer, None, deadline, out).await
+    let mut order = Order { client, manifest, purse, entry, drafted: None };
+    order.finish(transfer, None, deadline, out).await.map(drop)
 }
 
 async fn recover(args: &Args, id: DepositId, out: Output) -> Result<()> {

@@ -218,6 +218,10 @@ impl Purse {
         Ok(free.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect())
     }
 
+    pub async fn has_lost_input(&self, transfer: &Transfer) -> Result<bool> {
+        Ok(self.ledger().entries_by_id(&transfer.body.inputs).await?.iter().any(Option::is_none))
+    }
+
     /// Whether the ledger has this deposit, in whatever state.
     pub async fn is_made(&self, id: DepositId) -> Result<bool> {
         Ok(self.find(id).await?.is_some())
