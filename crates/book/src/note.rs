@@ -12,7 +12,7 @@ pub enum Note {
     Paid(IdHash),
     Unpaid(IdHash, Unpaid),
     /// Adopts an address's memos. `heir` is the account whose former address it is. The `digest` is
-    /// None if the writer did not read them all from history.
+    /// None if the writer did not read them all from history, or the address was swept away.
     Memos {
         of: Scope,
         heir: Option<Address>,

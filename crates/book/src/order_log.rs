@@ -128,6 +128,18 @@ mod tests {
     }
 
     #[test]
+    fn a_commit_of_an_earlier_release_is_read() {
+        let (task, head) = (three_commits().0.remove(0), HeadId([1; 32]));
+        let old = (task.key, &task.id, &task.order, task.created_at_ms, task.verdict);
+        let body = encode(&(head, 0u64, vec![old]));
+        let frame =
+            [&b"\xffhw-orders\x01"[..], &encode(&(xxh3_64(&body), body.len() as u64)), &body]
+                .concat();
+        let found = read(&frame.repeat(2));
+        assert_eq!((found.head, found.tasks, found.damage), (Some(head), vec![task], None));
+    }
+
+    #[test]
     fn a_torn_write_is_named_and_a_missing_commit_is_a_loss() {
         let (tasks, commits) = three_commits();
         for length in 1..commits[2].len() {

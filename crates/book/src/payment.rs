@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId, Output, TransferId, hash_of};
 use headwater_mutants::mutant;
 
+use crate::old::LATE_RANK;
+
 /// Stands for a payment id in the book.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -140,8 +142,10 @@ impl Record {
         match (self.origin, known.origin) {
             _ if mutant("wallet-takes-the-last-ending") => true,
             (Memo { turn, rank }, Memo { turn: its_turn, rank: its_rank }) => {
-                (turn, rank, self.snapshot) < (its_turn, its_rank, known.snapshot)
+                let order = |turn, rank, snapshot| (rank >= LATE_RANK, turn, rank, snapshot);
+                order(turn, rank, self.snapshot) < order(its_turn, its_rank, known.snapshot)
             }
+            (Memo { turn: 0, rank: 0 }, Link { .. }) if self.head == known.head => true,
             (
                 Link { turn, .. } | Memo { turn, .. },
                 Link { turn: its, .. } | Memo { turn: its, .. },

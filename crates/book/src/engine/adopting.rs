@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 
 use super::{Engine, Stage};
 use crate::flights::Purpose;
+use crate::old::{Earmark, Fate};
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -23,8 +24,9 @@ impl<R: Rows> Engine<R> {
         }
         self.preparation.bar = self.bar_in_memos().or(self.preparation.bar);
         if self.is_settled() || self.stands_by || self.preparation.bar.is_some() {
-            self.may_have_forgotten &= !self.is_settled();
-            self.memory.has_ended |= self.is_settled() && self.preparation.bar.is_none();
+            if self.is_settled() && self.preparation.bar.is_none() {
+                (self.may_have_forgotten, self.memory.has_ended) = (false, true);
+            }
             return Ok(true);
         }
         if !self.can_link() || !self.end_earmarks()? || !self.flights.is_empty() {
@@ -108,7 +110,9 @@ impl<R: Rows> Engine<R> {
             Source::Memos(of) => {
                 let heir = progress.listed_heir;
                 let lacks_heir = heir.is_some() && progress.heir.is_none();
-                let is_whole = progress.is_read && !progress.memos.has_skipped;
+                // A reader who was not shown a sweep away would believe a thief before it could check.
+                let has_moved = !progress.memos.moved_to.is_empty();
+                let is_whole = progress.is_read && !progress.memos.has_skipped && !has_moved;
                 let digest = is_whole.then_some(progress.memos.digest);
                 let is_due = !is_adopted || (lacks_heir && !mutant("wallet-adopts-nothing"));
                 is_due.then_some(Note::Memos { of, heir, digest })
@@ -126,7 +130,7 @@ impl<R: Rows> Engine<R> {
         {
             let source = Source::Memos(self.scope(account));
             let progress = &self.sources[source];
-            let has_unspent = progress.memos.earmarks.values().any(|it| it.is_unspent);
+            let has_unspent = progress.memos.earmarks.values().any(|it| it.fate == Fate::Unspent);
             let may_have_more = progress.memos.awaits_entries() || progress.gone_until_ms.is_some();
             if !has_unspent && (!may_have_more || self.is_adopted(source)) {
                 continue;
@@ -151,9 +155,13 @@ impl<R: Rows> Engine<R> {
     /// The wallet has no key for them, so it cannot know what becomes of their ids.
     fn stop_earmarked(&mut self, source: Source) -> io::Result<()> {
         let earmarks = self.sources[source].memos.earmarks.clone();
-        for (entry, earmark) in earmarks.into_iter().filter(|it| it.1.is_unspent) {
+        for (entry, earmark) in earmarks.into_iter().filter(|it| it.1.fate == Fate::Unspent) {
             if self.cache.record(earmark.id)?.is_some() {
-                self.sources.edit(source).memos.earmarks.remove(&entry);
+                self.sources
+                    .edit(source)
+                    .memos
+                    .earmarks
+                    .insert(entry, Earmark { fate: Fate::Over, ..earmark });
             } else {
                 let note = Note::Unpaid(earmark.id, Unpaid::Stopped);
                 self.launch_link(None, Some(note), Purpose::Chore, |_| {});

@@ -98,6 +98,7 @@ impl<R: Rows> Engine<R> {
                 Some(Answer::Refused(Refused::Invalid(why))) => self.on_invalid(why),
                 Some(Answer::Refused(_) | Answer::Unknown) => self.on_refused(),
                 Some(Answer::Rejected(Rejection::Expired)) => self.on_invalid(Invalid::Expired),
+                Some(Answer::Rejected(Rejection::Malformed(flaw))) => self.on_invalid(flaw.into()),
                 Some(Answer::Rejected(Rejection::Spent { by })) => self.on_spent(by),
                 Some(Answer::Rejected(_) | Answer::Forgotten) => self.on_surprise(),
             }
@@ -201,10 +202,12 @@ impl<R: Rows> Engine<R> {
             Invalid::TooManyEntries => {
                 (self.setbacks.lacks_entry_room, self.setbacks.pieces) = (true, 1)
             }
+            // One bad order must not hold up the rest.
+            Invalid::Malformed(_) => self.setbacks.pieces = 1,
             Invalid::Expired | Invalid::NotYetValid | Invalid::TooManyRecords => {}
             _ => return self.on_surprise(),
         }
-        self.setbacks.last_invalid = Some(why).filter(|it| *it != Invalid::Expired);
+        self.setbacks.last_invalid = Some(why).filter(|it| !Answer::for_invalid(*it).is_final());
         self.start_again();
         keys.into_iter().for_each(|key| self.set_aside(key));
     }

@@ -10,8 +10,8 @@ use crate::purse::Purse;
 use crate::*;
 
 const MAX_LISTINGS: usize = 256;
-/// Past this many purses, idle ones are forgotten. Each takes about 1 KiB.
-const MAX_PURSES: usize = 200_000;
+/// Past this many purses, idle ones are forgotten. Each takes about 2 KiB.
+const MAX_PURSES: usize = 110_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Line {

@@ -7,6 +7,7 @@ use headwater_mutants::mutant;
 
 use super::Engine;
 use super::reading::Adoption;
+use crate::old::Fate;
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -20,8 +21,9 @@ impl<R: Rows> Engine<R> {
     /// Only the first adoption's, as a later one may be a thief's.
     fn expected_digest(&self) -> Option<Digest> {
         let frame = self.reader.stack.last()?;
-        let Adoption { link, note, .. } = frame.adoption?;
-        let is_first = self.sources[frame.source].adopted_by.is_empty()
+        let Adoption { by, link, note, .. } = frame.adoption?;
+        let is_first = (self.sources[frame.source].adopted_by.is_empty()
+            && self.sources[Source::Book(by)].whole.is_none())
             || mutant("wallet-believes-any-digest");
         // Hearsay may be of payments with no memo.
         let counts = is_first && !self.is_disowned(link) && !self.memory.has_hearsay;
@@ -64,7 +66,7 @@ impl<R: Rows> Engine<R> {
 
     fn end_memos(&mut self, of: Scope) {
         let (source, expected) = (Source::Memos(of), self.expected_digest());
-        let is_adopted = self.frame().adoption.is_some_and(|it| it.by.head == of.head);
+        let is_adopted = self.adopted_by_snapshot(of).is_some();
         let progress = self.sources.edit(source);
         let is_borne_out = Some(progress.memos.digest) == expected;
         if progress.memos.is_unchecked
@@ -83,7 +85,11 @@ impl<R: Rows> Engine<R> {
         (progress.is_read, progress.memos.is_unchecked) = (true, false);
         if is_adopted {
             // The adopter has spent all that was left, and this reading has passed that.
-            progress.memos.earmarks.retain(|_, it| it.is_unspent);
+            progress.memos.change_fates(Fate::Unknown, Fate::Over);
+            progress
+                .memos
+                .earmarks
+                .retain(|_, it| it.fate != Fate::Over || !mutant("wallet-drops-old-earmarks"));
             progress.memos.held = None;
         }
         if is_borne_out {
@@ -130,6 +136,12 @@ impl<R: Rows> Engine<R> {
         for spend in page.spends.iter().filter(|it| it.snapshot > before) {
             let progress = self.sources.edit(source);
             let mut ended = progress.memos.read(of.account, spend, progress.turn);
+            // A payment of the wallet's own came before any link, however late it is adopted.
+            for (_, record) in ended.iter_mut().filter(|_| progress.is_listed) {
+                if let Origin::Memo { turn, rank: 0 } = &mut record.origin {
+                    *turn = 0;
+                }
+            }
             if ended.is_empty() {
                 ended.extend(self.hearsay_payment(of, spend)?);
             }
@@ -149,11 +161,17 @@ impl<R: Rows> Engine<R> {
         Ok(())
     }
 
+    /// A snapshot of their head by which the memos had been adopted.
+    fn adopted_by_snapshot(&mut self, of: Scope) -> Option<u64> {
+        let adoption = self.frame().adoption.filter(|it| it.by.head == of.head);
+        let is_adopted = of.head == self.head() && self.is_adopted(Source::Memos(of));
+        adoption.map(|it| it.snapshot).or(is_adopted.then(|| self.read_through()))
+    }
+
     /// Whether no memo can follow this snapshot, and it is not before any that the wallet knows saved.
     fn is_past_memos(&mut self, of: Scope, through: u64) -> bool {
         let Some(status) = self.status.filter(|_| of.head == self.head()) else { return true };
-        let adopted_in =
-            self.frame().adoption.filter(|it| it.by.head == of.head).map(|it| it.snapshot);
+        let adopted_in = self.adopted_by_snapshot(of);
         let end = status.settled.or(status.links_from.map(|it| it.saturating_sub(1)));
         let end = end.or(mutant("wallet-reads-memos-too-early").then_some(0));
         end.is_some_and(|end| through >= end.max(adopted_in.unwrap_or(0)))

@@ -93,6 +93,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn is_surely_open(&self, key: IdHash) -> io::Result<bool> {
         let is_taken_up = self.knows_all() && !self.preparation.has_news;
         Ok(!self.may_have_forgotten
+            && !self.memory.has_ended
             && !self.memory.told_early.contains(&key)
             && self.knows_account_of(self.open[&key].task.order.as_ref())
             && (is_taken_up || self.cache.record(key)?.is_none()))

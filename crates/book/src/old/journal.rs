@@ -9,7 +9,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use headwater_format::{Address, EntryId, HeadId, Output, Rejection, TransferId, decode};
 
-use super::memos::{Earmark, output_hash};
+use super::memos::{Earmark, Fate, output_hash};
 use crate::cache::{check_rows, for_each_record, parse};
 use crate::memory::{Memory, Progress, Sources};
 use crate::payouts::Payouts;
@@ -196,8 +196,8 @@ impl<R: Rows> Import<R> {
             let sound = notes.as_ref().filter(is_sound).filter(|_| self.is_whole && read > 0);
             let progress = self.progress(address);
             let memos = &mut progress.memos;
-            let is_unspent = sound.is_some();
-            let earmark = |(entry, (id, output))| (entry, Earmark { id, output, is_unspent });
+            let fate = if sound.is_some() { Fate::Unspent } else { Fate::Unknown };
+            let earmark = |(entry, (id, output))| (entry, Earmark { id, output, fate });
             memos.earmarks.extend(bookmark.earmarks.into_iter().map(earmark));
             if is_known {
                 memos.known_through = bookmark.known_through.max(read);
@@ -254,7 +254,7 @@ impl<R: Rows> Import<R> {
 
     /// Says that spending `entry` into `output` alone pays `id`.
     pub fn earmark(&mut self, address: Address, entry: EntryId, id: IdHash, output: &Output) {
-        let earmark = Earmark { id, output: output_hash(output), is_unspent: false };
+        let earmark = Earmark { id, output: output_hash(output), fate: Fate::Unknown };
         self.progress(address).memos.earmarks.insert(entry, earmark);
     }
 

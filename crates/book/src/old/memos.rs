@@ -76,8 +76,16 @@ impl Memo {
 pub(crate) struct Earmark {
     pub id: IdHash,
     pub output: [u8; 10],
-    /// False if it may never have been made, or was spent in history that is gone.
-    pub is_unspent: bool,
+    pub fate: Fate,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Fate {
+    Unspent,
+    /// It may never have been made, or have been spent in history that is gone.
+    Unknown,
+    /// Nothing can spend it any more. It is kept in case history turns up that shows its payment.
+    Over,
 }
 
 /// How far one address's memos have been read.
@@ -107,11 +115,13 @@ pub(crate) struct Memos {
 impl Memos {
     /// Whether an entry's fate may yet say something of an id.
     pub fn awaits_entries(&self) -> bool {
-        !self.earmarks.is_empty() || self.held.as_ref().is_some_and(|it| !it.is_empty())
+        self.earmarks.values().any(|it| it.fate != Fate::Over)
+            || self.held.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     /// Forgets what history has shown, and keeps what a journal said.
     pub fn rewind(&mut self) {
+        self.change_fates(Fate::Over, Fate::Unknown);
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
         (self.moved_to, self.is_served, self.was_swept) = Default::default();
     }
@@ -125,7 +135,11 @@ impl Memos {
     /// History is gone through this snapshot.
     pub fn skip(&mut self, through: u64) {
         (self.has_skipped, self.gone_through) = (true, through);
-        self.earmarks.values_mut().for_each(|it| it.is_unspent = false);
+        self.change_fates(Fate::Unspent, Fate::Unknown);
+    }
+
+    pub fn change_fates(&mut self, from: Fate, to: Fate) {
+        self.earmarks.values_mut().filter(|it| it.fate == from).for_each(|it| it.fate = to);
     }
 
     /// The ids that `spend` ended. It needs to have read the spends that made its inputs.
@@ -165,7 +179,7 @@ impl Memos {
                 Some(Memo::TooLittle(id)) => ended.push(unpaid(id, Unpaid::TooLittle)),
                 Some(Memo::Stopped(id)) => ended.push(unpaid(id, Unpaid::Stopped)),
                 Some(Memo::Earmarked { id, output }) if !mutant("wallet-ignores-earmarks") => {
-                    let earmark = Earmark { id, output, is_unspent: true };
+                    let earmark = Earmark { id, output, fate: Fate::Unspent };
                     self.earmarks.insert(EntryId::of_output(transfer, index), earmark);
                 }
                 _ => {}

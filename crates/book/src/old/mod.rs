@@ -6,4 +6,4 @@ mod memos;
 pub(crate) use journal::read_commit;
 pub use journal::{Import, head_of, unpaid};
 pub use memos::Memo;
-pub(crate) use memos::{LATE_RANK, Memos};
+pub(crate) use memos::{Earmark, Fate, LATE_RANK, Memos};

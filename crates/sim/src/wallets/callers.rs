@@ -67,7 +67,7 @@ impl World {
         let order = self.dice.index(orders.len());
         let mut request = self.order_for(wallet, id, order);
         match self.dice.index(12) {
-            0 => request.action = Action::Cancel,
+            0 if !self.wallets[wallet].is_command => request.action = Action::Cancel,
             1 => request.action = Action::Look,
             2 => (request.action, request.created_at_ms) = (Action::Look, None),
             _ => {}

@@ -127,7 +127,7 @@ impl World {
     }
 
     /// Returns the payment, which is not sent.
-    fn earmark(
+    pub(super) fn earmark(
         &mut self,
         past: &mut Past,
         from: Address,

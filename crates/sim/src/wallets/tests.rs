@@ -368,3 +368,47 @@ fn a_payment_gathers_more_entries_than_one_transfer_takes() {
     assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
     assert_eq!(world.head.balance(world.address(MAIN)), 100);
 }
+
+#[test]
+fn an_order_that_no_head_could_save_holds_up_no_other() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.start(0, Role::Service, world.signers.clone());
+    for (id, amount) in [("nothing", 0), ("rent", 5)] {
+        world.invoice(id, amount);
+        world.request(0, world.order_for(0, id, MAIN)).unwrap();
+    }
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+}
+
+#[test]
+fn an_old_payment_stands_against_a_thief_who_was_first_to_write_the_book() {
+    let mut world = World::scripted(0, false).unwrap();
+    world.pay_as_before("rent", MAIN).unwrap();
+    world.upgrade().unwrap();
+    let note = Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled);
+    world.link_as_thief(world.address(MAIN), note).unwrap();
+    for wallet in 0..2 {
+        world.serve(wallet).unwrap();
+        assert!(is_saved(&world.pay(wallet, "rent", MAIN).unwrap()));
+    }
+}
+
+#[test]
+fn an_old_journals_earmark_still_shows_its_payment_when_history_turns_up() {
+    let story = |seed| {
+        let (mut world, mut past) = (World::scripted(seed, false)?, Past::default());
+        let output = world.invoice("rent", 5);
+        let payment = world.earmark(&mut past, world.address(MAIN), IdHash::of("rent"), &output)?;
+        let known = world.head.saved();
+        world.wallets[0].disk = world.old_journal(&past, 7, false);
+        world.wait(1)?;
+        assert!(world.run_now(&payment.unwrap())?);
+        world.lose_history();
+        world.upgrade()?;
+        world.serve(0)?;
+        world.head.gone_through = known;
+        world.serve(0)?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-drops-old-earmarks", Promise::W1, story, is_saved);
+}

@@ -110,6 +110,7 @@ impl World {
             }
             _ => {
                 self.write_own_book(own, firms)?;
+                self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
                 Note::Book {
                     of: Scope { head, account: own },
                     last: Some(self.head.record(own).last),
