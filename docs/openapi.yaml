@@ -787,7 +787,7 @@ components:
         record: { $ref: "#/components/schemas/Bytes32", description: Not in version 1. }
         accounts: { $ref: "#/components/schemas/Bytes32", description: "From version 3 on, the root of the accounts' records." }
         time_fall:
-          description: Only in version 2, once the head's time has fallen.
+          description: Only if the head's time fell before version 3.
           type: object
           required: [number, peak_ms]
           properties:

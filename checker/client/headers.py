@@ -37,8 +37,8 @@ def _assets_bytes(header: Json) -> bytes:
 def _version_bytes(header: Json) -> bytes:
     if header["version"] == 1:
         return b""
-    rest = _time_fall_bytes(header) if header["version"] == 2 else raw(header["accounts"]) + _assets_bytes(header)
-    return raw(header["manifest"] + header["record"]) + rest
+    rest = raw(header["accounts"]) + _assets_bytes(header) if header["version"] == 3 else b""
+    return raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) + rest
 
 
 def header_bytes(header: Json) -> bytes:
@@ -68,10 +68,9 @@ def read_header(reader: Reader) -> Json:
     header: Json = {"version": number(1)}
     if header["version"] > 1:
         header |= {"manifest": hashed(), "record": hashed()}
+        header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
     if header["version"] == 3:
         header |= {"accounts": hashed(), "assets": [_read_asset(reader) for _ in range(number(4))]}
-    if header["version"] == 2:
-        header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
     return header | {
         "head": hashed(),
         "number": number(8),
@@ -97,10 +96,10 @@ def public_header(header: Json) -> Json:
         digest("total", raw(digest("total salt", inputs + u32(place))) + u64(total))
         for place, total in enumerate(header["member_totals"])
     ]
-    varying = _time_fall_bytes(header) if header["version"] == 2 else _assets_bytes(header)
-    hidden = inputs + raw(header["record"]) + varying + u64(header["ledger_height"])
+    hidden = inputs + raw(header["record"]) + _time_fall_bytes(header) + u64(header["ledger_height"])
+    hidden += _sums_bytes(header) + (_assets_bytes(header) if header["version"] == 3 else b"")
     shown = ("head", "number", "previous", "manifest", "time_ms", "transfer_count", "transfers_root")
-    layers = {"totals_root": merkle_root(totals), "hidden": digest("hidden", hidden + _sums_bytes(header))}
+    layers = {"totals_root": merkle_root(totals), "hidden": digest("hidden", hidden)}
     if header["version"] == 3:
         layers["accounts"] = digest("accounts", raw(digest("accounts salt", inputs) + header["accounts"]))
     return {field: header[field] for field in shown} | layers

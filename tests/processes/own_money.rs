@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use headwater_client::wallet::Wallet;
-use headwater_format::{Address, Body, EntryId, Output, SecretKey, Transfer};
+use headwater_format::{Address, Body, EntryId, Output, SecretKey, Transfer, encode};
 use serde_json::Value;
-use tokio::time::{Duration, Instant};
+use tokio::time::{Duration, Instant, sleep};
 
 use crate::support::*;
 
@@ -132,21 +132,24 @@ async fn an_owners_balance_is_of_one_snapshot_while_money_moves_between_its_page
     let funding = net.prepare(member(1), Output::new(5000, desk)).await.unwrap();
     net.save(member(1), &funding).await.unwrap();
     let (mut coin, mut left) = (EntryId::of_output(funding.id(), 0), 5000);
-    let mut spend = async |mut outputs: Vec<Output>| {
+    let mut spend = |mut outputs: Vec<Output>| {
         left -= outputs.len() as u64;
         outputs.insert(0, Output::new(left, desk));
         let transfer = Body::new(vec![coin], outputs).sign([&key]);
         coin = EntryId::of_output(transfer.id(), 0);
-        net.save(member(0), &transfer).await.unwrap();
+        transfer
     };
-    for hundred in 0..12 {
-        spend((1..=100).map(|it| Output::new(1, desk.sub_account(100 * hundred + it))).collect())
-            .await;
+    let to_sub = |number| Output::new(1, desk.sub_account(number));
+    for first in (1..1200).step_by(100) {
+        net.save(member(0), &spend((first..first + 100).map(to_sub).collect())).await.unwrap();
     }
+    let (mut sender, _answers) = net.client(member(0)).unwrap().stream().await.unwrap();
     let command = format!("balance --owner {owner} --account {desk} {node}");
-    let reading = std::thread::spawn(move || [(); 10].map(|()| run(&at, &command)));
-    for number in (1..=1200).cycle().take(3000).take_while(|_| !reading.is_finished()) {
-        spend(vec![Output::new(1, desk.sub_account(number))]).await;
+    let reading = std::thread::spawn(move || [(); 20].map(|()| run(&at, &command)));
+    // They wait for no answer, so that one round follows another.
+    for tag in (0..1800).take_while(|_| !reading.is_finished()) {
+        sender.submit(&[(tag, encode(&spend(vec![to_sub(1), to_sub(1200)])))]).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
     }
     for balance in reading.join().unwrap() {
         assert_eq!(["amount", "total"].map(|it| text(&balance[it])), ["1005000"; 2]);

@@ -32,18 +32,17 @@ const AssetTotals = z.object({
   withdrawn: Total,
 });
 
+const LaterHeader = WholeHeader.extend({
+  manifest: Hex32,
+  record: Hex32,
+  time_fall: z.object({ number: U64, peak_ms: U64 }).optional(),
+});
+
 export const Header = z.discriminatedUnion("version", [
   WholeHeader.extend({ version: z.literal(1), manifest: z.never().optional() }),
-  WholeHeader.extend({
-    version: z.literal(2),
-    manifest: Hex32,
-    record: Hex32,
-    time_fall: z.object({ number: U64, peak_ms: U64 }).optional(),
-  }),
-  WholeHeader.extend({
+  LaterHeader.extend({ version: z.literal(2) }),
+  LaterHeader.extend({
     version: z.literal(3),
-    manifest: Hex32,
-    record: Hex32,
     accounts: Hex32,
     assets: z.array(AssetTotals).optional(),
   }),
@@ -90,28 +89,21 @@ const HEADER_V1 = P.struct({
   member_totals: list(P.U64LE),
   ...LAST_FIELDS,
 });
-const HIDDEN_V2 = P.struct({
+const HIDDEN = P.struct({
   inputs: HASH,
   record: HASH,
   time_fall: option(P.struct({ number: P.U64LE, peak_ms: P.U64LE })),
   ledger_height: P.U64LE,
   ...LAST_FIELDS,
 });
-const HIDDEN_V3 = P.struct({
-  inputs: HASH,
-  record: HASH,
-  assets: list(
-    P.struct({
-      asset: P.U32LE,
-      member_totals: list(P.U64LE),
-      other_total: P.U64LE,
-      deposited: P.U128LE,
-      withdrawn: P.U128LE,
-    }),
-  ),
-  ledger_height: P.U64LE,
-  ...LAST_FIELDS,
+const ASSET_TOTALS = P.struct({
+  asset: P.U32LE,
+  member_totals: list(P.U64LE),
+  other_total: P.U64LE,
+  deposited: P.U128LE,
+  withdrawn: P.U128LE,
 });
+const HIDDEN_V3 = P.tuple([HIDDEN, list(ASSET_TOTALS)]);
 const SUMMARY = P.struct({
   manifest: HASH,
   time_ms: P.U64LE,
@@ -147,10 +139,11 @@ function summarize(header: Extract<Header, { version: 2 | 3 }>) {
   const leaves = header.member_totals.map((total, member) =>
     hashOf("total", TOTAL, [hashOf("total salt", TOTAL_SALT, [header.inputs, member]), total]),
   );
+  const fields = { ...header, time_fall: header.time_fall ?? null };
   const hidden =
     header.version === 2
-      ? hashOf("hidden", HIDDEN_V2, { ...header, time_fall: header.time_fall ?? null })
-      : hashOf("hidden", HIDDEN_V3, { ...header, assets: header.assets ?? [] });
+      ? hashOf("hidden", HIDDEN, fields)
+      : hashOf("hidden", HIDDEN_V3, [fields, header.assets ?? []]);
   return { ...header, totals_root: rootOfLeaves(leaves), hidden };
 }
 

@@ -12,7 +12,7 @@ _VARYING_FIELDS = ("manifest", "record", "time_fall", "accounts", "assets")
 _VERSION_FIELDS: dict[int, tuple[set[str], set[str]]] = {
     1: (set(), set()),
     2: ({"manifest", "record"}, {"time_fall"}),
-    3: ({"manifest", "record", "accounts"}, {"assets"}),
+    3: ({"manifest", "record", "accounts"}, {"time_fall", "assets"}),
 }
 
 
@@ -118,8 +118,8 @@ class Header(SparseModel):
         if self.version == 1:
             return wire.hash_of("header", wire.HEADER_V1, fields)
         leaves = [self._total_leaf(member) for member in range(len(self.member_totals))]
-        layout = wire.HIDDEN_V2 if self.version == 2 else wire.HIDDEN_V3
-        hidden = wire.hash_of("hidden", layout, {"time_fall": None, "assets": (), **fields})
+        absent = {"time_fall": None, "assets": () if self.version == 3 else None}
+        hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
         fields["accounts"] = self.accounts_digest
         return PublicHeader(**fields, totals_root=merkle.root(leaves), hidden=hidden).hash
 

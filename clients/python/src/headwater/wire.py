@@ -103,18 +103,16 @@ HEADER_V1 = c.Struct(
     member_totals=_list(U64),
     **_LAST_FIELDS,
 )
-HIDDEN_V2 = c.Struct(
+_ASSETS = _list(
+    c.Struct(asset=U32, member_totals=_list(U64), other_total=U64, deposited=U128, withdrawn=U128)
+)
+HIDDEN = c.Struct(
     inputs=HASH,
     record=HASH,
     time_fall=_option(c.Struct(number=U64, peak_ms=U64)),
     ledger_height=U64,
     **_LAST_FIELDS,
-)
-_ASSET_TOTALS = c.Struct(
-    asset=U32, member_totals=_list(U64), other_total=U64, deposited=U128, withdrawn=U128
-)
-HIDDEN_V3 = c.Struct(
-    inputs=HASH, record=HASH, assets=_list(_ASSET_TOTALS), ledger_height=U64, **_LAST_FIELDS
+    assets=c.If(lambda context: context.assets is not None, _ASSETS),
 )
 SUMMARY = c.Struct(
     manifest=HASH,
