@@ -13,6 +13,7 @@ A group did the same, disowned all three logs, and stayed without a leader. A fa
 | Damage that a running node finds | The same. It no longer drops its state and its log to fetch them again. |
 | A start | It fails with no change if the newest records cannot be read, and the node tries again. |
 | A write | The log keeps the records, goes back to what was durable, and writes them to a fresh segment. The member hears `LogMended`. A group's node then joins as after a restart. |
+| A mount that goes away | Its files would seem to be missing, which is damage. So the real disk gives a passing error while the path leads neither to the locked folder nor to one with an identity. |
 | A `keep-` marker | It is written by the log, before the opening that would free the segment, so a failure fails that append. The earlier loss was real: see the test below. |
 | `rested-at` | It is read before and after the log. If only that file fails, the log counts as damaged. |
 

@@ -11,7 +11,7 @@ use crate::{Disk, DiskFile, frame::checksum};
 pub const FORMAT_VERSION: u32 = 3;
 /// Later formats have only added to it.
 const OLDEST_VERSION: u32 = 1;
-const IDENTITY: &str = "identity";
+pub const IDENTITY: &str = "identity";
 const TRASH_PREFIX: &str = "trash-";
 /// Upkeep builds each index file under this name, one at a time.
 pub const SCRATCH: &str = "scratch";

@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 use headwater_files::Readers;
 
 use super::{Disk, DiskFile};
+use crate::files::IDENTITY;
 
 /// A load makes thousands of reads, and would never finish on a path that fails only some of them.
 const READ_TRIES: usize = 16;
@@ -18,6 +19,8 @@ const READ_TRIES: usize = 16;
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
+    /// The data folder, which is `path` or lies above it.
+    root: PathBuf,
     is_inner: bool,
     /// The folders above it could not be synced, so its own name may not last.
     is_loose: bool,
@@ -52,7 +55,19 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
-        Ok(Self { path, is_inner: false, is_loose, lock: Arc::new(directory) })
+        Ok(Self { root: path.clone(), path, is_inner: false, is_loose, lock: Arc::new(directory) })
+    }
+
+    /// While a mount is away its files seem to be missing, and new ones would land beneath it. One that
+    /// was mounted anew may have other numbers, but has its identity.
+    fn require_folder(&self) -> io::Result<()> {
+        let place = |folder: fs::Metadata| (folder.dev(), folder.ino());
+        let found = fs::metadata(&self.root).map(place).ok();
+        if found == Some(place(self.lock.metadata()?)) || self.root.join(IDENTITY).exists() {
+            return Ok(());
+        }
+        let text = format!("the data directory {} has gone away", self.root.display());
+        Err(io::Error::new(io::ErrorKind::NotConnected, text))
     }
 
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
@@ -88,10 +103,12 @@ pub(super) fn written_ms(path: &Path) -> io::Result<u64> {
 
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
+        self.require_folder()?;
         list_names(&self.path, self.is_inner)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.require_folder()?;
         match self.file(name, true) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && self.is_inner => {
                 create_folder(&self.path).and_then(|()| self.file(name, true))
@@ -105,7 +122,11 @@ impl Disk for RealDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.file(name, false).or_else(|why| RealFile::for_reading(&self.path.join(name), why))
+        let open = || {
+            self.file(name, false).or_else(|why| RealFile::for_reading(&self.path.join(name), why))
+        };
+        // The mount may have come back in between.
+        open().or_else(|_| self.require_folder().and_then(|()| open()))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -117,12 +138,19 @@ impl Disk for RealDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        self.require_folder()?;
         if self.is_loose { create_folder(&self.path) } else { File::open(&self.path)?.sync_all() }
     }
 
     fn folder(&self, name: &str) -> Arc<dyn Disk> {
         let (path, lock) = (self.path.join(name), self.lock.clone());
-        Arc::new(Self { path, is_inner: true, is_loose: self.is_loose, lock })
+        Arc::new(Self {
+            path,
+            root: self.root.clone(),
+            is_inner: true,
+            is_loose: self.is_loose,
+            lock,
+        })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -1,7 +1,7 @@
 //! What cannot be read for a time is never destroyed, and is used again once it can.
 
 use headwater_format::encode;
-use headwater_store::{Disk, FakeDisk, Record, StoreConfig};
+use headwater_store::{Disk, FakeDisk, RealDisk, Record, StoreConfig};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::Head;
@@ -204,4 +204,27 @@ fn a_file_that_the_file_system_calls_corrupt_is_done_without() {
         disk.fail_to_read(Some("checkpoint-000000000005"));
         assert_eq!(open_fake(&disk, UNPRUNED).1.checkpoints(), []);
     }
+}
+
+#[test]
+fn a_folder_whose_mount_is_away_has_lost_nothing_and_is_not_written_beneath() {
+    let parent = tempfile::tempdir().unwrap();
+    let (data, away) = (parent.path().join("data"), parent.path().join("away"));
+    let open = || {
+        let disk = std::sync::Arc::new(RealDisk::open(&data).unwrap());
+        headwater_store::open(disk, MANIFEST.head_id(), UNPRUNED).unwrap()
+    };
+    let (mut log, db, _) = open();
+    (1..=14).for_each(|number| log.append(&certified_round(number)).unwrap());
+    write_checkpoint(&db, 5).unwrap();
+    drop((log, db));
+    let (mut log, db, _) = open();
+    std::fs::rename(&data, &away).and_then(|()| std::fs::create_dir(&data)).unwrap();
+    assert!(db.round(2).is_err() && db.piece(5, 0).is_err());
+    assert!(log.append(&certified_round(15)).is_err());
+
+    std::fs::remove_dir(&data).and_then(|()| std::fs::rename(&away, &data)).unwrap();
+    log.append(&[]).unwrap();
+    db.read_again();
+    assert_eq!((db.rounds(), db.checkpoints().len(), db.has_unread()), (1..16, 1, false));
 }
