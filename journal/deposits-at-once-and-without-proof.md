@@ -16,6 +16,10 @@ A model tester then ran nine at once with different fees, as they get by themsel
 That one was in a queue, so a rollback could still bring it back, and a new draft at once could deposit twice. It is now drafted again once it has expired and one of its inputs is spent.
 Only the run that signed it does so. A later run cannot know whether the user has made the deposit by hand meanwhile, which would spend the same entry.
 
+A deposit of the last free entry has no change, so a like one has the same id, and the ledger answers "already queued". The command took that to mean that it had lost, and failed. That was wrong in two ways.
+If other deposits had taken the other entries, their change was a block away, so it now waits like any other loser. And the queued copy could be its own, if a gateway had passed it on and lost the answer:
+the command then said that nothing was deposited, and the money was locked. It now asks the ledger whose tag the copy has.
+
 ## `credited` on a member's word
 
 A token with `accounts` sees no certificate, and the command then said `credited` because the member did. Any member could get that by answering `forbidden`.

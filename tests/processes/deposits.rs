@@ -1,8 +1,12 @@
 //! Deposits that are made side by side, and what `deposit` says without a proof.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use axum::body::Bytes;
 use axum::extract::Request;
-use axum::http::StatusCode;
-use headwater_format::Entry;
+use axum::http::{Method, StatusCode, Uri};
+use headwater_format::{Address, Entry};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -97,4 +101,62 @@ async fn a_deposit_is_not_called_credited_on_a_members_word() {
         assert_eq!(deposit(&net, "5000 --id once", &url).await["stage"], "absorbed");
     }
     assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 5000);
+}
+
+/// A payer in member 0's folder, with `count` entries that each pay for one deposit of 5,000
+/// exactly. A deposit of the last has no change, and so no random bytes.
+async fn exact_payer(net: &Net, count: usize) -> (Address, String) {
+    let made = run(&net.folder(member(0)), "keygen exact.key");
+    let address = made["address"].as_str().unwrap().parse().unwrap();
+    net.ledger_admin().unwrap().faucet(&vec![Entry::new(5010, address); count]).await.unwrap();
+    let url = net.plan().member(member(0)).api_url();
+    (address, format!("deposit 5000 --fee 10 --key exact.key --url {url} --token-file token"))
+}
+
+#[tokio::test]
+async fn a_deposit_that_loses_the_last_entry_to_a_like_one_waits_for_change() {
+    let net = Net::funded(spec(2)).await;
+    let ((address, deposit), folder) = (exact_payer(&net, 3).await, net.folder(member(0)));
+    let deposit = |id| format!("{deposit} --id {id} --ledger {}", net.plan().ledger_url());
+    let admin = net.ledger_admin().unwrap();
+    let block_ms = net.ledger_client().info().await.unwrap().config.block_ms;
+    // On one block, the first takes two entries, and the others both choose the third.
+    admin.set_block_ms(600_000).await.unwrap();
+    admin.mine(1).await.unwrap();
+    for id in ["a", "b", "c"] {
+        assert_fails(
+            &folder,
+            &format!("{} --timeout 0", deposit(id)),
+            "run the same command again",
+        );
+    }
+    admin.set_block_ms(block_ms).await.unwrap();
+    for id in ["a", "b", "c"] {
+        assert_eq!(run(&folder, &deposit(id))["stage"], "credited");
+    }
+    assert_eq!(net.client(member(0)).unwrap().balance(&address).await.unwrap().amount, 15_000);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deposit_does_not_take_its_own_copy_from_another_gateway_for_a_rival() {
+    let net = Net::funded(spec(2)).await;
+    let (address, deposit) = exact_payer(&net, 1).await;
+    let ledger = net.plan().ledger_url();
+    let http = headwater_http::client_builder(&ledger, None).unwrap().build().unwrap();
+    let is_first = Arc::new(AtomicBool::new(true));
+    // Two gateways, by their paths. The first offer gets through, and its answer is lost.
+    let gateways = move |method: Method, uri: Uri, body: Bytes| async move {
+        let path = &uri.to_string()["/a".len()..];
+        let reply = http.request(method, format!("{ledger}{path}")).body(body);
+        let reply = reply.header("content-type", "application/json").send().await.unwrap();
+        let is_lost = path.starts_with("/v1/offer") && is_first.swap(false, SeqCst);
+        let status = if is_lost { StatusCode::BAD_GATEWAY } else { reply.status() };
+        (status, reply.bytes().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(gateways)).into_future());
+    let made = run(&net.folder(member(0)), &format!("{deposit} --ledger {url}/a,{url}/b"));
+    assert_eq!(made["stage"], "credited");
+    assert_eq!(net.client(member(0)).unwrap().balance(&address).await.unwrap().amount, 5000);
 }

@@ -190,9 +190,13 @@ impl Purse {
             )) => Ok(false),
             Err(refusal @ Refused(_)) => Err(refusal.into()),
             Ok(Offered::AlreadyQueued | Offered::AlreadyIncluded { .. })
-                if may_share_id(transfer) =>
+                if may_share_id(transfer) && self.is_kept_for_another(transfer).await =>
             {
-                Err(lost_to_like_deposit(transfer.id()))
+                // It spends all that is left, so only the change of other transactions can help.
+                match self.taken.is_empty() {
+                    true => Err(lost_to_like_deposit(transfer.id())),
+                    false => Ok(false),
+                }
             }
             // Any other error leaves open whether the ledger has it.
             _ => return Ok(true),
@@ -200,6 +204,13 @@ impl Purse {
         journal.forget()?;
         self.taken.extend(&transfer.body.inputs);
         refused
+    }
+
+    /// The ledger's copy may be this one, which another gateway has passed on. Its tag tells. If that
+    /// cannot be read now, [`Self::is_own_copy`] tells in the end.
+    async fn is_kept_for_another(&self, transfer: &Transfer) -> bool {
+        let tagged = self.namesakes(transfer).await;
+        tagged.is_ok_and(|all| all.iter().all(|it| it.id() != transfer.id()))
     }
 
     /// The view for a new try: at once while untried entries remain, or else after the next block,
