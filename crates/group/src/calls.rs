@@ -266,7 +266,7 @@ impl Calls {
     }
 
     fn patience_us(&self) -> u64 {
-        self.tuning.read_timeout_ms.saturating_mul(1000)
+        self.tuning.read_timeout_us()
     }
 
     /// An earlier leader's refusal says nothing of the copy that a later one has been given.

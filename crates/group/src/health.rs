@@ -1,7 +1,7 @@
 //! What each node tells the others about itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_head::{CloseHold, NodeRole, NodeTrouble};
+use headwater_head::{CloseHold, CloseReason, NodeRole, NodeTrouble};
 
 use crate::pair::NodeId;
 
@@ -38,6 +38,8 @@ pub(crate) struct Health {
     /// What it has counted, while transfers want a leader and it has none.
     pub waited_us: Option<u64>,
     pub close_hold: Option<CloseHold>,
+    /// Its decision stands, though no leader may have it.
+    pub closes_because: Option<CloseReason>,
     /// Since it started, by itself or through its mates.
     pub has_heard_peers: bool,
     /// The mates that may inherit that from this node alone.

@@ -385,6 +385,7 @@ mod tests {
         lacks_single_copy: false,
         waited_us: None,
         close_hold: None,
+        closes_because: None,
         has_heard_peers: false,
         vouches_for: [None; 2],
         is_disk_hung: false,

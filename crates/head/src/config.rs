@@ -29,7 +29,7 @@ pub struct Tuning {
     pub max_open_transfers: usize,
     /// How long the head must have stood still before waiting transfers are answered `pending`.
     pub pending_after_ms: u64,
-    /// How long a read waits for the barrier before it fails.
+    /// How long a read, or a question to history, may take.
     pub read_timeout_ms: u64,
     /// Peers pass this member's lane on once sending it to them all would take more upload than
     /// this. With 0 they pass on all of it, however light.
@@ -59,6 +59,10 @@ impl Default for Tuning {
 }
 
 impl Tuning {
+    pub fn read_timeout_us(&self) -> u64 {
+        self.read_timeout_ms.saturating_mul(1000)
+    }
+
     /// The longest that a transfer waits for something other than its round, with no word to its client.
     pub fn longest_silence_us(&self) -> u64 {
         self.pending_after_ms.saturating_mul(5 * 1000)

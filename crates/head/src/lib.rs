@@ -62,5 +62,5 @@ pub use notice::*;
 pub use request::*;
 pub use retirements::Retirement;
 pub use sync::{Held, Mate, Target, called_on};
-pub use timing::{CALL_US, STUCK_US, backed_off_us};
+pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};
 pub use wire::BadMessage;

@@ -41,6 +41,8 @@ impl Role {
 }
 
 mod closing;
+#[cfg(test)]
+mod download_tests;
 mod events;
 mod follower;
 mod grouped;

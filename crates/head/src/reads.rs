@@ -21,7 +21,7 @@ use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
 use crate::outbox::{LogPosition, Outbox};
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
-use crate::timing::ROUND_AFTER_US;
+use crate::timing::{DOWNLOAD_LOOK_US, ROUND_AFTER_US};
 
 const MAX_WAITING_READS: usize = 8_192;
 /// Rounds wait while a job reads the state, so it reads about this many records at most.
@@ -71,6 +71,8 @@ pub(crate) struct Reads {
     waiting: VecDeque<Read>,
     /// Those that history is being asked about.
     looking_up: BTreeMap<u64, Read>,
+    /// Those whose history is being downloaded, each with when to look again.
+    downloading: VecDeque<(u64, Read)>,
     /// Look-ups whose reads have failed. Their jobs still count against the limit.
     abandoned: usize,
     lookups_made: u64,
@@ -91,6 +93,7 @@ impl Reads {
             identity,
             waiting: VecDeque::new(),
             looking_up: BTreeMap::new(),
+            downloading: VecDeque::new(),
             abandoned: 0,
             lookups_made: 0,
             floor: 0,
@@ -190,7 +193,8 @@ impl Reads {
     }
 
     fn admit(&mut self, read: Read, from: Sources, out: &mut Outbox) {
-        if self.waiting.len() + self.looking_up.len() + self.abandoned >= MAX_WAITING_READS {
+        let in_history = self.looking_up.len() + self.downloading.len() + self.abandoned;
+        if self.waiting.len() + in_history >= MAX_WAITING_READS {
             return out.reply(read.ticket, Reply::Failed(Failure::Busy));
         }
         // A final answer needs no barrier, so history is asked first.
@@ -208,6 +212,9 @@ impl Reads {
                 ticket,
                 if out.is_durable(at) { Reply::Accepted } else { Reply::AcceptedForNow },
             );
+        }
+        while let Some((_, read)) = self.downloading.pop_front_if(|it| out.reached_or_wake(it.0)) {
+            self.admit(read, from, out);
         }
         let horizon = from.evidence.horizon;
         if horizon.settled || (is_caught_up && from.executed >= self.floor) {
@@ -268,18 +275,14 @@ impl Reads {
 
     /// Gives up on the reads that have waited too long, and returns their tickets.
     pub fn take_overdue(&mut self, out: &mut Outbox) -> Vec<Ticket> {
-        let timeout_us = self.identity.tuning.read_timeout_ms.saturating_mul(1000);
-        let has_disk_hung = out.has_disk_hung();
+        let timeout_us = self.identity.tuning.read_timeout_us();
         let mut is_overdue =
             |read: &mut Read| out.reached_or_wake(read.arrived_us.saturating_add(timeout_us));
         let overdue = std::iter::from_fn(|| self.waiting.pop_front_if(&mut is_overdue));
         let mut tickets: Vec<_> = overdue.map(|read| read.ticket).collect();
-        // A disk that is only slow gets its time, or every try of a look-up might fail.
-        if has_disk_hung {
-            for (_, read) in self.looking_up.extract_if(.., |_, read| is_overdue(read)) {
-                self.abandoned += 1;
-                tickets.push(read.ticket);
-            }
+        for (_, read) in self.looking_up.extract_if(.., |_, read| is_overdue(read)) {
+            self.abandoned += 1;
+            tickets.push(read.ticket);
         }
         tickets
     }
@@ -324,6 +327,15 @@ impl Reads {
             }
         };
         let pending = read.transfer().and_then(|id| from.promised.pending(&id));
+        let lacks_history = match answer {
+            Answer::Saved { .. } => matches!(read.request, Request::Receipt { .. }),
+            _ => answer == Answer::Refused(Refusal::NotHereYet) && pending.is_none(),
+        };
+        // The last try must have time to end. Waiting needs no peer, and starts no round.
+        let waited_us = out.now_us() - read.arrived_us + 4 * DOWNLOAD_LOOK_US;
+        if lacks_history && awaits_store && waited_us < self.identity.tuning.read_timeout_us() {
+            return self.downloading.push_back((out.now_us() + DOWNLOAD_LOOK_US, read));
+        }
         let answer = match answer {
             _ if answer.is_final() => answer,
             _ if pending.is_some() && !from.evidence.horizon.settled => Answer::Pending,
@@ -337,7 +349,6 @@ impl Reads {
             Answer::Unknown if read.has_passed_barrier && read.may_lack_skipped => {
                 Answer::Refused(Refusal::NotHereYet)
             }
-            // Its caller asks again, which needs no peer and starts no round.
             Answer::Refused(Refusal::NotHereYet) if awaits_store => answer,
             _ if read.has_passed_barrier => answer,
             _ => return self.waiting.push_back(read),

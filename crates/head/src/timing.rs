@@ -64,9 +64,9 @@ pub const KNOCK_GAP_US: u64 = 1_000_000;
 pub const STALL_US: u64 = 1_000_000;
 /// A member that has not looked at a stall for this long was paused, or had no leader.
 pub const ABSENT_US: u64 = 5_000_000;
-/// After an outage, however short blocks are. Longer than the waits between two tries at the ledger,
-/// or at a peer.
-pub const RECONNECT_US: u64 = 4_000_000;
+/// After an outage, however short blocks are. A dial that is under way, at the ledger or at a peer,
+/// can take 10 s to fail, and the next one begins within 3 s.
+pub const RECONNECT_US: u64 = 13_000_000;
 /// For a vote, on top of the time that it takes to cross the network.
 pub const PATIENCE_US: u64 = 200_000;
 /// Peers get this long, or a quarter of a block if less, to offer a higher certificate to close with.
@@ -78,6 +78,8 @@ pub const SETTLE_PATIENCE_US: u64 = 10_000_000;
 
 /// A ping may have been lost with its link.
 pub const PING_AGAIN_US: u64 = 100_000;
+/// A look-up is tried this often while its history is being downloaded.
+pub const DOWNLOAD_LOOK_US: u64 = 20_000;
 /// History is asked this often about a transfer that it cannot decide yet.
 pub const ASK_AGAIN_US: u64 = 500_000;
 /// Logged transfers that fail are screened again at most this often, and later by this for each.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use headwater_api::{ApiError, ErrorCode, Status, name_of};
-use headwater_format::{Account, Address, Answer, Certificate, HeadId, Refusal, TransferId};
+use headwater_format::{Account, Address, Answer, Certificate, HeadId, TransferId};
 use headwater_head::{Failure, ReadValue, Reply, Request};
 use headwater_http::{Expiries, Pool, Server, access::Access};
 use headwater_store::{Database, old_reads_of_this_thread};
@@ -163,13 +163,11 @@ impl App {
     }
 
     pub async fn lookup(&self, id: TransferId) -> Result<Answer> {
-        let ask = || {
-            self.ask(Request::Lookup { id }, |reply| match reply {
-                Reply::Lookup(answer) => Some(answer),
-                _ => None,
-            })
-        };
-        self.patiently(ask, |answer| *answer == Answer::Refused(Refusal::NotHereYet)).await
+        self.ask(Request::Lookup { id }, |reply| match reply {
+            Reply::Lookup(answer) => Some(answer),
+            _ => None,
+        })
+        .await
     }
 
     /// Saved or not.

@@ -235,10 +235,11 @@ impl World {
         check: impl FnOnce(&mut crate::history::History, &mut Truth) -> Verdict,
     ) -> Verdict {
         let history_from = self.history_from(node);
-        let timed_out_before_us = match self.group_of(node).is_some() {
-            true => (self.now_us() + 1).saturating_sub(DEADLINE_US),
-            false => 0,
-        };
+        let timed_out_before_us =
+            match self.group_of(node).is_some() || self.nodes[node].has_hung_history {
+                true => (self.now_us() + 1).saturating_sub(DEADLINE_US),
+                false => 0,
+            };
         let head = &mut self.heads[self.nodes[node].head];
         let mut truth = Truth {
             manifest: &head.cast.manifest,

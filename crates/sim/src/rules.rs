@@ -158,7 +158,8 @@ impl World {
         let is_overdue = |node: usize, sent_us: u64| {
             let since_us = sent_us.max(self.nodes[node].troubled_until_us);
             // A machine that is being replaced stays frozen after its fault has ended.
-            self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US && !self.nodes[node].paused
+            let is_held_up = self.nodes[node].paused || self.nodes[node].has_hung_history;
+            self.now_us().saturating_sub(since_us) > LONGEST_SILENCE_US && !is_held_up
         };
         for (ticket, sent) in self.heads.iter().flat_map(|head| &head.history.submissions) {
             let is_silent =

@@ -1,7 +1,7 @@
 //! What nodes do for each other so that the member can leave with no leader: they share their best
-//! certificate, and two of them close a head that has [long had none](crate::leaderless).
+//! certificate and any decision to close, and two of them close a head that has [long had none](crate::leaderless).
 
-use headwater_head::{CloseHold, GroupLog, NodeRole, NodeTrouble};
+use headwater_head::{CloseHold, GroupLog, GroupNews, NodeRole, NodeTrouble};
 use headwater_mutants::mutant;
 
 use super::Replica;
@@ -21,6 +21,15 @@ impl Replica {
             && !mutant("share-no-certificate")
         {
             self.mates.send(seat, Body::Certificate(own), &mut self.out);
+        }
+    }
+
+    /// A node that has decided with no leader may have no path to the main ledger.
+    pub(super) fn close_with_mate(&mut self, theirs: Health) {
+        let best = self.member.outlook().best.map(|it| it.number());
+        let why = theirs.closes_because.filter(|_| !mutant("keep-a-close-to-oneself"));
+        if let Some(why) = why.filter(|_| theirs.best <= best) {
+            self.tell(GroupNews::MateCloses(why));
         }
     }
 
@@ -79,7 +88,7 @@ impl Replica {
     /// Call it before this poll's calls are sent, and so perhaps turned away.
     pub(super) fn close_if_long_leaderless(&mut self) {
         let healths = || Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        if self.knows_of_leader() || self.mates.is_retired() || self.has_left_the_count() {
+        if self.knows_of_leader() || self.mates.is_retired() || self.member.outlook().is_closing {
             return self.leaderless.end();
         }
         if self.calls.has_transfers()
@@ -92,22 +101,13 @@ impl Replica {
         let could_close = |it: Health| it.has_heard_peers && self.member.outlook().has_heard_peers;
         let has_mate = mate.is_some_and(could_close) || mutant("close-with-no-mate");
         self.leaderless.count(has_mate, self.member.outlook().tip, self.now.mono_us);
-        let left = self.blocks_until_leaderless_close();
         let best = self.member.outlook().best.map(|it| it.number());
         let has_best = best >= mate.and_then(|it| it.best);
         let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
-        let is_due = left == Some(0) && !self.member.outlook().is_closing;
+        let is_due = self.blocks_until_leaderless_close() == Some(0);
         if is_due && has_best && !is_held && !mutant("never-close-without-a-leader") {
             self.member.close_without_leader(self.now);
         }
-    }
-
-    /// Its own close may never reach the ledger, so it counts on for its mate. But the mate hears
-    /// only of its own certificate, and must not take that for its best.
-    fn has_left_the_count(&self) -> bool {
-        let outlook = self.member.outlook();
-        let hides_best = outlook.own.map(|it| it.number()) < outlook.best.map(|it| it.number());
-        outlook.is_closing && (outlook.sees_close || outlook.is_settled || hides_best)
     }
 
     /// The linked node that has waited longest for a leader.

@@ -263,6 +263,7 @@ impl Replica {
             Body::Health(health) => {
                 self.mates.on_health(seat, health);
                 self.share_certificate(seat, health);
+                self.close_with_mate(health);
             }
             Body::Status(status) => self.leader_status = Some((seat, status)),
             Body::Knocked => self.tell(GroupNews::Knocked),

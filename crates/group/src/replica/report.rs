@@ -93,6 +93,7 @@ impl Replica {
             lacks_single_copy,
             waited_us: self.leaderless.waited().map(|it| it.time_us),
             close_hold: outlook.close_hold,
+            closes_because: outlook.close_reason.filter(|_| !is_leading),
             has_heard_peers: outlook.has_heard_peers,
             vouches_for: Seat::BOTH.map(|seat| self.vouches_for(seat, outlook.all_heard_us)),
             synced: self.log.synced(),

@@ -246,6 +246,8 @@ impl Intake {
         self.logged.tell_pending(out);
         self.logged.write_ends(out);
         replies.answers.extend(self.logged.take_answers());
+        let timeout_us = self.identity.tuning.read_timeout_us();
+        replies.answers.extend(self.verdicts.take_overdue(timeout_us, out));
         replies.questions.extend(is_over.then(|| self.logged.give_up()).into_iter().flatten());
         self.resends.answer(std::mem::take(&mut replies.answers), out);
         self.review(progress, evidence, out);
@@ -299,7 +301,7 @@ impl Intake {
         for (question, answer) in verdicts.iter().filter(|it| matches!(it.1, Answer::Rejected(_))) {
             self.logged.on_rejected(&question.bytes, *answer);
         }
-        let answers = self.verdicts.on_answered(tickets.into_iter().zip(verdicts), out.now_us());
+        let answers = self.verdicts.on_answered(tickets, verdicts, out.now_us());
         self.resends.answer(answers, out);
     }
 

@@ -1,5 +1,7 @@
 //! Puts questions about submitted transfers to history, a bounded number at a time.
 
+use std::collections::VecDeque;
+
 use headwater_format::{Answer, Refusal};
 
 use super::Promised;
@@ -16,9 +18,20 @@ const MAX_OPEN_QUESTIONS: usize = 16_384;
 /// Each input costs a look-up, so bytes measure a job better than transfers do.
 const BYTES_PER_JOB: usize = 64 * 1024;
 
+/// Clients' questions that one job has.
+struct Batch {
+    /// What each is told if history takes too long.
+    answers: Vec<(Ticket, Answer)>,
+    /// Counting looks, not time, keeps a member that was itself paused from blaming its disk.
+    looks: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Verdicts {
     promised: Promised,
+    batches: VecDeque<Batch>,
+    look_at_us: u64,
+    /// With those whose clients have been answered, as their jobs still take room.
     asked: usize,
     asked_weight: usize,
     /// Those that are owed an outcome, and wait for history to be filled in.
@@ -72,14 +85,33 @@ impl Verdicts {
         evidence: Evidence,
         out: &mut Outbox,
     ) {
-        // The logged ones are counted where they wait.
-        for question in questions.iter_mut().filter(|_| matches!(asker, Asker::Clients(_))) {
-            question.is_left_out =
-                evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
-            self.asked += 1;
-            self.asked_weight += weight(question.bytes.len(), 1);
+        // The logged ones are counted where they wait, and their clients have heard `pending`.
+        if let Asker::Clients(tickets) = &asker {
+            for question in &mut questions {
+                question.is_left_out =
+                    evidence.is_left_out(&question.bytes, |it| self.promised.unmade(it));
+                self.asked += 1;
+                self.asked_weight += weight(question.bytes.len(), 1);
+            }
+            let answers = questions.iter().map(Question::without_history);
+            let answers = tickets.iter().copied().zip(answers).collect();
+            self.batches.push_back(Batch { answers, looks: 0 });
+            out.wake_by(out.now_us() + ASK_AGAIN_US);
         }
         out.run(Task::Judge { asker, questions, at: evidence.horizon });
+    }
+
+    /// The answers for those about which history has said nothing for `timeout_us`.
+    pub fn take_overdue(&mut self, timeout_us: u64, out: &mut Outbox) -> Vec<(Ticket, Answer)> {
+        if self.batches.is_empty() || !out.reached_or_wake(self.look_at_us) {
+            return Vec::new();
+        }
+        self.look_at_us = out.now_us() + ASK_AGAIN_US;
+        out.wake_by(self.look_at_us);
+        self.batches.iter_mut().for_each(|batch| batch.looks += 1);
+        let is_overdue = |batch: &mut Batch| batch.looks > timeout_us / ASK_AGAIN_US;
+        let overdue = std::iter::from_fn(|| self.batches.pop_front_if(is_overdue));
+        overdue.flat_map(|batch| batch.answers).collect()
     }
 
     /// Once a member `gives_up`, nobody may be left to fill in its history.
@@ -94,13 +126,17 @@ impl Verdicts {
     /// The answers to give now.
     pub fn on_answered(
         &mut self,
-        verdicts: impl Iterator<Item = (Ticket, (Question, Answer))>,
+        tickets: Vec<Ticket>,
+        verdicts: Vec<(Question, Answer)>,
         now_us: u64,
     ) -> Vec<(Ticket, Answer)> {
-        let mut answers = Vec::new();
-        for (ticket, (question, answer)) in verdicts {
-            self.asked -= 1;
-            self.asked_weight -= weight(question.bytes.len(), 1);
+        self.asked -= verdicts.len();
+        self.asked_weight -=
+            verdicts.iter().map(|(it, _)| weight(it.bytes.len(), 1)).sum::<usize>();
+        let place = self.batches.iter().position(|it| it.answers[0].0 == tickets[0]);
+        let (is_awaited, mut answers) = (place.map(|at| self.batches.remove(at)).is_some(), vec![]);
+        for (ticket, (question, answer)) in tickets.into_iter().zip(verdicts).filter(|_| is_awaited)
+        {
             if !question.is_owed || answer != Answer::Refused(Refusal::NotHereYet) {
                 answers.push((ticket, answer));
             } else if self.has_given_up {

@@ -49,6 +49,11 @@ impl Question {
         Self { is_owed, ..self }
     }
 
+    /// Any other may have been saved.
+    pub fn without_history(&self) -> Answer {
+        self.refusal.map_or(Answer::Unknown, Answer::Refused)
+    }
+
     pub(super) fn judge(&self, db: &Database, at: Horizon) -> Answer {
         let Ok((id, _)) = Transfer::decode_with_id(&self.bytes) else {
             return Answer::for_invalid(Flaw::Undecodable.into());

@@ -73,6 +73,7 @@ pub(crate) struct Countdown {
 /// a group watches for itself, as any may lead next.
 #[derive(Default)]
 struct Outage {
+    watched_since_us: Option<u64>,
     was_leased: bool,
     last_tip: u64,
     spared_to_height: u64,
@@ -209,7 +210,9 @@ impl Countdown {
         let was_leased = std::mem::replace(&mut outage.was_leased, ledger.is_leased(out));
         let last_tip = std::mem::replace(&mut outage.last_tip, tip);
         // A process that started during the outage has no earlier tip, and may have a count.
-        let is_news = last_tip > 0 || self.count.is_some();
+        let has_waited =
+            *outage.watched_since_us.get_or_insert(out.now_us()) + STALL_US < out.now_us();
+        let is_news = last_tip > 0 || (has_waited && self.count.is_some());
         if is_news && !was_leased && last_tip + LEASE_BLOCKS < tip {
             outage.spared_to_height = tip + LEASE_BLOCKS;
             outage.spared_until_us = out.now_us() + RECONNECT_US;

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_api::{CloseHold, Condition, NodeTrouble, Status};
+use headwater_api::{CloseHold, CloseReason, Condition, NodeTrouble, Status};
 use headwater_format::{Certificate, CheckpointRef, Hold, Round};
 use headwater_mutants::mutant;
 use headwater_store::Summary;
@@ -66,6 +66,8 @@ pub enum GroupNews {
     Retired(BTreeSet<String>),
     /// A look-up or a receipt that another node's history could not settle.
     Recall { ticket: Ticket, request: Request, bytes: Option<Bytes> },
+    /// Another node has decided to close, for good, and has no better certificate.
+    MateCloses(CloseReason),
     /// Its mates have heard every peer on its behalf, and have no better certificate.
     PeersHeard,
     /// Whether a mate has heard every peer too, and has no better certificate than this leader.
@@ -97,8 +99,8 @@ pub struct Outlook<'a> {
     pub history: Option<Held>,
     pub tip: Option<Tip>,
     pub is_closing: bool,
-    /// The main ledger has shown it a close.
-    pub sees_close: bool,
+    /// Why it has decided to close, unless it only follows a close on the main ledger.
+    pub close_reason: Option<CloseReason>,
     /// By bit.
     pub linked_peers: u16,
     /// Since this process started, by itself or through its mates.
@@ -228,6 +230,7 @@ impl Member {
                 keeper.learn(certificate.clone());
                 keeper.votes.count_as_own(certificate);
             }
+            (GroupNews::MateCloses(why), _) => keeper.close(why),
             (GroupNews::PeersHeard, _) => keeper.on_peers_heard(),
             (GroupNews::HasWitness(has_witness), Role::Voter(voter)) => {
                 voter.term.iter_mut().for_each(|term| term.has_witness = has_witness);
@@ -284,7 +287,7 @@ impl Member {
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             is_closing: life.is_closing(),
-            sees_close: ledger.view().is_some_and(|view| view.shows_close()),
+            close_reason: self.keeper.duties.own_reason(),
             has_heard_peers: life.has_heard_peers() && !life.is_fenced(),
             all_heard_us: self.keeper.links.all_heard_us(),
             linked_peers: self.keeper.links.linked(),

@@ -65,7 +65,7 @@ impl Parties for OtherMembers {
     /// A group's next leader dials by itself, and two dials that cross can undo each other.
     const FIRST_REDIAL: Duration = Duration::from_millis(300);
     /// A peer that restarts dials by itself, so only the end of a long partition is noticed later.
-    /// That must be before a member that is back from an outage closes.
+    /// That must be before a member that is back from an outage closes: see `RECONNECT_US`.
     const GONE_REDIAL: Option<Duration> = Some(Duration::from_secs(3));
     const QUIET_FAILURES: u32 = 3;
 

@@ -89,13 +89,10 @@ async fn receipt(
     Extension(grant): Extension<Arc<Grant>>,
     Path(id): Path<TransferId>,
 ) -> Result<Json<Box<Receipt>>> {
-    let ask = || {
-        app.ask(Request::Receipt { id }, |reply| match reply {
-            Reply::Receipt(found) => Some(found),
-            _ => None,
-        })
-    };
-    let found = app.patiently(ask, |found| found.as_ref().is_err_and(lacks_history));
+    let found = app.ask(Request::Receipt { id }, |reply| match reply {
+        Reply::Receipt(found) => Some(found),
+        _ => None,
+    });
     let answer = match found.await? {
         Ok(receipt) => {
             limited::require_own_receipt(&app, &grant, &receipt).await?;

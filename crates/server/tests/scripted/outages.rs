@@ -137,29 +137,6 @@ fn new_member(head: &TestHead) -> Member {
     Member::new(config, Default::default(), Now { mono_us: 1, wall_ms: 1 })
 }
 
-mod known_issues {
-    use headwater_format::{Answer, Refusal};
-
-    use super::*;
-
-    /// As at a follower, whose leader has begun the download.
-    #[tokio::test]
-    #[should_panic(expected = "known issue: ")]
-    async fn a_look_up_waits_for_a_download_at_another_node() {
-        let mut rig = Rig::start(|_| {}).await;
-        let (client, saved) = (rig.client(Scope::Read), Answer::Saved { snapshot: 1 });
-        let leader = async {
-            let mut answer = Answer::Refused(Refusal::NotHereYet);
-            while let Some(Call::Request { reply, .. }) = rig.calls.recv().await {
-                let _ = reply.send(Reply::Lookup(std::mem::replace(&mut answer, saved)));
-            }
-        };
-        let lookup = client.lookup(TransferId([1; 32]));
-        let told = tokio::select! { told = lookup => told.unwrap(), () = leader => panic!() };
-        assert!(told == saved, "known issue: it says `not_here_yet` at once");
-    }
-}
-
 struct Hang {
     until: Mutex<mpsc::Receiver<()>>,
     calls: AtomicUsize,

@@ -1,7 +1,7 @@
 //! When a group with no leader closes the head, and when it must not.
 
 use headwater_format::{Answer, Phase};
-use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
+use headwater_head::{CloseHold, Condition, Failure, NodeRole, RECONNECT_US, Reply, Request};
 use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
@@ -44,23 +44,23 @@ fn two_nodes_with_no_leader_close_once_a_transfer_has_wanted_one_for_the_stall_l
 }
 
 #[test]
-fn an_order_to_close_at_the_one_with_no_ledger_does_not_stop_the_other() -> Verdict {
-    for (blind, is_order_first) in [(0, false), (0, true), (1, false), (1, true)] {
-        let (mut world, nodes) = leaderless()?;
-        world.inject(Fault::LedgerCut { node: nodes[blind] })?;
-        if !is_order_first {
-            world.pay(nodes[1 - blind], 1)?;
+fn an_order_to_close_at_the_one_with_no_ledger_is_carried_out_by_the_other() {
+    assert_script_catches("keep-a-close-to-oneself", || {
+        for (blind, is_other_wiped) in [(0, false), (1, false), (0, true)] {
+            let (mut world, nodes) = leaderless()?;
+            world.inject(Fault::LedgerCut { node: nodes[blind] })?;
+            if is_other_wiped {
+                world.wipe(nodes[1 - blind])?;
+            }
+            assert_eq!(world.reply_to(nodes[blind], Request::Close)?, Some(Reply::AcceptedForNow));
+            assert!(world.run_until(4, |it| it.phase(0) != Some(Phase::Open))?);
+            assert_eq!(world.number_on_ledger(0), world.saved());
+            let status = world.status_of(nodes[blind])?;
+            assert_eq!(status.condition, Condition::Closing);
+            assert_eq!(status.ledger.and_then(|it| it.closes_in_blocks), None);
         }
-        world.ask(nodes[blind], Request::Close);
-        world.run_blocks(STALL_LIMIT_BLOCKS / 2)?;
-        world.pay(nodes[1 - blind], 1)?;
-        assert!(world.run_until(4 * STALL_LIMIT_BLOCKS, |it| it.phase(0) != Some(Phase::Open))?);
-        assert_eq!(world.number_on_ledger(0), world.saved());
-        let status = world.status_of(nodes[blind])?;
-        assert_eq!(status.condition, Condition::Closing);
-        assert_eq!(status.ledger.and_then(|it| it.closes_in_blocks), None);
-    }
-    Ok(())
+        Ok(())
+    });
 }
 
 #[test]
@@ -378,7 +378,8 @@ fn in_a_long_outage() -> Verdict<(World, [Fault; 3], [Fault; 2])> {
 fn closes_unless_they_return(mut world: World, peers: Option<[Fault; 2]>) -> Verdict {
     let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
     let Some(peers) = peers else {
-        assert!(world.run_until(20, is_closed)?, "it never closed");
+        let grace_blocks = RECONNECT_US / world.setup.block_us();
+        assert!(world.run_until(grace_blocks + 12, is_closed)?, "it never closed");
         return Ok(());
     };
     peers.iter().try_for_each(|&cut| world.heal(cut))?;

@@ -1,7 +1,7 @@
 //! A close cannot be taken back. When a member starts one by itself, and when it holds back.
 
 use headwater_format::{Answer, Phase, Refusal, Terms};
-use headwater_head::{CloseHold, Condition, Reply, Request};
+use headwater_head::{CloseHold, Condition, RECONNECT_US, Reply, Request};
 use headwater_sim::{BadEndpoint, Damage, Fault, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup};
@@ -331,12 +331,13 @@ fn a_member_that_is_back_on_the_ledger_soon_closes_if_the_stall_goes_on() -> Ver
     world.inject(Fault::LedgerCut { node: 0 })?;
     world.run_blocks(2 * LIMIT_BLOCKS)?;
     world.heal(Fault::LedgerCut { node: 0 })?;
-    assert!(!stays_open_for(&mut world, 10)?);
+    let grace_blocks = RECONNECT_US / world.setup.block_us();
+    assert!(!stays_open_for(&mut world, grace_blocks + 2)?);
     Ok(())
 }
 
 #[test]
-fn short_blocks_leave_peers_time_to_find_the_ledger_again() -> Verdict {
+fn short_blocks_leave_peers_time_to_give_up_a_dial_and_find_the_ledger_again() -> Verdict {
     let mut setup = Setup::default();
     setup.ledger.block_ms = 200;
     let mut world = traded(setup)?;
@@ -346,7 +347,7 @@ fn short_blocks_leave_peers_time_to_find_the_ledger_again() -> Verdict {
     (0..2).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
     world.run_blocks(2 * LIMIT_BLOCKS)?;
     world.heal(Fault::LedgerCut { node: 0 })?;
-    world.run_us(3_000_000)?;
+    world.run_us(12_000_000)?;
     world.heal_all()?;
     assert!(stays_open_for(&mut world, LIMIT_BLOCKS)?);
     world.trade(3)

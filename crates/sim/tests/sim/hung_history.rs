@@ -1,7 +1,7 @@
 //! Questions for a node whose history can no longer be read, and gives no error either.
 
 use headwater_format::{Answer, Transfer};
-use headwater_head::{Failure, Reply, Request};
+use headwater_head::{Failure, Reply, Request, Tuning};
 use headwater_sim::{Fault, Verdict, World};
 
 use crate::script::{Script, funded};
@@ -46,24 +46,30 @@ fn a_look_up_on_a_hung_disk_fails_in_time_and_its_late_result_is_dropped() -> Ve
     world.heal_and_finish()
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn so_it_does_if_only_reads_hang() -> Verdict {
+    let (mut world, payment) = with_hung_history(false)?;
+    let reply = reply_in_time(&mut world, Request::Lookup { id: payment.id() })?;
+    assert_eq!(reply, Some(Reply::Failed(Failure::Stalled { waiting_for: vec![0] })));
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_look_up_fails_in_time_if_only_reads_hang() {
-        let (mut world, payment) = with_hung_history(false).expect("no other promise breaks");
-        let reply = reply_in_time(&mut world, Request::Lookup { id: payment.id() });
-        let reply = reply.expect("no other promise breaks");
-        assert!(reply.is_some(), "known issue: only a sync shows that a disk hangs");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_resend_on_a_hung_disk_is_answered_in_time() {
-        let (mut world, payment) = with_hung_history(true).expect("no other promise breaks");
+#[test]
+fn a_resend_is_answered_in_time_and_only_once() -> Verdict {
+    for do_syncs_hang in [true, false] {
+        let (mut world, payment) = with_hung_history(do_syncs_hang)?;
         let ticket = world.send_transfer(0, &payment);
-        world.run_us(10 * SECOND_US).expect("no other promise breaks");
-        assert!(world.outcome(ticket).is_some(), "known issue: a verdict has no deadline");
+        // In a stall it first waits for the rounds that it was judged against.
+        let Tuning { read_timeout_ms, .. } = world.setup.tuning;
+        let waits_us = if do_syncs_hang { world.setup.tuning.longest_silence_us() } else { 0 };
+        world.run_us(waits_us + read_timeout_ms * 1000 + SECOND_US)?;
+        let answer = world.outcome(ticket);
+        assert!(matches!(answer, Some(Answer::Unknown | Answer::Refused(_))), "{answer:?}");
+        world.nodes[0].has_hung_history = false;
+        world.inject_for(HUNG, 1)?;
+        world.heal_all()?;
+        assert!(matches!(world.answer_to(0, &payment)?, Answer::Saved { .. }));
+        world.heal_and_finish()?;
     }
+    Ok(())
 }
