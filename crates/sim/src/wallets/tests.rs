@@ -412,3 +412,54 @@ fn an_old_journals_earmark_still_shows_its_payment_when_history_turns_up() {
     };
     assert_needs("wallet-drops-old-earmarks", Promise::W1, story, is_saved);
 }
+
+#[test]
+fn a_liar_cannot_have_a_closed_book_adopted_without_its_last_links() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        world.wallets[1].is_lied_to = true;
+        world.serve(1)?;
+        world.wallets[1].is_lied_to = false;
+        world.reconnect(1);
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-takes-an-old-end", Promise::W1, story, is_saved);
+}
+
+#[test]
+fn a_command_that_is_behind_does_not_call_a_paid_id_unaffordable() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        (0..2).for_each(|wallet| world.start(wallet, Role::Command, world.signers.clone()));
+        world.run_us(SECOND_US + 10_000 * seed)?;
+        world.invoice("rent", 600);
+        world.request(0, world.order_for(0, "rent", MAIN))?;
+        world.run_us(SECOND_US / 10)?;
+        world.pay(1, "rent", MAIN)
+    };
+    assert_needs("wallet-probes-with-no-nonce", Promise::W2, story, is_saved);
+}
+
+#[test]
+fn a_wallet_pays_nothing_while_one_of_its_accounts_has_another_book() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.start(0, Role::Service, vec![account(MAIN)]);
+        world.start(1, Role::Command, vec![account(SIDE)]);
+        world.wait(2)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(1, "rent", SIDE)?));
+        // With no key for that account, it signs nothing that the head would refuse.
+        world.replace_key(SIDE)?;
+        world.start(0, Role::Service, vec![account(MAIN), account(SIDE)]);
+        world.wait(2)?;
+        world.pay(0, "rent", MAIN)
+    };
+    let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::OtherBook(_))));
+    assert_needs("wallet-ignores-other-books", Promise::W1, story, is_barred);
+}
