@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use headwater_client::api::{ErrorCode, HeadMark, PaymentsQuery};
-use headwater_client::{Client, wallet::Wallet};
+use headwater_client::{Client, Error, wallet::Wallet};
 use headwater_format::*;
 use tokio::time::Instant;
 
@@ -103,6 +103,8 @@ async fn a_limited_tokens_cursors_count_only_its_own_payments() {
     let refusal = async |from| page(&customer, from, None).await.unwrap_err().to_string();
     let wrong = format!("{snapshot}.999");
     assert_eq!(refusal(&stored).await, refusal(&wrong).await);
+    let Err(Error::Api(refusal)) = page(&customer, &stored, None).await else { panic!() };
+    assert_eq!(amounts(&customer, &refusal.resume_from.unwrap()).await, [2, 4, 5]);
 
     // What it stored under an earlier release still works, but no position beside that.
     let (_, position) = stored.split_once('.').unwrap();

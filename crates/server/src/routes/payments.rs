@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_api::{ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery};
+use headwater_api::{
+    ApiError, ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery,
+};
 use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, timeout};
 
@@ -52,10 +54,10 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         Some(text) => text.parse().map_err(Problem::bad_request)?,
     };
     if is_limited && from.has_position_from(app.backend.plain_cursors_until) {
-        return Err(Problem::bad_request(
-            "this member never gave such a cursor to a token with `accounts`: go on from its \
-             snapshot, the number before the dot, and skip the items that you have had",
-        ));
+        let message = "this member never gave such a cursor to a token with `accounts`: go on \
+                       from `resume_from`, and skip the items that you have had";
+        let error = ApiError::new(ErrorCode::BadRequest, message);
+        return Err(error.resuming_from(from.cursor.snapshot).into());
     }
     let barrier = timeout(BARRIER_TIMEOUT, app.barrier()).await.ok().and_then(Result::ok);
     let own = HeadMark::of(app.head);
