@@ -154,7 +154,10 @@ impl Record {
                     [self, known].iter().all(|it| matches!(it.origin, Link { is_own: true, .. }));
                 let is_stopped = known.ending == Ending::Unpaid(Unpaid::Stopped);
                 let is_earlier = self.head == known.head && self.snapshot < known.snapshot;
-                turn < its || (turn == its && (are_own || is_stopped) && is_earlier)
+                // Two books that are joined may both have the id, and then money has moved.
+                let hides_payment = known.is_paid() && !self.is_paid();
+                !hides_payment
+                    && (turn < its || (turn == its && (are_own || is_stopped) && is_earlier))
             }
             // It comes last only if history cannot show it.
             (Origin::Journal, _) => true,

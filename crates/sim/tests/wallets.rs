@@ -108,6 +108,7 @@ caught_by_seeds! {
     pays_after_moving: "wallet-pays-after-moving" breaks W1 | W2,
     pays_late: "wallet-pays-late" breaks W1 | W2,
     reads_memos_too_early: "wallet-reads-memos-too-early" breaks W1 | W2,
+    resends_what_has_expired: "wallet-resends-what-has-expired" breaks W3,
     sets_nothing_aside: "wallet-sets-nothing-aside" breaks W3,
     signs_early: "wallet-signs-early" breaks W1 | W2,
     skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2,

@@ -33,8 +33,10 @@ impl<R: Rows> Engine<R> {
             return Ok(false);
         }
         // First the books, as they may have adopted the rest.
-        let adoptions: Vec<_> =
+        let mut adoptions: Vec<_> =
             self.listed().filter_map(|it| Some((it, self.adoption_of(it)?))).collect();
+        // Its own memos go last, which shows a command that all of a service's are adopted.
+        adoptions.sort_by_key(|it| Some(it.0) == self.books_memos());
         let has_book = adoptions.iter().any(|it| matches!(it.0, Source::Book(_)));
         for (source, note) in
             adoptions.iter().filter(|it| has_book == matches!(it.0, Source::Book(_)))
@@ -53,6 +55,10 @@ impl<R: Rows> Engine<R> {
             self.probe(Purpose::Probes);
         }
         Ok(self.flights.is_empty())
+    }
+
+    fn books_memos(&self) -> Option<Source> {
+        self.memory.book.map(|book| Source::Memos(self.scope(book)))
     }
 
     fn can_bind(&self, account: Address) -> bool {
@@ -80,6 +86,7 @@ impl<R: Rows> Engine<R> {
 
     /// Whether memos show that their ids were also paid from elsewhere.
     fn bar_in_memos(&self) -> Option<Bar> {
+        let has_all = self.books_memos().is_some_and(|it| self.is_adopted(it));
         self.listed().find_map(|source| {
             let (Scope { head, account }, memos) = (source.scope()?, &self.sources[source].memos);
             let is_unknown = |to: &&Address| {
@@ -92,7 +99,8 @@ impl<R: Rows> Engine<R> {
                 .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
             let is_served =
                 memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
-            let served = (is_served && !self.is_adopted(source)).then_some(Bar::Served(account));
+            let served = (is_served && !(self.is_adopted(source) && has_all))
+                .then_some(Bar::Served(account));
             moved.map(|to| Bar::Moved(*to)).or(served)
         })
     }

@@ -159,7 +159,12 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn send_all_again(&mut self) {
         (self.setbacks.must_resend, self.setbacks.moved_ms) = (false, self.now_ms);
-        match self.setbacks.is_outdated {
+        // A member may refuse an order that has expired, and not reject it.
+        let last_height = self.flights.first().and_then(|it| it.body.valid_until);
+        let has_expired = last_height.zip(self.status).is_some_and(|(last, now)| last < now.height);
+        match self.setbacks.is_outdated
+            || (has_expired && !mutant("wallet-resends-what-has-expired"))
+        {
             true => self.start_again(),
             false => self.flights.send_all_again(),
         }

@@ -21,10 +21,11 @@ impl<R: Rows> Engine<R> {
     /// Only the first adoption's, as a later one may be a thief's.
     fn expected_digest(&self) -> Option<Digest> {
         let frame = self.reader.stack.last()?;
-        let Adoption { by, link, note, .. } = frame.adoption?;
-        let is_first = (self.sources[frame.source].adopted_by.is_empty()
-            && self.sources[Source::Book(by)].whole.is_none())
-            || mutant("wallet-believes-any-digest");
+        let Adoption { link, note, .. } = frame.adoption?;
+        let mut books = self.sources.iter().take_while(|it| matches!(it.0, Source::Book(_)));
+        let is_first = self.sources[frame.source].adopted_by.is_empty()
+            && books.all(|it| it.1.whole.is_none());
+        let is_first = is_first || mutant("wallet-believes-any-digest");
         // Hearsay may be of payments with no memo.
         let counts = is_first && !self.is_disowned(link) && !self.memory.has_hearsay;
         match note? {

@@ -85,7 +85,7 @@ impl Story {
         let share = world.dice.one_of(&[15, 30, 60, 100]);
         troubles.retain(|_| world.dice.percent(share));
         // With both of these, wallets that share ids would not share a book.
-        for pair in [[NewBook, NarrowCommands], [GoneHistory, StaleFiles]] {
+        for pair in [[NewBook, NarrowCommands], [NewBook, StaleFiles], [GoneHistory, StaleFiles]] {
             if pair.iter().all(|it| troubles.contains(it)) {
                 let dropped = world.dice.one_of(&pair);
                 troubles.retain(|it| *it != dropped);

@@ -463,3 +463,18 @@ fn a_wallet_pays_nothing_while_one_of_its_accounts_has_another_book() {
     let is_barred = |it: &Reply| matches!(it, Err(Refusal::Barred(Bar::OtherBook(_))));
     assert_needs("wallet-ignores-other-books", Promise::W1, story, is_barred);
 }
+
+#[test]
+fn a_payment_stays_saved_when_a_book_is_joined_that_had_cancelled_its_id() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.invoice("rent", 5);
+    let cancellation = Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled);
+    world.link_as_thief(world.address(SIDE), cancellation).unwrap();
+    world.start(0, Role::Service, vec![account(MAIN)]);
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+    world.rekey(SIDE, Some(world.address(MAIN))).unwrap();
+    for wallet in 0..2 {
+        world.serve(wallet).unwrap();
+        assert!(is_saved(&world.pay(wallet, "rent", MAIN).unwrap()));
+    }
+}

@@ -409,9 +409,11 @@ impl World {
         self.fingerprint.mix((self.agenda.now_us(), unsigned.id));
         let transfer = witnessed(Body::clone(&unsigned.body), unsigned.keys());
         self.hoard.push(transfer.clone());
+        let is_late = transfer.body.valid_until.is_some_and(|it| it + 1 < self.head.height);
         let refusal = match self.head.outcome(unsigned.id, &transfer.body) {
             _ if self.lies_to(run.wallet) => self.false_answer(),
             Some(outcome) => Some(outcome),
+            None if is_late => Some(Answer::Refused(Refused::Stalled)),
             None if self.is_stalled() && self.dice.percent(70) => {
                 Some(Answer::Refused(Refused::Stalled))
             }
