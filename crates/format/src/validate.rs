@@ -3,7 +3,7 @@
 //! [`validate`] is all of them. A head calls its three steps apart, because the first two need no
 //! state and so run in batches, ahead of the round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -250,7 +250,9 @@ fn made(body: &Body) -> impl Iterator<Item = (Asset, u64)> {
 
 /// The coin, and then each other asset that the transfer makes entries of, once.
 fn assets(body: &Body) -> impl Iterator<Item = Asset> {
-    let others: BTreeSet<_> = made(body).map(|it| it.0).filter(|it| !it.is_coin()).collect();
+    let mut others: Vec<_> = made(body).map(|it| it.0).filter(|it| !it.is_coin()).collect();
+    others.sort_unstable();
+    others.dedup();
     [Asset::COIN].into_iter().chain(others)
 }
 

@@ -79,7 +79,7 @@ impl Traffic {
             let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
             let seal = Seal {
                 round: number,
-                version: SealVersion::V2(Default::default()),
+                version: SealVersion::V3(Default::default()),
                 chunks: chunks.iter().map(Chunk::hash).collect(),
                 clock_ms: number,
                 final_height: number,

@@ -69,7 +69,8 @@ fn halves(key: &[u8; 32]) -> (u128, u128) {
 }
 
 fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
-    Address::new(PublicKey(owner.key), account.key().map(PublicKey)).sub_account(account.number)
+    let key = (account.has_key != 0).then_some(PublicKey(account.key));
+    Address { owner: PublicKey(owner.key), account: key, number: account.number }
 }
 
 impl Book {
@@ -199,7 +200,11 @@ impl Book {
     }
 
     fn find_account(&self, address: &Address) -> Option<u32> {
-        self.accounts.find(self.hasher.address(address), |found| self.address(found) == *address)
+        self.accounts.find(self.hasher.address(address), |found| {
+            (found.has_key != 0).then_some(&found.key) == address.account.as_ref().map(|it| &it.0)
+                && found.number == address.number
+                && self.owners.slots[found.owner].key == address.owner.0
+        })
     }
 
     fn find_owner(&self, key: &PublicKey) -> Option<u32> {
