@@ -52,6 +52,17 @@ Now an account that has links and is bound elsewhere can never be its own book.
 They share their owner's list with its other addresses, so images of version 2 keep their bytes. Listing an owner's plain addresses must not walk a million sub-accounts.
 An ordered index of all plain addresses would cost every head a tree operation for each address that is made or emptied. Only those that directly follow a sub-account are indexed, so a head with none pays nothing.
 
+## What plain transfers pay
+
+`state_cost --entries 500000 --transfers 600000 --round 2000`, in the test profile on a busy machine, taken in turn. A release build was not measured.
+
+| Executing one transfer, in µs | | | |
+|---|---|---|---|
+| 0.7.0 | 1.91 | 1.82 | 1.97 |
+| Format 3, with no records | 2.02 | 1.96 | 2.21 |
+
+A first comparison showed 0.45 µs more. It was wrong: the two builds had different compiler settings, and one inlined less.
+
 ## Reaching version 3
 
 Seals have a version, and a round takes the highest. An image has the version of its round, because members may have proposed a pending checkpoint's digest before the upgrade.
