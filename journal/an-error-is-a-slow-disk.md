@@ -13,6 +13,7 @@ A group did the same, disowned all three logs, and stayed without a leader. A fa
 | Damage that a running node finds | The same. It no longer drops its state and its log to fetch them again. |
 | A start | It fails with no change if the newest records cannot be read, and the node tries again. |
 | A write | The log keeps the records, goes back to what was durable, and writes them to a fresh segment. The member hears `LogMended`. A group's node then joins as after a restart. |
+| A start on a disk that fails its syncs | What it has read may be only in the page cache. The member starts `halted`, and does not wait for its first append to fail. |
 | A mount that goes away | Its files would seem to be missing, which is damage. So the real disk gives a passing error while the path leads neither to the locked folder nor to one with an identity. |
 | A `keep-` marker | It is written by the log, before the opening that would free the segment, so a failure fails that append. The earlier loss was real: see the test below. |
 | `rested-at` | It is read before and after the log. If only that file fails, the log counts as damaged. |
@@ -34,6 +35,7 @@ Without that store, a node whose folder does not open has no API and starts no c
 
 - An earlier entry rejected rewriting failed records, because a member with a failed log loaded its state without them. The cure was to make that load wait. Only a settled head loads without them, since owners must be paid, and it loads again once the log is mended.
 - We expected a head to go on saving while every read fails. It halts as soon as upkeep reads back an index that it has just written. That is right, and it clears by itself.
+- We first noted only the round that had failed. That passed in the simulator, whose segments have a few rounds. On real processes, with one unreadable segment, each load found just one more bad round, and the node was still recovering after 48 s. An error now counts for the whole segment.
 - Without the patient disk, a load of thousands of reads would never finish on a path that fails one read in ten. So the real disk tries each read 16 times, with no pause.
 
 **Not mended.** A bad sector in the newest segment, or in an uncertified round, makes a start wait for the operator. No peer can vouch for those records.

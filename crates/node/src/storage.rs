@@ -79,9 +79,11 @@ impl LogWriter {
     fn spawn(mut log: Log, history: Thread, inputs: Inputs) -> io::Result<Self> {
         let (batches, queue) = std::sync::mpsc::channel::<Vec<Record>>();
         let (running, ended) = oneshot::channel();
+        // What the start has read may not be durable yet, so the member must hear this before it signs.
+        let has_failed = has_failed(log.append(&[]), &inputs);
         std::thread::Builder::new().name("log".into()).spawn(move || {
             let _running = running;
-            keep_writing(&mut log, &queue, &history, &inputs);
+            keep_writing(&mut log, has_failed, &queue, &history, &inputs);
         })?;
         Ok(Self { batches, ended })
     }
@@ -96,9 +98,31 @@ impl LogWriter {
     }
 }
 
-fn keep_writing(log: &mut Log, queue: &Receiver<Vec<Record>>, history: &Thread, inputs: &Inputs) {
-    let (mut records, mut next) = (0, rest(log, queue));
-    while let Some(mut group) = next {
+fn has_failed(appended: io::Result<()>, inputs: &Inputs) -> bool {
+    appended
+        .map_err(|error| inputs.blocking_send(Event::LogFailed(error.to_string()).into()).ok())
+        .is_err()
+}
+
+fn keep_writing(
+    log: &mut Log,
+    mut is_failing: bool,
+    queue: &Receiver<Vec<Record>>,
+    history: &Thread,
+    inputs: &Inputs,
+) {
+    let mut records = 0;
+    loop {
+        if is_failing {
+            let Some(more) = append_again(log, queue) else { return };
+            records += more;
+        }
+        let _ = inputs.blocking_send(Event::Durable { records }.into());
+        if is_failing {
+            let _ = inputs.blocking_send(Event::LogMended.into());
+        }
+        history.unpark();
+        let Some(mut group) = queue.try_recv().ok().or_else(|| rest(log, queue)) else { return };
         // What arrived during the last sync shares the next.
         let size = |records: &[Record]| records.iter().map(encoded_len).sum::<usize>();
         let mut bytes = size(&group);
@@ -109,18 +133,7 @@ fn keep_writing(log: &mut Log, queue: &Receiver<Vec<Record>>, history: &Thread, 
             group.extend(more);
         }
         records += group.len() as u64;
-        let failure = log.append(&group).err();
-        if let Some(error) = &failure {
-            let _ = inputs.blocking_send(Event::LogFailed(error.to_string()).into());
-            let Some(more) = append_again(log, queue) else { return };
-            records += more;
-        }
-        let _ = inputs.blocking_send(Event::Durable { records }.into());
-        if failure.is_some() {
-            let _ = inputs.blocking_send(Event::LogMended.into());
-        }
-        history.unpark();
-        next = queue.try_recv().ok().or_else(|| rest(log, queue));
+        is_failing = has_failed(log.append(&group), inputs);
     }
 }
 

@@ -50,7 +50,7 @@ impl World {
             }
             Effect::Knock { peer } => self.knock(node, peer),
             Effect::Append(record) => {
-                let is_first = process.unwritten.is_empty() && process.failed.is_empty();
+                let is_first = process.unwritten.is_empty() && !process.is_log_failing;
                 process.unwritten.push(record.clone());
                 if is_first {
                     let delay_us = self.disk_delay_us(node);

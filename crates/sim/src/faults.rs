@@ -3,7 +3,7 @@
 use headwater_ledger::Flood;
 use headwater_store::Disk;
 
-use crate::node::{Node, uncertified_headers};
+use crate::node::Node;
 use crate::tower::Tower;
 use crate::world::{Action, World};
 use crate::{BadEndpoint, GroupFault, Lie, Listing, NO_STALL_LIMIT, Verdict};
@@ -209,14 +209,7 @@ impl World {
                 this.last_write = Some(this.disk.writes() + after);
             }
             Fault::LoseData { node, damage } => self.damage(node, damage),
-            Fault::SilentRot { node } => {
-                // What it found on its disk at its start may not be readable there afterwards.
-                let this = &mut self.nodes[node];
-                for (number, hash) in this.db().map(uncertified_headers).unwrap_or_default() {
-                    this.logged.entry(number).or_insert(hash);
-                }
-                self.rot(node);
-            }
+            Fault::SilentRot { node } => self.rot(node),
             Fault::SlowDisk { node } => self.nodes[node].has_slow_disk = true,
             Fault::HungDisk { node } => self.nodes[node].has_hung_disk = true,
             Fault::FullDisk { node } => {

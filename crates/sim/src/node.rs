@@ -53,7 +53,8 @@ pub(crate) struct Process {
     pub for_tower: Arc<Contact>,
     pub unwritten: Vec<Record>,
     /// The log keeps these since an append failed.
-    pub failed: Vec<Record>,
+    failed: Vec<Record>,
+    pub is_log_failing: bool,
     written: u64,
     pub will_keep_history: bool,
     will_poll: bool,
@@ -240,7 +241,7 @@ impl World {
         let this = &mut self.nodes[node];
         let head = &self.heads[this.head];
         let opened = headwater_store::open(Arc::new(this.disk.clone()), head.id, self.setup.store);
-        let (log, db, summary) = match opened {
+        let (mut log, db, summary) = match opened {
             Ok(opened) => opened,
             Err(_) if has_read_errors => {
                 this.awaits_disk = true;
@@ -250,6 +251,7 @@ impl World {
                 broken!(P5, "node {node} cannot open its store, so has no guard: {error}")
             }
         };
+        let failure = log.append(&[]).err();
         let (best, had) =
             (summary.best.as_ref().map_or(0, |best| best.number()), this.durable_best);
         require!(
@@ -260,6 +262,10 @@ impl World {
         (this.durable_best, this.facts) = (best, summary.clone());
         if std::mem::take(&mut this.has_rot) {
             (this.signed, this.logged) = Default::default();
+        }
+        // They may have rotted, or give errors, by the time that it signs them.
+        for (number, hash) in uncertified_headers(&db) {
+            this.logged.entry(number).or_insert(hash);
         }
         self.paths.reach_if(!summary.repairs.is_empty(), "log repaired at a start");
         self.paths
@@ -302,6 +308,7 @@ impl World {
             for_tower: Arc::default(),
             unwritten: Vec::new(),
             failed: Vec::new(),
+            is_log_failing: failure.is_some(),
             written: 0,
             will_keep_history: false,
             will_poll: true,
@@ -317,6 +324,10 @@ impl World {
         for task in [Task::Poll, Task::Dial, Task::CallTower].into_iter().chain(beat) {
             let delay_us = self.dice.up_to(self.setup.hiccup_us);
             self.schedule(node, delay_us, task);
+        }
+        if let Some(error) = failure {
+            self.deliver(node, Event::LogFailed(error.to_string()));
+            self.schedule(node, RETRY_US, Task::Sync);
         }
         self.scrub_history(node);
         self.crash_if_disk_died(node);
@@ -438,7 +449,8 @@ impl World {
         let Some(process) = &mut self.nodes[node].process else { return };
         let records = std::mem::take(&mut process.unwritten);
         process.written += records.len() as u64;
-        let (appended, had_failed) = (process.log.append(&records), !process.failed.is_empty());
+        let appended = process.log.append(&records);
+        let had_failed = std::mem::replace(&mut process.is_log_failing, appended.is_err());
         process.failed.extend(records);
         let mut events = Vec::new();
         match appended {

@@ -67,7 +67,7 @@ pub struct Head {
     /// The headers that any member, honest or not, has executed.
     pub(crate) versions: BTreeMap<u64, BTreeSet<Hash>>,
     /// By each member's key, in any process.
-    pub(crate) highest_signed: Vec<u64>,
+    pub highest_signed: Vec<u64>,
 }
 
 pub struct World {

@@ -55,7 +55,7 @@ pub(crate) struct Catalog {
     pub logged: Spans,
     pub stock: Stock,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
-    /// Segments that give errors, each with the last round that it has failed to give.
+    /// Segments that give errors, each with the end of its rounds at that time.
     pub unread: BTreeMap<SegmentId, u64>,
     first: Option<Arc<Certificate>>,
     /// Whoever pages through a large old round should not decode it for each page.

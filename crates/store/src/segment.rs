@@ -125,7 +125,7 @@ impl Reader<'_> {
     fn guard<T>(&self, number: u64, result: io::Result<T>) -> io::Result<T> {
         result.map_err(|error| {
             if !is_damage(&error) {
-                self.db.note_unread(self.span.id, number);
+                self.db.note_unread(&self.span);
                 return error;
             }
             self.db.forget_through(self.span.id, number);
@@ -245,10 +245,7 @@ impl Reader<'_> {
         let scanned = self.log_file().and_then(|file| Scan::of(&*file, span.id.tag));
         let found = match scanned.and_then(|it| it.unreadable.map_or(Ok(it.frames), Err)) {
             Err(error) if is_damage(&error) => Vec::new(),
-            other => {
-                let last = span.rounds.end.max(span.certificates.end).saturating_sub(1);
-                self.guard(last, other)?
-            }
+            other => other.inspect_err(|_| self.db.note_unread(&span))?,
         };
         let (mut frames, mut whole) = (Frames::default(), 0..0);
         for frame in found.into_iter().filter(|frame| span.bytes.contains(&frame.offset)) {

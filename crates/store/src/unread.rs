@@ -8,13 +8,14 @@ use std::ops::Range;
 use crate::Database;
 use crate::database::Catalog;
 use crate::files::SegmentId;
+use crate::spans::Span;
 
 impl Catalog {
     /// The log has given no error from this round on.
     fn readable_from(&self) -> u64 {
         let Range { start, end } = self.logged.rounds;
         let unread = self.logged.spans.iter().filter_map(|span| self.unread.get(&span.id));
-        unread.max().map_or(start, |last| (last + 1).clamp(start, end))
+        unread.max().map_or(start, |until| start.max(end.min(*until)))
     }
 
     /// The certified rounds for which history relies on the log.
@@ -29,10 +30,10 @@ impl Database {
         self.catalog().readable_rounds()
     }
 
-    /// Segment `id` gave an error in place of round `number`, or of its certificate.
-    pub(crate) fn note_unread(&self, id: SegmentId, number: u64) {
-        let unread = &mut self.catalog().unread;
-        unread.insert(id, unread.get(&id).map_or(number, |known| number.max(*known)));
+    /// All that it has so far is then done without, or each load would find one more bad round.
+    pub(crate) fn note_unread(&self, Span { id, rounds, certificates, .. }: &Span) {
+        let (unread, end) = (&mut self.catalog().unread, rounds.end.max(certificates.end));
+        unread.insert(*id, unread.get(id).map_or(end, |known| end.max(*known)));
     }
 
     pub(crate) fn is_unread(&self, id: SegmentId) -> bool {

@@ -202,6 +202,24 @@ fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() -> Verdict {
     world.trade(6)
 }
 
+/// The system still shows a round whose sync has failed, though a power cut would take it.
+#[test]
+fn a_round_that_a_start_has_read_is_not_signed_until_it_is_durable() -> Verdict {
+    let mut world = funded()?;
+    world.run_blocks(2)?;
+    let signed = |world: &World| world.heads[0].highest_signed[0];
+    let before = signed(&world);
+    world.inject(Fault::WriteErrors { node: 0 })?;
+    world.pay(1, 1)?;
+    world.restart(0)?;
+    assert_eq!(world.nodes[0].db().map(|db| db.rounds().end > before + 1), Some(true));
+    world.run_blocks(5)?;
+    assert_eq!(signed(&world), before);
+    world.heal_all()?;
+    world.run_blocks(10)?;
+    world.trade(3)
+}
+
 #[test]
 fn a_head_saves_again_after_every_log_has_failed_in_the_middle_of_a_round() -> Verdict {
     for groups in [0, 1] {

@@ -1,7 +1,7 @@
 //! What cannot be read for a time is never destroyed, and is used again once it can.
 
 use headwater_format::encode;
-use headwater_store::{Disk, FakeDisk, RealDisk, Record, StoreConfig};
+use headwater_store::{Disk, FakeDisk, FetchedRound, RealDisk, Record, StoreConfig};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::Head;
@@ -62,6 +62,26 @@ fn rounds_that_give_read_errors_are_not_overwritten() {
         disk.fail_to_read(None);
         assert_eq!((1..=7).find(|round| place_of(&disk, *round).is_none()), None);
     }
+}
+
+#[test]
+fn one_error_has_all_of_its_segment_fetched_and_the_copy_outlasts_a_power_cut() {
+    let disk = logged(StoreConfig::default());
+    open_fake(&disk, UNPRUNED).0.append(&certified_round(15)).unwrap();
+    let (_, db, _) = open_fake(&disk, UNPRUNED);
+    let fetch = |number| {
+        let certificate = db.certificate(number).unwrap();
+        FetchedRound { certificate, ..db.replayable(number).unwrap().unwrap() }
+    };
+    let copies: Vec<_> = (1..=14).map(fetch).collect();
+    disk.fail_to_read(Some(&place_of(&disk, 2).unwrap().0));
+    assert!(db.replayable(2).is_err());
+    assert_eq!(db.lacking_rounds(0), Some(1..15));
+    db.keep_fetched(&copies).unwrap();
+    assert_eq!(db.lacking_rounds(0), None);
+    disk.crash();
+    let (_, db, _) = open_fake(&disk, UNPRUNED);
+    assert_eq!((db.replayable(2).unwrap().as_ref(), db.rounds()), (copies.get(1), 1..16));
 }
 
 #[test]
