@@ -66,6 +66,20 @@ impl Operation {
 }
 
 impl Certificate {
+    /// None unless it is on the unpaid list.
+    pub fn listed_withdrawal(&self, number: u64) -> Option<&Entry> {
+        let place = number.checked_sub(self.header.withdrawals.first_unpaid)?;
+        self.unpaid.get(usize::try_from(place).ok()?)
+    }
+
+    /// Whether each withdrawal on its list that `on_ledger` has paid is listed as it was paid.
+    /// Counts and totals do not show that: a rival header may pay the same amount to another.
+    pub fn lists_as_paid(&self, on_ledger: &Self) -> bool {
+        let paid = self.header.withdrawals.first_unpaid..on_ledger.header.withdrawals.count;
+        let is_same = |(number, entry)| on_ledger.listed_withdrawal(number) == Some(entry);
+        paid.zip(&self.unpaid).all(is_same)
+    }
+
     /// The withdrawals to pay if this header replaces `on_ledger`, all of whose own are paid. None
     /// if the two do not agree on what has been paid.
     pub fn withdrawals_after(&self, on_ledger: &Header) -> Option<&[Entry]> {

@@ -14,6 +14,15 @@ use crate::{
 /// the longest replacement after a rollback, a block in which to notice it, and one to contest in.
 pub const UNBROKEN_RUN_BLOCKS: u64 = FINALITY_BLOCKS + 3;
 
+/// The longest block time, for a ledger whose operator makes the blocks.
+pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
+
+/// What polls and leases go by. Blocks by hand keep no pace, and a window that the operator passes
+/// must wait for every lease. So those leases are short, and each answer renews them.
+pub fn pace_ms(block_ms: u64) -> u64 {
+    if block_ms == BY_HAND_BLOCK_MS { 1000 } else { block_ms }
+}
+
 impl Terms {
     /// Whether the next block of a window with `blocks_left` is in or after its second half.
     pub fn is_second_half(&self, blocks_left: u64) -> bool {
@@ -118,6 +127,7 @@ impl HeadOnLedger {
             && stands_to(old.deposits.count, old.deposits.total).is_some_and(Ordering::is_ge)
             && stands_to(self.absorbed, absorbed_total).is_some_and(Ordering::is_le)
             && certificate.withdrawals_after(old).is_some()
+            && certificate.lists_as_paid(&self.certificate)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The fuel key's entries: which are kept for disputes, and which pay for routine work.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use headwater_format::{Address, Body, EntryId, FuelEntry, HeadView, Operation, Output, Terms};
 
@@ -98,6 +99,31 @@ pub(crate) fn spend(
     let outputs = amounts.map(|amount| Output::new(amount, address)).collect();
     let body = Body::new(inputs.iter().map(|fuel| fuel.id).collect(), outputs);
     Body { fee, operation: operation.map(Box::new), ..body }
+}
+
+/// The reserve's payment for an owed header. That is one of the things that it is for, so the member
+/// goes on signing: the change counts as the entry that was spent, which a rollback would give back.
+#[derive(Default)]
+pub(crate) struct Loan {
+    /// By the change that each bid would make.
+    spent: BTreeMap<EntryId, FuelEntry>,
+}
+
+impl Loan {
+    /// A second payment, from the change of the first, is not made up for.
+    pub fn note(&mut self, body: &Body, spent: FuelEntry) {
+        if self.spent.values().all(|earlier| earlier.id == spent.id) {
+            self.spent.insert(EntryId::of_output(body.id(), 0), spent);
+        }
+    }
+
+    /// None if `view` does not show its change.
+    pub fn undone_in(&self, view: &HeadView) -> Option<HeadView> {
+        let place = view.fuel.iter().position(|fuel| self.spent.contains_key(&fuel.id))?;
+        let mut view = view.clone();
+        view.fuel[place] = self.spent[&view.fuel[place].id];
+        Some(view)
+    }
 }
 
 /// One view's fuel, divided. The division depends on the view alone, so it survives a restart.

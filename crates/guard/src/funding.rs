@@ -84,8 +84,7 @@ fn offer_routine(
     if offering.repeat_if_bidding(job, fee) {
         return;
     }
-    // Until that header is on the ledger, a hidden one could undo what is being saved. The member
-    // then signs no more until its reserve is whole.
+    // Until that header is on the ledger, a hidden one could undo what is being saved.
     let Knowledge { publish, would_publish, closing, .. } = *context.knows;
     let is_owed = !closing
         && matches!(job, Job::Publish(least) if Some(least) == publish || Some(least) != would_publish);
@@ -94,10 +93,14 @@ fn offer_routine(
         let may = is_owed && has_no_other() && offering.can_spare(job, &context.fuel, fee);
         cover(context.fuel.reserve.iter().copied(), fee).filter(|_| may)
     };
-    match offering.draw(job, &context.fuel, fee).or_else(from_reserve) {
-        Some(inputs) => offering.send(job, spend(&inputs, fee, Some(operation()), &[], 1)),
-        None => offering.repeat(job),
+    let Some(inputs) = offering.draw(job, &context.fuel, fee).or_else(from_reserve) else {
+        return offering.repeat(job);
+    };
+    let body = spend(&inputs, fee, Some(operation()), &[], 1);
+    if !context.fuel.is_working(&inputs[0].id) {
+        offering.loan.note(&body, inputs[0]);
     }
+    offering.send(job, body);
 }
 
 /// What a `Sync` would bring about.

@@ -218,7 +218,8 @@ impl Guard {
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must
     /// sign no snapshot.
     pub fn has_reserve(&self, view: &HeadView) -> bool {
-        FuelSplit::new(view, &self.manifest.terms).has_reserve()
+        let has = |view: &HeadView| FuelSplit::new(view, &self.manifest.terms).has_reserve();
+        has(view) || self.offering.loan.undone_in(view).is_some_and(|view| has(&view))
     }
 
     /// Whether the operator must pay, as blocks alone will not bring the reserve and one fee on top.

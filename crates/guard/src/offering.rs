@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use headwater_format::{Body, DepositId, FuelEntry, Operation, PublicKey, SecretKey, Transfer};
 
-use crate::fuel::{FuelSplit, cover};
+use crate::fuel::{FuelSplit, Loan, cover};
 
 /// A guard has at most one offer in flight for each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,11 +29,18 @@ pub(crate) struct Offering {
     closer: Option<SecretKey>,
     in_flight: BTreeMap<Job, Offer>,
     outgoing: Vec<Transfer>,
+    pub loan: Loan,
 }
 
 impl Offering {
     pub fn new(fuel_key: SecretKey, closer: Option<SecretKey>) -> Self {
-        Self { fuel_key, closer, in_flight: BTreeMap::new(), outgoing: Vec::new() }
+        Self {
+            fuel_key,
+            closer,
+            in_flight: BTreeMap::new(),
+            outgoing: Vec::new(),
+            loan: Loan::default(),
+        }
     }
 
     pub fn closer(&self) -> Option<PublicKey> {

@@ -30,13 +30,10 @@ fn can_lead_to(earlier: &Certificate, later: &Certificate) -> bool {
         old_count <= new_count && old_count.cmp(&new_count) == old_total.cmp(&new_total)
     };
     let (old_out, new_out) = (&old.withdrawals, &new.withdrawals);
-    let Some(paid_between) = new_out.first_unpaid.checked_sub(old_out.first_unpaid) else {
-        return false;
-    };
-    let still_unpaid = earlier.unpaid.iter().skip(paid_between.try_into().unwrap_or(usize::MAX));
     !old.last
         && grows((old.deposits.count, old.deposits.total), (new.deposits.count, new.deposits.total))
         && grows((old_out.count, old_out.total), (new_out.count, new_out.total))
-        && still_unpaid.zip(&later.unpaid).all(|(old, new)| old == new)
+        && old_out.first_unpaid <= new_out.first_unpaid
+        && later.lists_as_paid(earlier)
         && (old_out.count < new_out.first_unpaid || later.withdrawals_after(old).is_some())
 }

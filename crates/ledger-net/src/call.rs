@@ -18,18 +18,24 @@ use crate::wire::{
     ErrorBody, MAX_REPLY_BYTES, OfferQuery, TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
 };
 
+/// The times are in ms, and set only if the endpoint has said them in answer to this very call.
+pub(crate) struct Dated {
+    pub view: HeadView,
+    pub tip_age_ms: Option<u64>,
+    pub time_ms: Option<u64>,
+}
+
 #[derive(Clone)]
 pub(crate) struct Call {
     gateways: Gateways,
     pub endpoint: Arc<Endpoint>,
     http: reqwest::Client,
-    most_bytes: usize,
 }
 
 impl Call {
     pub fn new(gateways: &Gateways, endpoint: Arc<Endpoint>) -> Self {
         let (gateways, http) = (gateways.clone(), endpoint.http().clone());
-        Self { gateways, endpoint, http, most_bytes: MAX_REPLY_BYTES }
+        Self { gateways, endpoint, http }
     }
 
     /// The same on a new connection, which only its own clones use again.
@@ -37,32 +43,31 @@ impl Call {
         Self { http: self.endpoint.new_http(), ..self.clone() }
     }
 
-    /// For a reply that may be longer than others.
-    pub fn taking(self, most_bytes: usize) -> Self {
-        Self { most_bytes, ..self }
-    }
-
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.endpoint.url().join(&format!("/v1/{path}")).request(&self.http, method)
     }
 
-    /// With its tip's age in ms, if the endpoint has said that in answer to this very call.
     pub async fn view(
         &self,
         request: &ViewRequest,
         timeout: Duration,
-    ) -> Result<(HeadView, Option<u64>), LedgerError> {
+    ) -> Result<Dated, LedgerError> {
         let least = self.gateways.least();
-        let asked = ViewParameters { version: Some(VIEW_VERSION), nonce: Some(rand::random()) };
+        let asked = ViewParameters {
+            version: Some(VIEW_VERSION),
+            nonce: Some(rand::random()),
+            time: Some(1),
+        };
         let request = self.request(Method::POST, "view").query(&asked).body(encode(request));
         let reply = self.send_unchecked(request.timeout(timeout)).await?;
         let mut rest = &reply[..];
         let view = HeadView::deserialize(&mut rest).map_err(|error| self.garbled(error))?;
         self.check(Stamp::of(&view), least)?;
         self.gateways.endpoints.set_block_ms(view.block_ms);
-        // A gateway may have cut the age off. Its view will still do for a dispute.
-        let age = decode::<TipAge>(rest).ok().filter(|age| Some(age.nonce) == asked.nonce);
-        Ok((view, age.and_then(|age| age.ms)))
+        // A ledger before 0.8.0 says no time. Its view will still do for a dispute.
+        let dates = decode::<(TipAge, u64)>(rest).ok().filter(|it| Some(it.0.nonce) == asked.nonce);
+        let (tip_age_ms, time_ms) = dates.map(|(age, time_ms)| (age.ms, time_ms)).unzip();
+        Ok(Dated { view, tip_age_ms: tip_age_ms.flatten(), time_ms })
     }
 
     pub async fn offer(
@@ -100,7 +105,7 @@ impl Call {
         let response = request.send().await;
         let response = response.map_err(|error| unreachable(!error.is_connect(), error.into()))?;
         let status = response.status();
-        let body = read_reply(response, self.most_bytes).await.map_err(|error| match error {
+        let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|error| match error {
             ReadError::TooLong => self.garbled("its reply is too long"),
             ReadError::Broken(error) => unreachable(true, error),
         })?;

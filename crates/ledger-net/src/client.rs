@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
-    Address, BlockRef, DepositId, Entry, EntryId, HeadId, HeadView, Header, Invalid, PublicKey,
-    Transfer, TransferId, ViewQuery, encode,
+    Address, BlockRef, Certificate, DepositId, Entry, EntryId, HeadId, HeadView, Header, Invalid,
+    PublicKey, Transfer, TransferId, ViewQuery, encode,
 };
 use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::retry::jittered;
@@ -26,8 +26,8 @@ use serde::de::DeserializeOwned;
 use crate::call::Call;
 use crate::gateways::Gateways;
 use crate::wire::{
-    BlocksQuery, EntriesQuery, InfoQuery, MAX_BLOCKS_BYTES, MAX_ENTRIES, MAX_FORMER_TAGS,
-    MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, ViewRequest,
+    BlockPart, BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_FORMER_TAGS, MAX_WAIT_MS,
+    MineRequest, OfferQuery, RollbackRequest, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -157,7 +157,7 @@ impl LedgerClient {
         let request = &ViewRequest { query, wait_past, wait_ms };
         let wait = Duration::from_millis(wait_past.map_or(0, |_| wait_ms));
         let view = self.gateways.any(wait, |call| async move { call.view(request, timeout).await });
-        Ok(view.await?.0)
+        Ok(view.await?.view)
     }
 
     /// A refusal means that no endpoint has it from this call. Repeats itself while the ledger has
@@ -230,11 +230,14 @@ impl LedgerClient {
         Ok(settled.map(|head| head.certificate.header.clone()))
     }
 
-    /// None if no block has paid it.
-    pub async fn withdrawal_is_final(&self, id: HeadId, number: u64) -> Answer<Option<bool>> {
-        let head = self.head(id).await?;
-        let paid = head.filter(|head| number < head.certificate.header.withdrawals.count);
-        Ok(paid.map(|head| number < head.final_withdrawals))
+    /// See [`HeadStatus::withdrawal_is_final`].
+    pub async fn withdrawal_is_final(
+        &self,
+        id: HeadId,
+        number: u64,
+        own: Option<&Certificate>,
+    ) -> Answer<Option<bool>> {
+        Ok(self.head(id).await?.and_then(|head| head.withdrawal_is_final(number, own)))
     }
 
     /// The heads that have not settled, and have `key` as a member's head key or fuel key.
@@ -284,12 +287,26 @@ impl LedgerClient {
     /// Some blocks from height `from` up, and none only past the tip. If the first one's parent is
     /// not the block that the caller had before it, the ledger has rolled back.
     pub async fn blocks(&self, from: u64) -> Answer<Vec<Block>> {
-        let ask = |call| {
-            let call = Call::taking(call, MAX_BLOCKS_BYTES);
-            let request = call.request(Method::GET, "blocks").query(&BlocksQuery { from });
-            async move { call.parse(&call.send(request.timeout(REPLY_TIMEOUT)).await?) }
+        let page = async |from, skip| -> Answer<Vec<BlockPart>> {
+            let query = BlocksQuery { from, skip: Some(skip) };
+            self.ask(Method::GET, "blocks", |request| request.query(&query)).await
         };
-        self.gateways.any(Duration::ZERO, ask).await
+        let mut parts = page(from, 0).await?;
+        while let Some(last) = parts.last_mut().filter(|last| last.transactions_left > 0) {
+            let Block { height, hash, transactions, .. } = &mut last.block;
+            match page(*height, transactions.len()).await?.into_iter().next() {
+                Some(rest) if rest.block.hash == *hash => {
+                    if rest.transactions_left >= last.transactions_left {
+                        return Err(self.gateways.unanswered("it does not send a block's rest"));
+                    }
+                    transactions.extend(rest.block.transactions);
+                    last.transactions_left = rest.transactions_left;
+                }
+                // A rollback has replaced it.
+                _ => parts = page(from, 0).await?,
+            }
+        }
+        Ok(parts.into_iter().map(|part| part.block).collect())
     }
 
     pub async fn supply(&self) -> Answer<Supply> {

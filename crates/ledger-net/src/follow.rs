@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use crate::call::Call;
+use crate::call::{Call, Dated};
 use crate::probe::keep_probing;
 use crate::wire::ViewRequest;
 use crate::{LeaseFile, LedgerClient, ledger_thread};
@@ -113,7 +113,9 @@ impl Poll<'_> {
                     // The lease must not wait for a block to hear of it.
                     Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
                 };
-                let Some((view, tip_age_ms)) = retry.check(view).await else { continue };
+                let Some(Dated { view, tip_age_ms, time_ms }) = retry.check(view).await else {
+                    continue;
+                };
                 if wait_past == Some(view.tip) {
                     // A stuck endpoint may answer at once, for ever.
                     let block = Duration::from_millis(view.block_ms);
@@ -123,6 +125,7 @@ impl Poll<'_> {
                     endpoint: self.call.endpoint.id(),
                     sent,
                     tip_age_ms,
+                    time_ms,
                     known_final: request.query.known_final,
                     view,
                     inherited: None,

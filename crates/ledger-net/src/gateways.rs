@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 
-use crate::call::Call;
+use crate::call::{Call, Dated};
 use crate::wire::ViewRequest;
 use crate::{LedgerError, ledger_thread};
 
@@ -128,8 +128,8 @@ impl Gateways {
         let query = ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
         let request = ViewRequest { query, wait_past: None, wait_ms: 0 };
         let call = Call::new(self, endpoint).on_new_connection();
-        call.view(&request, REPLY_TIMEOUT).await.is_ok_and(|(view, age_ms)| {
-            age_ms.is_some_and(|ms| ms / YOUNG_TIP_BLOCKS < view.block_ms)
+        call.view(&request, REPLY_TIMEOUT).await.is_ok_and(|Dated { view, tip_age_ms, .. }| {
+            tip_age_ms.is_some_and(|ms| ms / YOUNG_TIP_BLOCKS < view.block_ms)
         })
     }
 

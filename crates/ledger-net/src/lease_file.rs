@@ -25,19 +25,7 @@ pub struct LeaseFile {
 
 impl LeaseFile {
     pub fn open(folder: &Path, least: Stamp) -> Self {
-        Self::open_for(folder, least, headwater_files::boot_id())
-    }
-
-    /// For a node whose watchtower can end its lease, which the file does not show. So that lease
-    /// passes only to a process that `waits_for_tower`, and will be told again.
-    pub fn open_with_tower(folder: &Path, least: Stamp, waits_for_tower: bool) -> Self {
-        let boot = headwater_files::boot_id().map(|boot| boot + " with a watchtower");
-        let file = Self::open_for(folder, least, boot);
-        Self { inherited: file.inherited.filter(|_| waits_for_tower), ..file }
-    }
-
-    fn open_for(folder: &Path, least: Stamp, boot: Option<String>) -> Self {
-        let path = folder.join(FILE);
+        let (path, boot) = (folder.join(FILE), headwater_files::boot_id());
         let inherited = read(&path).filter(|(its, _)| Some(its) == boot.as_ref()).map(|it| it.1);
         let (to_write, renewals) = watch::channel(None);
         let writer = ledger_thread().spawn(write_each(path, boot, renewals));
@@ -49,7 +37,9 @@ impl LeaseFile {
         sighting.inherited = self.inherited;
         let before = self.lookout.renewal();
         let _ = self.lookout.take(sighting);
-        let renewal = self.lookout.renewal().filter(|it| Some(*it) != before);
+        // The ledger does not wait for a lease from a view that shows a close.
+        let is_new = |it: &Renewal| Some(*it) != before && !sighting.view.shows_close();
+        let renewal = self.lookout.renewal().filter(is_new);
         self.unwritten = renewal.or(self.unwritten);
     }
 

@@ -1,41 +1,43 @@
 //! How long the leases that this ledger has given may last.
 //!
-//! A follower that is cut off goes by the block time that it last saw. So after that is shortened,
-//! no window may end until its lease has.
+//! A member that is cut off cannot tell whether blocks are being hurried. So no window ends while a
+//! lease on its head can run, however blocks are made.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::HashMap;
+use std::time::Duration;
 
-use headwater_ledger::BY_HAND_BLOCK_MS;
+use headwater_format::{HeadId, pace_ms};
 use headwater_lookout::LEASE_BLOCKS;
+use parking_lot::Mutex;
 
 use crate::mono_us;
 
-/// Used only under the ledger's lock. Times are of the boot clock.
-#[derive(Default)]
+/// The longest that a lease runs past the answer that gave it.
+pub(crate) fn lease_ms(block_ms: u64) -> u64 {
+    LEASE_BLOCKS * pace_ms(block_ms)
+}
+
+/// Times are of the boot clock.
 pub(crate) struct Leases {
-    end_us: AtomicU64,
-    awaited_us: AtomicU64,
+    end_us: Mutex<HashMap<HeadId, u64>>,
+    /// Of those that an earlier process may have given, to any head.
+    inherited_end_us: u64,
 }
 
 impl Leases {
-    /// Blocks by hand keep no pace, and their lease of five hours cannot be waited out.
-    pub fn give(&self, tip_made_us: u64, block_ms: u64) {
-        if block_ms != BY_HAND_BLOCK_MS {
-            self.end_us.fetch_max(tip_made_us + LEASE_BLOCKS * block_ms * 1000, Relaxed);
-        }
+    pub fn new(inherited_ms: u64) -> Self {
+        Self { end_us: Mutex::default(), inherited_end_us: mono_us() + inherited_ms * 1000 }
     }
 
-    /// Begins to wait for all that have been given.
-    pub fn await_all(&self) {
-        self.awaited_us.fetch_max(self.end_us.load(Relaxed), Relaxed);
+    /// For a view that shows the head open. A member that has seen a close never holds again.
+    pub fn give(&self, head: HeadId, block_ms: u64) {
+        let mut all = self.end_us.lock();
+        let end_us = all.entry(head).or_default();
+        *end_us = (mono_us() + lease_ms(block_ms) * 1000).max(*end_us);
     }
 
-    /// Goes on with an earlier process's wait, of which any part may be left.
-    pub fn await_for(&self, ms: u64) {
-        self.awaited_us.fetch_max(mono_us() + ms * 1000, Relaxed);
-    }
-
-    pub fn wait_ms(&self) -> u64 {
-        self.awaited_us.load(Relaxed).saturating_sub(mono_us()).div_ceil(1000)
+    pub fn left(&self, head: HeadId) -> Duration {
+        let end_us = self.end_us.lock().get(&head).copied().unwrap_or(0);
+        Duration::from_micros(end_us.max(self.inherited_end_us).saturating_sub(mono_us()))
     }
 }

@@ -3,8 +3,10 @@
 
 mod admission;
 mod apart;
+mod block_page;
 mod call;
 mod client;
+mod clock;
 mod follow;
 mod gateways;
 mod journal;
@@ -13,6 +15,7 @@ mod leases;
 mod miner;
 mod offers;
 mod probe;
+mod record;
 mod routes;
 mod server;
 mod service;

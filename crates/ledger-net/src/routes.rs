@@ -19,7 +19,6 @@ use headwater_ledger::{Candidate, EntryCursor, Flood, Ledger, Rollback};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::ConfigChange;
 use crate::admission::Admission;
 use crate::miner::Signal;
 use crate::service::{Failure, Service};
@@ -29,12 +28,11 @@ use crate::wire::{
     MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, TipAge, VIEW_VERSION,
     ViewParameters, ViewRequest,
 };
+use crate::{ConfigChange, block_page};
 
 const MAX_ID_LIST_BYTES: usize = MAX_ENTRIES * 80;
 const MAX_ADMIN_BYTES: usize = 64 * 1024 * 1024;
 const DEFAULT_ENTRIES: usize = 1_000;
-/// An answer ends with the block that takes it to this many blocks, transactions and payouts.
-const BLOCK_PAGE_ITEMS: usize = 2_000;
 
 struct App {
     service: Arc<Service>,
@@ -150,9 +148,10 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     }
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
-    let (view, ms) = app.service.view(&request.query)?;
+    let (view, ms, time_ms) = app.service.view(&request.query)?;
     let mut reply = encode(&view);
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
+    reply.extend(asked.time.iter().flat_map(|_| encode(&time_ms)));
     Ok(reply.into_response())
 }
 
@@ -173,17 +172,7 @@ async fn offer(State(app): Shared, Query(query): Query<OfferQuery>, body: Bytes)
 }
 
 async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
-    let page = move |ledger: &Ledger| {
-        let (mut page, mut items) = (Vec::new(), 0);
-        for block in ledger.blocks_from(query.from) {
-            page.push(block.clone());
-            items += 1 + block.transactions.iter().map(|tx| 1 + tx.payouts.len()).sum::<usize>();
-            if items >= BLOCK_PAGE_ITEMS {
-                break;
-            }
-        }
-        page
-    };
+    let page = move |ledger: &Ledger| block_page::page(ledger.blocks_from(query.from), query.skip);
     offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 

@@ -3,53 +3,30 @@
 //! The core is deterministic, so replaying those calls restores the chain and the queue alike.
 //! The lock is held until a change is durable: no subscriber sees a block that a crash could erase.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
+use anyhow::{Context, ensure};
 use headwater_format::{
-    Entry, EntryId, Hash, HeadView, LedgerId, Transfer, ViewQuery, decode, encode,
+    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, LedgerId, Phase, ViewQuery, decode, encode,
+    pace_ms,
 };
 use headwater_ledger::{
-    Candidate, Config, ControlError, Flood, Ledger, OfferError, Offered, Rollback, Rules, Verified,
+    ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
 };
 use headwater_lookout::Now;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
+use crate::clock::Clock;
 use crate::journal::Journal;
-use crate::leases::Leases;
+use crate::leases::{Leases, lease_ms};
+use crate::record::{Record, Replayed};
 use crate::wire::MAX_WAIT_MS;
-use crate::{ConfigChange, Info, RolledBack, ServerOptions, mono_us, now};
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Record {
-    Created {
-        id: LedgerId,
-        config: Config,
-        genesis: Vec<Entry>,
-    },
-    /// Started with other settings than the time before.
-    Relaunched(Config),
-    Configured(Config),
-    Granted(Vec<Entry>),
-    Flooded(Flood),
-    Offered(Arc<Transfer>),
-    Mined {
-        hash: Hash,
-    },
-    RolledBack(Rollback),
-    /// The calls before this were made under [`Rules::V1`].
-    UpgradedToV2,
-    /// The calls before this were made under older rules than [`Rules::V3`].
-    UpgradedToV3,
-    /// No window ends for at most so many ms. 0 lets them end again.
-    WindowsHeld(u64),
-}
+use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
@@ -64,6 +41,7 @@ pub(crate) enum Failure {
 struct Durable {
     ledger: Ledger,
     journal: Journal,
+    clock: Clock,
     /// None for a tip from before this start.
     tip_made: Option<Now>,
 }
@@ -86,41 +64,34 @@ impl Service {
             let created = Record::Created { id, config, genesis: options.genesis.clone() };
             Journal::create(path, &encode(&created))?;
         }
-        let (mut replayed, mut held_ms) = (None, 0);
-        let journal = Journal::open(path, |bytes| {
-            let record = decode(bytes)?;
-            if let Record::WindowsHeld(ms) = record {
-                held_ms = ms;
-            }
-            replay(&mut replayed, record)
+        let mut replayed: Option<Replayed> = None;
+        let journal = Journal::open(path, |bytes| match &mut replayed {
+            Some(replayed) => replayed.apply(decode(bytes)?),
+            None => Replayed::new(decode(bytes)?).map(|first| replayed = Some(first)),
         })?;
-        let (ledger, launched_with) = replayed.context("it has no records")?;
+        let mut replayed = replayed.context("it has no records")?;
+        replayed.note_leases();
+        let Replayed { ledger, launched_with, leases_ms } = replayed;
         let id = ledger.id();
         ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");
-        let leases = Leases::default();
-        leases.await_for(held_ms);
-        // An earlier process may just have given one. None comes from block 0.
-        if ledger.tip().height > 0 {
-            leases.give(mono_us(), ledger.config().block_ms);
-        }
+        let clock = Clock::new(ledger.time_ms(), now());
         let service = Self {
             tip: watch::Sender::new(ledger.tip().hash),
-            durable: RwLock::new(Durable { ledger, journal, tip_made: None }),
+            durable: RwLock::new(Durable { ledger, journal, clock, tip_made: None }),
             disk_error: watch::Sender::new(None),
             slowest_block_ms: AtomicU64::new(0),
-            leases,
+            leases: Leases::new(leases_ms),
         };
-        if service.read(Ledger::rules)? < Rules::V3 {
-            service.commit(|ledger| Ok((ledger.upgrade(Rules::V3), vec![Record::UpgradedToV3])))?;
+        if service.read(Ledger::rules)? < Rules::V4 {
+            service.commit(|ledger| Ok((ledger.upgrade(Rules::V4), vec![Record::UpgradedToV4])))?;
         }
         // What was changed while running stays, but for the settings that this start changes.
         if config != launched_with {
             service.commit(|ledger| {
                 let merged =
                     ConfigChange::between(launched_with, config).applied_to(ledger.config());
-                let mut records = service.set_config(ledger, merged)?;
-                records.insert(records.len() - 1, Record::Relaunched(config));
-                Ok(((), records))
+                ledger.configure(merged)?;
+                Ok(((), vec![Record::Relaunched(config), Record::Configured(merged)]))
             })?;
         }
         Ok(service)
@@ -132,14 +103,18 @@ impl Service {
         Ok(query(&durable.ledger))
     }
 
-    /// With its tip's age in ms.
-    pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>), Failure> {
+    /// With its tip's age and the ledger's time, in ms.
+    pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>, u64), Failure> {
         let durable = self.durable.read();
         self.check_disk()?;
-        if let Some(made) = durable.tip_made {
-            self.leases.give(made.mono_us, durable.ledger.config().block_ms);
+        let (view, now) = (durable.ledger.view(query), now());
+        if durable.tip_made.is_some() && view.phase() == Some(&Phase::Open) {
+            self.leases.give(query.head, view.block_ms);
         }
-        Ok((durable.ledger.view(query), durable.tip_made.map(|made| now().ms_since(made))))
+        // No block is due by hand, so a tip is as current as the answer that shows it.
+        let is_by_hand = view.block_ms == BY_HAND_BLOCK_MS;
+        let age_ms = durable.tip_made.map(|made| if is_by_hand { 0 } else { now.ms_since(made) });
+        Ok((view, age_ms, durable.clock.time_ms(now)))
     }
 
     pub fn info(&self) -> Result<Info, Failure> {
@@ -158,7 +133,7 @@ impl Service {
     /// Returns once the tip is another, or a little after the next block was due.
     pub async fn wait_past(&self, tip: Option<Hash>, wait_ms: u64) -> Result<(), Failure> {
         let Some(tip) = tip else { return Ok(()) };
-        let block_ms = self.read(|ledger| ledger.config().block_ms)?;
+        let block_ms = self.read(|ledger| pace_ms(ledger.config().block_ms))?;
         let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).min(block_ms + block_ms / 4));
         let mut tips = self.tip.subscribe();
         let _ = tokio::time::timeout(wait, tips.wait_for(|now| *now != tip)).await;
@@ -184,22 +159,43 @@ impl Service {
         Ok(outcome)
     }
 
-    /// On the operator's order. Such blocks always count, as they serve to skip a window.
-    pub fn mine(&self, blocks: u64) -> Result<(), Failure> {
-        self.commit(|ledger| {
-            let mut records = Vec::from_iter(hold_windows(ledger, 0));
-            records.extend((0..blocks).map(|_| Record::Mined { hash: ledger.mine().hash }));
-            records.extend(hold_windows(ledger, self.leases.wait_ms()));
-            Ok(((), records))
-        })
+    /// On the operator's order, which often serves to pass a window. So it waits for leases that are
+    /// as short as those of blocks by hand.
+    pub fn mine(&self, mut blocks: u64) -> Result<(), Failure> {
+        let longest_wait = Duration::from_millis(lease_ms(BY_HAND_BLOCK_MS));
+        while blocks > 0 {
+            let wait = self.commit(|ledger| {
+                let mut records = Vec::new();
+                while blocks > 0 {
+                    let ending = ledger.running_windows().filter(|&(_, left)| left == 1);
+                    let waits = ending.map(|(head, _)| self.leases.left(head));
+                    match waits.filter(|wait| *wait <= longest_wait).max() {
+                        Some(wait) if !wait.is_zero() => return Ok((wait, records)),
+                        _ => records.extend(self.mine_one(ledger)),
+                    }
+                    blocks -= 1;
+                }
+                Ok((Duration::ZERO, records))
+            })?;
+            std::thread::sleep(wait);
+        }
+        Ok(())
     }
 
     pub fn mine_on_time(&self) -> Result<(), Failure> {
-        self.commit(|ledger| {
-            let mut records = Vec::from_iter(hold_windows(ledger, self.leases.wait_ms()));
-            records.push(Record::Mined { hash: ledger.mine().hash });
-            Ok(((), records))
-        })
+        self.commit(|ledger| Ok(((), self.mine_one(ledger))))
+    }
+
+    fn mine_one(&self, ledger: &mut Ledger) -> Vec<Record> {
+        let held = self.hold_windows(ledger);
+        held.into_iter().chain([Record::Mined { hash: ledger.mine().hash }]).collect()
+    }
+
+    /// Comes before any block is made. Returns a record if that is a change.
+    fn hold_windows(&self, ledger: &mut Ledger) -> Option<Record> {
+        let heads = ledger.running_windows().map(|(head, _)| head);
+        let heads: BTreeSet<_> = heads.filter(|&head| !self.leases.left(head).is_zero()).collect();
+        ledger.hold_windows(Held::These(heads.clone())).then_some(Record::WindowsHeld(heads))
     }
 
     pub fn note_block_delay(&self, delay: Duration) {
@@ -225,24 +221,10 @@ impl Service {
     }
 
     pub fn configure(&self, change: ConfigChange) -> Result<(), Failure> {
-        self.commit(|ledger| Ok(((), self.set_config(ledger, change.applied_to(ledger.config()))?)))
-    }
-
-    /// The settings are in the last record, so that no torn write keeps them without their hold.
-    fn set_config(&self, ledger: &mut Ledger, config: Config) -> Result<Vec<Record>, ControlError> {
-        let is_faster = config.block_ms < ledger.config().block_ms;
-        ledger.configure(config)?;
-        let mut records = Vec::new();
-        if is_faster {
-            self.leases.await_all();
-            if let ms @ 1.. = self.leases.wait_ms() {
-                tracing::info!(ms, "no window ends until the leases of the longer block time have");
-                ledger.hold_windows(true);
-                records.push(Record::WindowsHeld(ms));
-            }
-        }
-        records.push(Record::Configured(config));
-        Ok(records)
+        self.commit(|ledger| {
+            let config = change.applied_to(ledger.config());
+            Ok((ledger.configure(config)?, vec![Record::Configured(config)]))
+        })
     }
 
     pub fn flood(&self, flood: Flood) -> Result<(), Failure> {
@@ -253,8 +235,14 @@ impl Service {
         &self,
         change: impl FnOnce(&mut Ledger) -> Result<(T, Vec<Record>), ControlError>,
     ) -> Result<T, Failure> {
-        let Durable { ledger, journal, tip_made } = &mut *self.durable.write();
+        let Durable { ledger, journal, clock, tip_made } = &mut *self.durable.write();
         self.check_disk()?;
+        *clock = clock.set_again(now());
+        ledger.advance_time(clock.time_ms(now()));
+        let mut first =
+            [Record::Time(ledger.time_ms())].into_iter().chain(self.hold_windows(ledger));
+        // These stand even if the change is refused.
+        self.or_stop(first.try_for_each(|record| journal.append(&encode(&record))))?;
         let (result, records) = change(ledger)?;
         let written = records.iter().try_for_each(|record| journal.append(&encode(record)));
         self.or_stop(written.and_then(|()| journal.sync()))?;
@@ -275,41 +263,4 @@ impl Service {
     fn check_disk(&self) -> Result<(), Failure> {
         self.disk_error.borrow().clone().map_or(Ok(()), |error| Err(Failure::Disk(error)))
     }
-}
-
-/// Holds them unless `ms` is 0. Returns a record if that is a change.
-fn hold_windows(ledger: &mut Ledger, ms: u64) -> Option<Record> {
-    let is_change = ledger.are_windows_held() != (ms > 0);
-    ledger.hold_windows(ms > 0);
-    is_change.then_some(Record::WindowsHeld(ms))
-}
-
-/// `replayed` is the ledger so far, and the settings that it was last started with.
-fn replay(replayed: &mut Option<(Ledger, Config)>, record: Record) -> anyhow::Result<()> {
-    let Some((ledger, launched_with)) = replayed else {
-        let Record::Created { id, config, genesis } = record else { bail!("it is not the first") };
-        replayed.insert((Ledger::under(Rules::V1, id, config)?, config)).0.faucet(&genesis)?;
-        return Ok(());
-    };
-    match record {
-        Record::Created { .. } => bail!("the ledger is created twice"),
-        Record::Relaunched(config) => {
-            ledger.configure(config)?;
-            *launched_with = config;
-        }
-        Record::Configured(config) => ledger.configure(config)?,
-        Record::Granted(entries) => _ = ledger.faucet(&entries)?,
-        Record::Flooded(flood) => ledger.set_flood(flood),
-        // A full queue refuses it again, and notes its bid again.
-        Record::Offered(transfer) => _ = ledger.admit(Candidate::new(transfer)?.verified_before()),
-        Record::Mined { hash } => ensure!(
-            ledger.mine().hash == hash,
-            "it gives another block than before; use the version that wrote this journal"
-        ),
-        Record::RolledBack(rollback) => _ = ledger.roll_back(&rollback)?,
-        Record::UpgradedToV2 => ledger.upgrade(Rules::V2),
-        Record::UpgradedToV3 => ledger.upgrade(Rules::V3),
-        Record::WindowsHeld(ms) => ledger.hold_windows(ms > 0),
-    }
-    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
-use headwater_ledger::{Config, Erased, Flood};
+use headwater_ledger::{Block, Config, Erased, Flood};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -10,10 +10,8 @@ use serde_with::{DisplayFromStr, serde_as};
 pub(crate) const MAX_WAIT_MS: u64 = 25_000;
 /// The most entries in one request or answer.
 pub(crate) const MAX_ENTRIES: usize = 10_000;
-/// Several times the longest view, or page of entries.
+/// Several times the longest view, or page of entries or blocks.
 pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
-/// A page ends with a whole block. That is over 10,000 of the largest transactions.
-pub(crate) const MAX_BLOCKS_BYTES: usize = 1 << 30;
 pub(crate) const VIEW_VERSION: u8 = 2;
 pub(crate) const MAX_MINED_BLOCKS: u64 = 10_000;
 
@@ -102,6 +100,8 @@ pub(crate) struct ViewParameters {
     pub version: Option<u8>,
     /// Asks for a [`TipAge`] after the view.
     pub nonce: Option<u64>,
+    /// Asks for the ledger's time after that.
+    pub time: Option<u8>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -130,6 +130,17 @@ pub(crate) struct OfferQuery {
 pub(crate) struct BlocksQuery {
     #[serde(default)]
     pub from: u64,
+    /// Leaves out so many of the first block's transactions, and lets the page end inside a block.
+    pub skip: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BlockPart {
+    #[serde(flatten)]
+    pub block: Block,
+    /// How many the page had no room for.
+    #[serde(default)]
+    pub transactions_left: usize,
 }
 
 #[derive(Serialize, Deserialize)]

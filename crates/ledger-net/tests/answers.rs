@@ -67,9 +67,12 @@ async fn a_withdrawal_is_final_with_its_block_whether_or_not_it_is_spent() {
     ledger.client.offer(&spend.sign([&payee])).await.unwrap();
     for (blocks, is_final) in [(9, false), (1, true)] {
         ledger.admin.mine(blocks).await.unwrap();
-        assert_eq!(ledger.client.withdrawal_is_final(head.id, 0).await.unwrap(), Some(is_final));
+        assert_eq!(
+            ledger.client.withdrawal_is_final(head.id, 0, None).await.unwrap(),
+            Some(is_final)
+        );
     }
-    assert_eq!(ledger.client.withdrawal_is_final(head.id, 1).await.unwrap(), None);
+    assert_eq!(ledger.client.withdrawal_is_final(head.id, 1, None).await.unwrap(), None);
 }
 
 #[tokio::test]
@@ -133,4 +136,17 @@ async fn a_reply_that_no_ledger_would_give_is_not_read_to_its_end() {
     tokio::spawn(axum::serve(listener, huge).into_future());
     let error = LedgerClient::new(&url, None).unwrap().info().await.unwrap_err();
     assert!(error.to_string().contains("reply is too long"), "{error}");
+}
+
+#[tokio::test]
+async fn a_withdrawal_that_a_rival_header_paid_to_another_is_not_called_paid() {
+    let [thief, payee] = [0, 1].map(|it| testkit::address(&testkit::key("payee", it)));
+    let ledger = Running::new().await;
+    let mut head = ledger.withdraw_to(thief).await;
+    let mut own = head.certify();
+    for (address, is_final) in [(thief, Some(false)), (payee, None)] {
+        own.unpaid[0].address = address;
+        let found = ledger.client.withdrawal_is_final(head.id, 0, Some(&own)).await;
+        assert_eq!(found.unwrap(), is_final);
+    }
 }

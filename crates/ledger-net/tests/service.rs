@@ -347,7 +347,7 @@ impl Running {
 }
 
 #[tokio::test]
-async fn a_shorter_block_time_ends_no_window_under_a_lease_unless_the_operator_mines() {
+async fn no_window_ends_under_a_lease_however_blocks_are_made() {
     for is_set_by_a_start in [false, true] {
         let folder = tempfile::tempdir().unwrap();
         let mut ledger = start(options(&folder)).await;
@@ -370,9 +370,9 @@ async fn a_shorter_block_time_ends_no_window_under_a_lease_unless_the_operator_m
         let ledger = start(fast.clone()).await;
         assert_eq!(ledger.blocks_left_after(3, head).await, Some(1));
 
-        ledger.admin.mine(1).await.unwrap();
+        ledger.admin.mine(100).await.unwrap();
         ledger.stop().await;
-        assert_eq!(start(fast).await.blocks_left_after(0, head).await, Some(0));
+        assert_eq!(start(fast).await.blocks_left_after(1, head).await, Some(1));
     }
 }
 
@@ -389,10 +389,60 @@ async fn a_held_window_ends_once_the_lease_has() {
 }
 
 #[tokio::test]
-async fn no_window_waits_for_a_lease_from_blocks_by_hand() {
+async fn blocks_by_hand_pass_a_window_once_its_short_lease_is_over() {
     let folder = tempfile::tempdir().unwrap();
     let ledger = start(options(&folder)).await;
-    let (head, _) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS).await;
-    ledger.admin.set_block_ms(5).await.unwrap();
-    assert_eq!(ledger.blocks_left_after(testkit::terms().window_blocks, head).await, Some(0));
+    let (head, began) = ledger.closed_under_a_lease(MANUAL_BLOCK_MS).await;
+    ledger.admin.mine(testkit::terms().window_blocks).await.unwrap();
+    assert_eq!(ledger.blocks_left_after(0, head).await, Some(0));
+    assert!(began.elapsed() >= Duration::from_secs(5), "the lease may still run");
+}
+
+#[tokio::test]
+async fn no_window_waits_for_a_view_of_another_head_or_of_the_close() {
+    let folder = tempfile::tempdir().unwrap();
+    let ledger = start(options(&folder)).await;
+    let other = TestHead::new(LEDGER_ID, 1, 2, testkit::terms());
+    ledger.include(1, other.open()).await;
+    let (head, _) = ledger.closed_under_a_lease(600).await;
+    ledger.admin.set_block_ms(MANUAL_BLOCK_MS - 1).await.unwrap();
+    for head in [head, other.id] {
+        let fuel = other.members[0].head.public();
+        let query = ViewQuery { head, fuel, events_after: 0, known_final: None };
+        ledger.client.view(&query, None).await.unwrap();
+    }
+    ledger.admin.mine(testkit::terms().window_blocks).await.unwrap();
+    assert_eq!(ledger.blocks_left_after(0, head).await, Some(0));
+}
+
+#[tokio::test]
+async fn blocks_have_times_that_never_fall_and_outlast_a_restart() {
+    let (folder, began_ms) = (tempfile::tempdir().unwrap(), now().wall_ms);
+    let ledger = start(options(&folder)).await;
+    ledger.admin.mine(5).await.unwrap();
+    ledger.admin.roll_back(Rollback::new(2, Erased::Requeue)).await.unwrap();
+    let blocks = ledger.client.blocks(1).await.unwrap();
+    assert!(blocks.is_sorted_by_key(|block| block.time_ms) && blocks[0].time_ms >= began_ms);
+    ledger.stop().await;
+    assert_eq!(start(options(&folder)).await.client.blocks(1).await.unwrap(), blocks);
+}
+
+#[tokio::test]
+async fn a_block_that_is_longer_than_a_reply_comes_in_parts() {
+    const COUNT: usize = 1200;
+    let folder = tempfile::tempdir().unwrap();
+    let mut options = options(&folder);
+    options.config.tx_per_block = COUNT as u32;
+    let (ledger, payer) = (start(options).await, testkit::key("payer", 0));
+    let address = testkit::address(&payer);
+    let coins = ledger.admin.faucet(&[Entry::new(251, address); COUNT]).await.unwrap();
+    for coin in coins {
+        let body = Body::new(vec![coin], vec![headwater_format::Output::new(1, address); 250]);
+        ledger.client.offer(&Body { fee: 1, ..body }.sign([&payer])).await.unwrap();
+    }
+    ledger.admin.mine(1).await.unwrap();
+    let block = ledger.client.blocks(1).await.unwrap().remove(0);
+    assert!(serde_json::to_vec(&block).unwrap().len() > 32 << 20);
+    let ids: std::collections::BTreeSet<_> = block.transactions.iter().map(|it| it.id).collect();
+    assert_eq!((block.transactions.len(), ids.len()), (COUNT, COUNT));
 }

@@ -14,6 +14,10 @@ pub struct Block {
     pub height: u64,
     pub hash: Hash,
     pub parent: Hash,
+    /// When it was made, in Unix time. No earlier block has a later one. Releases before 0.8.0 left
+    /// it at 0.
+    #[serde(default)]
+    pub time_ms: u64,
     /// Rollbacks before this block was made. It keeps a replacement's hash from the erased one's.
     pub forks: u64,
     /// Erased deposits whose inputs this block spends elsewhere, before its transactions.

@@ -4,18 +4,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{BlockRef, Entry, EntryId, LedgerId};
+use headwater_format::{BlockRef, Entry, EntryId, HeadId, LedgerId};
 
 use crate::candidate::is_payable;
 use crate::error::require;
 use crate::fork::Orphan;
 use crate::queue::Queue;
-use crate::state::{Change, State};
-use crate::window::run_windows;
+use crate::state::{Change, Stage, State};
+use crate::window::{Held, run_windows};
 use crate::{Block, Candidate, Config, ControlError, Flood, LedgerEntry};
 
-/// The rules for windows and the queue. A journal replays each call under those of its time.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// The rules that have changed. A journal replays each call under those of its time.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     /// A bid that was left out stops a window, disputes compete for room in the queue, and one that
     /// turns void wastes its room in the block. Bids can be taken back, so this is unsafe.
@@ -23,16 +23,20 @@ pub enum Rules {
     /// Only what was paid stops a window. But operations with one effect share a place in the
     /// queue, so one fee a block keeps a head's `Sync`, or any other routine work, out for good.
     V2,
-    /// Routine operations exclude each other only through what they have done in a block.
+    /// Routine operations exclude each other only through what they have done in a block. But a
+    /// certificate may list a withdrawal other than as it was paid.
     V3,
+    #[default]
+    V4,
 }
 
 #[derive(Debug, Clone)]
 pub struct Ledger {
-    pub(crate) rules: Rules,
     pub(crate) config: Config,
     pub(crate) flood: Flood,
-    pub(crate) are_windows_held: bool,
+    held_windows: Held,
+    /// For the next blocks.
+    time_ms: u64,
     pub(crate) state: State,
     pub(crate) queue: Queue,
     pub(crate) orphans: VecDeque<Orphan>,
@@ -47,17 +51,17 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn new(id: LedgerId, config: Config) -> Result<Self, ControlError> {
-        Self::under(Rules::V3, id, config)
+        Self::under(Rules::default(), id, config)
     }
 
     pub fn under(rules: Rules, id: LedgerId, config: Config) -> Result<Self, ControlError> {
         config.check()?;
         Ok(Self {
-            rules,
             config,
             flood: Flood::default(),
-            are_windows_held: false,
-            state: State::new(id),
+            held_windows: Held::NONE,
+            time_ms: 0,
+            state: State::new(id, rules),
             queue: Queue::default(),
             orphans: VecDeque::new(),
             blocks: vec![Arc::new(Block::genesis(id))],
@@ -73,12 +77,12 @@ impl Ledger {
     }
 
     pub fn rules(&self) -> Rules {
-        self.rules
+        self.state.rules
     }
 
     /// Goes on under newer rules. No running window gets shorter, and none opens again.
     pub fn upgrade(&mut self, rules: Rules) {
-        self.rules = rules;
+        self.state.rules = rules;
         self.queue.exempt_disputes();
     }
 
@@ -102,13 +106,27 @@ impl Ledger {
         self.flood = flood;
     }
 
-    pub fn are_windows_held(&self) -> bool {
-        self.are_windows_held
+    /// The closed heads that have blocks left, and how many.
+    pub fn running_windows(&self) -> impl Iterator<Item = (HeadId, u64)> {
+        self.state.running_windows.iter().filter_map(|id| match self.state.heads[id].stage {
+            Stage::Closed { window, .. } => Some((*id, window.blocks_left())),
+            _ => None,
+        })
     }
 
-    /// While they are, each window stops at its last block.
-    pub fn hold_windows(&mut self, are_held: bool) {
-        self.are_windows_held = are_held;
+    /// Says whether that is a change.
+    pub fn hold_windows(&mut self, held: Held) -> bool {
+        std::mem::replace(&mut self.held_windows, held) != self.held_windows
+    }
+
+    /// The latest that was set. It is 0 until then.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
+    /// Sets the time of the next blocks. It never falls, not even in a rollback.
+    pub fn advance_time(&mut self, time_ms: u64) {
+        self.time_ms = self.time_ms.max(time_ms);
     }
 
     pub fn tip(&self) -> BlockRef {
@@ -140,7 +158,13 @@ impl Ledger {
 
     pub(crate) fn next_block(&self) -> Block {
         let BlockRef { height, hash: parent } = self.tip();
-        Block { height: height + 1, parent, forks: self.forks, ..Block::default() }
+        Block {
+            height: height + 1,
+            parent,
+            forks: self.forks,
+            time_ms: self.time_ms,
+            ..Block::default()
+        }
     }
 
     pub(crate) fn include_if_valid(&mut self, block: &mut Block, candidate: &Candidate) {
@@ -151,7 +175,7 @@ impl Ledger {
 
     /// Ends a block whose transactions have been applied.
     pub(crate) fn append(&mut self, mut block: Block) -> Arc<Block> {
-        run_windows(&mut self.state, &block, self.rules, self.are_windows_held);
+        run_windows(&mut self.state, &block, &self.held_windows);
         block.hash = block.digest();
         self.undo.push_back(self.state.take_changes());
         if self.undo.len() as u64 > FINALITY_BLOCKS {

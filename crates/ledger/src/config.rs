@@ -1,14 +1,13 @@
 //! The ledger's limits, and the traffic that competes with the heads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::BY_HAND_BLOCK_MS;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::ControlError;
 
-/// The longest block time, for a ledger whose operator makes the blocks.
-pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
 const MAX_TX_PER_BLOCK: u32 = 100_000;
 const MAX_QUEUE_TX: u32 = 1_000_000;
 

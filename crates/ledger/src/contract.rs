@@ -14,7 +14,8 @@ use crate::error::require;
 use crate::state::{DepositRecord, HeadRecord, Stage, State};
 use crate::window::Window;
 use crate::{
-    Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Violation,
+    Candidate, DepositState, Included, LedgerEntry, OfferError, Payout, PayoutReason, Rules,
+    Violation,
 };
 
 /// What a valid transfer does in the block at `height`.
@@ -278,6 +279,8 @@ impl<'a> Planner<'a> {
             new.deposits.count >= old.deposits.count && credited == Some(new.deposits.total);
         require(is_credit_backed, Violation::CreditMismatch)?;
         let due = certificate.withdrawals_after(old).ok_or(Violation::WithdrawalMismatch)?;
+        let is_as_paid = certificate.lists_as_paid(&head.certificate);
+        require(is_as_paid || self.state.rules < Rules::V4, Violation::WithdrawalMismatch)?;
         for (&entry, number) in due.iter().zip(old.withdrawals.count..) {
             self.pay(head, PayoutReason::Withdrawal { number }, entry)?;
         }

@@ -62,7 +62,7 @@ impl Ledger {
             block.transactions.push(plan.apply(&mut self.state, candidate));
             // If that voids its head's dispute, the room goes to the next bid, and the inputs go
             // back to the bids that were suspended.
-            if self.rules >= Rules::V2
+            if self.state.rules >= Rules::V2
                 && let Some(dispute) = candidate.head().and_then(|head| queue.dispute_of(head))
                 && self.plan(queue.get(dispute)).is_err()
                 && void.insert(dispute)
@@ -79,7 +79,7 @@ impl Ledger {
     /// and a head's headers land in rising order. It then pays nothing, unless the queue has turned
     /// someone away: copies of one operation must not fill it for a single fee.
     fn plan_at_turn(&self, candidate: &Candidate, queue: &Queue) -> Option<Plan> {
-        if self.rules < Rules::V3 || !candidate.is_routine_work() {
+        if self.state.rules < Rules::V3 || !candidate.is_routine_work() {
             return self.plan(candidate).ok();
         }
         self.check_limits(candidate).ok()?;

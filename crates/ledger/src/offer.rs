@@ -83,7 +83,7 @@ impl Ledger {
             return Ok(Screened::Known(offered));
         }
         self.plan(&candidate)?;
-        self.queue.displaced_by(&candidate, &self.state, self.rules)?;
+        self.queue.displaced_by(&candidate, &self.state, self.state.rules)?;
         Ok(Screened::New(self.unverified(candidate)))
     }
 
@@ -93,7 +93,12 @@ impl Ledger {
             return Ok(offered);
         }
         self.plan(&verified.0)?;
-        self.queue.insert(verified, &self.state, self.config.queue_tx as usize, self.rules)?;
+        self.queue.insert(
+            verified,
+            &self.state,
+            self.config.queue_tx as usize,
+            self.state.rules,
+        )?;
         Ok(Offered::Queued)
     }
 

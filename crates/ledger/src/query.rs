@@ -65,6 +65,17 @@ pub struct HeadStatus {
     pub final_withdrawals: u64,
 }
 
+impl HeadStatus {
+    /// Whether a final block has paid withdrawal `number`, as the certificate `own` lists it. None
+    /// if no block has.
+    pub fn withdrawal_is_final(&self, number: u64, own: Option<&Certificate>) -> Option<bool> {
+        let [paid, own] = [Some(&*self.certificate), own].map(|it| it?.listed_withdrawal(number));
+        let is_anothers = paid.zip(own).is_some_and(|(paid, own)| paid != own);
+        let is_paid = number < self.certificate.header.withdrawals.count && !is_anothers;
+        is_paid.then_some(number < self.final_withdrawals)
+    }
+}
+
 /// The last entry of a page. It need not be unspent when the next page is asked for.
 #[serde_as]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,8 +10,8 @@ use headwater_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::LedgerEntry;
 use crate::window::Window;
+use crate::{LedgerEntry, Rules};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -88,6 +88,7 @@ pub(crate) enum Change {
 #[derive(Debug, Clone, Default)]
 pub(crate) struct State {
     pub ledger: LedgerId,
+    pub rules: Rules,
     pub entries: BTreeMap<EntryId, LedgerEntry>,
     /// Each address's entries, largest first.
     pub by_address: BTreeSet<(Address, Reverse<u64>, EntryId)>,
@@ -110,8 +111,8 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(ledger: LedgerId) -> Self {
-        Self { ledger, ..Self::default() }
+    pub fn new(ledger: LedgerId, rules: Rules) -> Self {
+        Self { ledger, rules, ..Self::default() }
     }
 
     /// The value of the first `count` deposits that `head` absorbed, if there are that many.

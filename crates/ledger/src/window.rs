@@ -1,6 +1,8 @@
 //! The contest window, which trusts only what blocks were paid.
 
-use headwater_format::{Terms, UNBROKEN_RUN_BLOCKS};
+use std::collections::BTreeSet;
+
+use headwater_format::{HeadId, Terms, UNBROKEN_RUN_BLOCKS};
 use headwater_mutants::mutant;
 
 use crate::state::{Stage, State};
@@ -13,6 +15,24 @@ pub(crate) struct Window {
     /// A rollback's replacement blocks count, though no contest could get into them. So the second
     /// half must also have an unbroken run of counted blocks that is longer than any replacement.
     run_left: u64,
+}
+
+/// The heads whose windows stop at their last block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Held {
+    These(BTreeSet<HeadId>),
+    All,
+}
+
+impl Held {
+    pub const NONE: Self = Self::These(BTreeSet::new());
+
+    fn has(&self, head: HeadId) -> bool {
+        match self {
+            Self::These(heads) => heads.contains(&head),
+            Self::All => true,
+        }
+    }
 }
 
 impl Window {
@@ -32,11 +52,12 @@ impl Window {
             Rules::V1 if counts(block.crowded_out_fee) => {
                 Self { count_left, run_left: self.run_left.min(count_left) }
             }
-            Rules::V2 | Rules::V3 if counts(block.clearing_fee) => {
+            Rules::V1 => self,
+            _ if counts(block.clearing_fee) => {
                 let extends_run = terms.is_second_half(self.count_left);
                 Self { count_left, run_left: self.run_left.saturating_sub(extends_run.into()) }
             }
-            Rules::V2 | Rules::V3 if self.run_left > 0 && !mutant("no-unbroken-run") => {
+            _ if self.run_left > 0 && !mutant("no-unbroken-run") => {
                 Self { run_left: UNBROKEN_RUN_BLOCKS, ..self }
             }
             _ => self,
@@ -45,14 +66,14 @@ impl Window {
 }
 
 /// Moves every running window past `block`, but for those that it started.
-pub(crate) fn run_windows(state: &mut State, block: &Block, rules: Rules, are_held: bool) {
+pub(crate) fn run_windows(state: &mut State, block: &Block, held: &Held) {
     for id in state.running_windows.clone() {
         let mut head = state.heads[&id].clone();
         if let Stage::Closed { height, window } = head.stage
             && height < block.height
         {
-            let window = window.after(block, &head.manifest.terms, rules);
-            if are_held && window.blocks_left() == 0 {
+            let window = window.after(block, &head.manifest.terms, state.rules);
+            if held.has(id) && window.blocks_left() == 0 {
                 continue;
             }
             head.stage = Stage::Closed { height, window };

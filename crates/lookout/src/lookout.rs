@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{BlockRef, HeadView};
+use headwater_format::{BlockRef, HeadView, pace_ms};
 use headwater_mutants::mutant;
 
 use crate::{Now, Stamp, Unusable};
@@ -30,6 +30,8 @@ pub struct Sighting {
     /// How long before the answer its tip was made. None if the endpoint does not know, or if it
     /// has passed on the answer to another query.
     pub tip_age_ms: Option<u64>,
+    /// The ledger's time when it answered. None if this is the answer to another query.
+    pub time_ms: Option<u64>,
     /// The query's, which is what `view.final_erased` speaks of.
     pub known_final: Option<BlockRef>,
     pub view: HeadView,
@@ -51,7 +53,7 @@ pub struct Renewal {
     /// The tip was made no earlier.
     pub since: Now,
     pub final_height: u64,
-    /// The ledger's, as it last said in a view that cannot have been a replay.
+    /// The ledger's pace, as it last said in a view that cannot have been a replay.
     pub block_ms: u64,
 }
 
@@ -62,8 +64,6 @@ pub enum Lapse {
     NoNewBlock,
     OldBlocks,
     NoOffers,
-    /// No lookout says this by itself.
-    ClosedElsewhere,
 }
 
 impl Lapse {
@@ -73,7 +73,6 @@ impl Lapse {
             Self::NoNewBlock => "the main ledger answers, but has shown no new block",
             Self::OldBlocks => "the main ledger's URL shows old blocks, or does not say their age",
             Self::NoOffers => "offers do not get through to the main ledger",
-            Self::ClosedElsewhere => "the watchtower has seen a close on the main ledger",
         }
     }
 }
@@ -163,7 +162,7 @@ impl Lookout {
         let &Sighting { sent, tip_age_ms, inherited, ref view, .. } = sighting;
         let is_credulous = mutant("lease-without-new-block")
             || (self.newest.is_none() && mutant("lease-from-first-view"));
-        let (final_height, block_ms) = (view.last_final.height, view.block_ms);
+        let (final_height, block_ms) = (view.last_final.height, pace_ms(view.block_ms));
         let shown = (if is_credulous { Some(0) } else { tip_age_ms }).map(|age_ms| Renewal {
             since: sent.earlier_by(age_ms),
             final_height,
@@ -171,7 +170,7 @@ impl Lookout {
         });
         let inherited = inherited.filter(|it| it.final_height <= final_height);
         let offered = [inherited, shown].into_iter().flatten();
-        let offered = offered.filter(|it| lasts(it.since, sent, view.block_ms));
+        let offered = offered.filter(|it| lasts(it.since, sent, block_ms));
         self.renewal = offered.chain(self.renewal).max_by_key(|it| it.since.mono_us);
         // A URL that is late may show a former block time.
         let is_newest = self.newest.as_ref().is_none_or(|it| it.tip.height <= view.tip.height);
@@ -202,8 +201,11 @@ impl Lookout {
     /// through to the ledger.
     pub fn lease(&self, now: Now) -> Result<(), Lapse> {
         let newest = self.newest.as_ref().ok_or(Lapse::NoAnswer)?;
-        let is_recent = |then| lasts(then, now, newest.block_ms);
-        if self.renewal.is_some_and(|it| lasts(it.since, now, it.block_ms.min(newest.block_ms))) {
+        let is_recent = |then| lasts(then, now, pace_ms(newest.block_ms));
+        if self
+            .renewal
+            .is_some_and(|it| lasts(it.since, now, it.block_ms.min(pace_ms(newest.block_ms))))
+        {
             let is_answered = self.is_recent_for_probe(self.offer_answered, now);
             if is_answered { Ok(()) } else { Err(Lapse::NoOffers) }
         } else if !is_recent(newest.sent) {

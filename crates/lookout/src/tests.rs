@@ -38,7 +38,16 @@ fn ask(lookout: &Lookout, endpoint: usize, ledger: &Ledger, time: u64) -> Sighti
     let query = ViewQuery { head: HeadId([0; 32]), fuel, events_after: 0, known_final };
     let (now, view, inherited) = (at(time), ledger.view(&query), None);
     let (offer_answered, tip_age_ms) = (Some(now), Some(0));
-    Sighting { endpoint, sent: now, tip_age_ms, known_final, view, inherited, offer_answered }
+    Sighting {
+        endpoint,
+        sent: now,
+        tip_age_ms,
+        time_ms: None,
+        known_final,
+        view,
+        inherited,
+        offer_answered,
+    }
 }
 
 /// Shows a tip that was made at the time `made`.
@@ -280,20 +289,4 @@ fn a_replay_with_a_longer_block_time_revives_no_lease() {
     slowed.view.block_ms = 20 * BLOCK_MS;
     lapsed.take(&slowed).unwrap();
     assert_eq!(lapsed.lease(at(10)), Ok(()));
-}
-
-mod known_issues {
-    use super::*;
-
-    /// A lookout that is cut off sees the same whether or not the ledger's operator hurries it.
-    #[test]
-    #[should_panic(expected = "known issue: a lease outlasts a window that was hurried")]
-    fn a_lease_ends_before_a_window_that_the_ledgers_operator_hurries() {
-        let (lookout, mut ledger) = (following(30), chain(30));
-        (0..testkit::terms().window_blocks).for_each(|_| _ = ledger.mine());
-        assert!(
-            lookout.lease(at(2)).is_err(),
-            "known issue: a lease outlasts a window that was hurried"
-        );
-    }
 }

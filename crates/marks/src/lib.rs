@@ -59,25 +59,6 @@ pub struct Reply {
     pub asked_us: Option<u64>,
 }
 
-/// Begins the obstacle of a watchtower whose ledger shows a close. So a member of 0.6.0 heeds it too.
-const CLOSED: &str = "the main ledger shows a close";
-
-impl Reply {
-    pub fn with_close(self) -> Self {
-        let obstacle = self.obstacle.map_or(CLOSED.into(), |why| format!("{CLOSED}, and {why}"));
-        Self { obstacle: Some(obstacle), ..self }
-    }
-
-    pub fn shows_close(&self) -> bool {
-        self.obstacle.as_ref().is_some_and(|why| why.starts_with(CLOSED))
-    }
-
-    /// What keeps the watchtower from its work. A close does not.
-    pub fn fault(&self) -> Option<&str> {
-        self.obstacle.as_deref().filter(|why| *why != CLOSED)
-    }
-}
-
 impl Contact {
     /// From whoever keeps no marks at the watchtower.
     pub fn of(certificate: Arc<Certificate>) -> Self {

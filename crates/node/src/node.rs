@@ -187,10 +187,7 @@ async fn start(
         beats,
     };
     let queries = outlets.queries.subscribe();
-    let lease_file = match tower {
-        Some(_) => LeaseFile::open_with_tower(&config.data, least, config.group.is_none()),
-        None => LeaseFile::open(&config.data, least),
-    };
+    let lease_file = LeaseFile::open(&config.data, least);
     let (polls, saves) = (Polls::start(&ledger, &queries), outlets.saved.subscribe());
     let saves = links_in_group.is_some().then_some(saves);
     let window = watch::Sender::new(());

@@ -76,7 +76,7 @@ async fn converse(
                 () = sleep(interval) => break,
             };
             retry.check(anyhow::Ok(())).await;
-            if std::mem::replace(&mut obstacle, reply.fault().map(String::from)) != obstacle {
+            if std::mem::replace(&mut obstacle, reply.obstacle.clone()) != obstacle {
                 match &obstacle {
                     Some(why) => warn!(why, "the watchtower is not ready"),
                     None => info!("the watchtower is ready"),

@@ -131,6 +131,7 @@ impl World {
                 endpoint: gateway.into(),
                 sent,
                 tip_age_ms,
+                time_ms: None,
                 known_final: query.known_final,
                 view,
                 inherited: None,

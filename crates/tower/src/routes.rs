@@ -146,7 +146,7 @@ async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (Status
         (_, Err(NotStored::Unwanted(why))) => {
             Err((StatusCode::UNPROCESSABLE_ENTITY, why.to_string()))
         }
-        (reply, _) => reply.fault().map_or(Ok(StatusCode::NO_CONTENT), |why| {
+        (reply, _) => reply.obstacle.map_or(Ok(StatusCode::NO_CONTENT), |why| {
             Err(unavailable(format!("the watchtower could not win a dispute, as {why}")))
         }),
     }

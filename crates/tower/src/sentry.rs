@@ -44,7 +44,6 @@ type Compared = anyhow::Result<(Reply, Result<(), NotStored>)>;
 struct LedgerSeen {
     height: u64,
     phase: String,
-    shows_close: bool,
     /// Of the head's header there, while the head is open.
     number: Option<u64>,
     fuel_warning: Option<String>,
@@ -129,8 +128,7 @@ impl Sentry {
         let obstacle = stored.as_ref().err().map(ToString::to_string);
         let obstacle = obstacle.or_else(|| self.ledger_obstacle());
         let reply = Reply { memory: vault.memory().clone(), obstacle, asked_us: contact.asked_us };
-        let shows_close = self.ledger.borrow().as_ref().is_some_and(|seen| seen.shows_close);
-        Ok((if shows_close { reply.with_close() } else { reply }, stored))
+        Ok((reply, stored))
     }
 
     fn store(&self, vault: &mut Vault, contact: &Contact) -> Result<(), NotStored> {
@@ -229,7 +227,6 @@ impl Sentry {
         let now = LedgerSeen {
             height: view.tip.height,
             phase: describe(view),
-            shows_close: view.shows_close(),
             number: open.map(|head| head.certificate.number()),
             fuel_warning: self.fuel_warning(view, guard),
             lookout: lookout.clone(),

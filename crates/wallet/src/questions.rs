@@ -225,11 +225,12 @@ fn page(Feed { movements, through, end, basis, is_far_behind }: Feed) -> Page {
 }
 
 async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
-    let header = verifier.newest_header(&client).await?;
+    let newest = verifier.newest_certificate(&client).await?;
+    let header = &newest.header;
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
     // What the header shows must not wait for a ledger that is down.
     let asking = async {
-        while final_below < count && verifier.is_paid_for_good(final_below).await? {
+        while final_below < count && verifier.is_paid_for_good(&newest, final_below).await? {
             final_below += 1;
         }
         anyhow::Ok(())

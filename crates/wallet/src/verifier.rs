@@ -234,7 +234,12 @@ impl Verifier {
 
     /// It may not be saved, but is there in a stall too.
     pub(crate) async fn newest_header(&self, client: &Client) -> Result<Header> {
-        self.certified(client.exit_kit().await?.certificate)
+        Ok(self.newest_certificate(client).await?.header)
+    }
+
+    pub(crate) async fn newest_certificate(&self, client: &Client) -> Result<Certificate> {
+        let certificate = client.exit_kit().await?.certificate;
+        self.certified(certificate.clone()).map(|_| certificate)
     }
 
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
@@ -242,9 +247,13 @@ impl Verifier {
     }
 
     /// For a withdrawal that no header shows as paid. A head that has stopped takes in no news.
-    pub(crate) async fn is_paid_for_good(&self, withdrawal: u64) -> Result<bool> {
+    pub(crate) async fn is_paid_for_good(
+        &self,
+        own: &Certificate,
+        withdrawal: u64,
+    ) -> Result<bool> {
         let Some(ledger) = &self.ledger else { return Ok(false) };
-        Ok(ledger.withdrawal_is_final(self.head, withdrawal).await? == Some(true))
+        Ok(ledger.withdrawal_is_final(self.head, withdrawal, Some(own)).await? == Some(true))
     }
 }
 

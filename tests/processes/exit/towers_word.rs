@@ -22,12 +22,7 @@ struct Hurried {
 
 impl Hurried {
     async fn start(spec: Spec) -> Result<Self> {
-        let hurried = Self::start_with(spec, |_| {}).await?;
-        wait_for_log(&hurried.tower.process, "the head is closed").await;
-        let has_heard =
-            |it: &Status| it.obstacle.as_ref().is_some_and(|it| it.contains("seen a close"));
-        hurried.stage.devnet.wait_for_status(HONEST, has_heard).await;
-        Ok(hurried)
+        Self::start_with(spec, |_| {}).await
     }
 
     async fn start_with(spec: Spec, before_the_close: fn(&Watchtower)) -> Result<Self> {
@@ -95,19 +90,20 @@ fn with_group() -> Spec {
 }
 
 #[tokio::test]
-async fn a_member_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
+async fn a_member_that_is_cut_off_holds_nothing_once_a_window_has_been_mined() -> Result<()> {
     Hurried::start(spec(2)).await?.assert_nothing_is_saved(async {}).await;
     Ok(())
 }
 
 #[tokio::test]
-async fn a_group_that_is_cut_off_holds_nothing_once_its_watchtower_sees_a_close() -> Result<()> {
-    Hurried::start(with_group()).await?.assert_nothing_is_saved(async {}).await;
+async fn a_lease_ends_before_a_window_that_is_mined_while_the_watchtower_is_down() -> Result<()> {
+    let hurried = Hurried::start_with(with_group(), |tower| tower.process.kill()).await?;
+    hurried.assert_nothing_is_saved(async {}).await;
     Ok(())
 }
 
 #[tokio::test]
-async fn a_restart_gives_a_group_no_lease_that_its_watchtower_has_ended() -> Result<()> {
+async fn a_restart_gives_a_group_no_lease_after_a_mined_window() -> Result<()> {
     let hurried = Hurried::start(with_group()).await?;
     hurried.restart_the_member().await?;
     hurried.assert_nothing_is_saved(async {}).await;
@@ -115,8 +111,7 @@ async fn a_restart_gives_a_group_no_lease_that_its_watchtower_has_ended() -> Res
 }
 
 #[tokio::test]
-async fn a_restarted_lone_node_waits_for_its_watchtower_and_hears_of_the_close_again() -> Result<()>
-{
+async fn a_restarted_lone_node_gets_no_lease_from_its_watchtowers_return() -> Result<()> {
     let hurried = Hurried::start(spec(2)).await?;
     hurried.restart_the_member().await?;
     let net = &hurried.stage.devnet;
@@ -130,7 +125,7 @@ async fn a_restarted_lone_node_waits_for_its_watchtower_and_hears_of_the_close_a
 }
 
 #[tokio::test]
-async fn a_bypass_gives_a_lone_node_no_lease_that_its_watchtower_has_ended() -> Result<()> {
+async fn a_bypass_gives_a_lone_node_no_lease_after_a_mined_window() -> Result<()> {
     let hurried = Hurried::start(spec(2)).await?;
     let file = hurried.stage.devnet.folder(HONEST).join("node.toml");
     let mut bypassed: toml::Table = std::fs::read_to_string(&file)?.parse()?;
@@ -226,15 +221,4 @@ async fn a_watchtower_that_was_bypassed_does_not_vouch_for_a_new_disk() -> Resul
 async fn a_bypassed_watchtower_does_not_vouch_while_the_ledger_takes_no_header() -> Result<()> {
     assert_eq!(hold_after_a_bypass(Bypass::InAFlood).await?, Some(CloseHold::Unvouched));
     Ok(())
-}
-
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "it was answered: Ok(")]
-    async fn a_lease_ends_before_a_window_that_is_mined_while_the_watchtower_is_down() {
-        let hurried = Hurried::start_with(with_group(), |tower| tower.process.kill());
-        hurried.await.unwrap().assert_nothing_is_saved(async {}).await;
-    }
 }

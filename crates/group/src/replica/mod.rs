@@ -211,7 +211,7 @@ impl Replica {
                 self.on_sign_of_life(seat);
             }
             event => {
-                if matches!(&event, head::Event::Tower(reply) if reply.fault().is_none()) {
+                if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
                 }
                 match event {

@@ -73,9 +73,10 @@ fn one_fee_is_asked_for_on_top_of_the_reserve_and_publishes_an_owed_header() {
         (0..5).for_each(|_| _ = world.step());
         let on_ledger = world.ledger.head(world.heads[0].script.id).unwrap();
         assert_eq!(on_ledger.certificate.number(), owed);
-        // Without that fee, it came out of the reserve.
+        // Without that fee, it came out of the reserve, which is there for that too.
         let (head, view) = (&world.heads[0], world.heads[0].view(&world.ledger, 1));
-        assert_eq!(head.members[1].guard.has_reserve(&view), is_enough);
+        let guard = &head.members[1].guard;
+        assert!(guard.has_reserve(&view) && guard.needs_fuel(&view));
     }
 }
 

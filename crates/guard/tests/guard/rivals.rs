@@ -50,7 +50,7 @@ fn a_rival_is_noticed_and_the_member_leaves_with_the_best_that_the_ledger_takes(
     let cases: [(Change, u64, Change, bool); 9] = [
         (|it| withdraw(it, 0, 1), 1, |_| {}, false),
         (|it| withdraw(it, 0, 1), 1, |it| withdraw(it, 0, 2), false),
-        (|it| withdraw(it, 0, 1), 1, |it| withdraw(it, 1, 1), true),
+        (|it| withdraw(it, 0, 1), 1, |it| withdraw(it, 1, 1), false),
         (|it| it.header.last = true, 1, |_| {}, true),
         (|it| it.header.time_ms = 1, 4, |_| {}, true),
         (|it| it.header.time_ms = 1, 5, |_| {}, false),

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
-use headwater_format::{Certificate, EventKind, HeadEvent, HeadView, Header, ViewQuery};
+use headwater_format::{Certificate, EventKind, HeadEvent, HeadView, Header, ViewQuery, pace_ms};
 use headwater_lookout::{LEASE_BLOCKS, Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
-use crate::config::{Identity, Now};
+use crate::config::Identity;
 use crate::outbox::Outbox;
 use crate::timing::SETTLE_PATIENCE_US;
 
@@ -18,8 +18,6 @@ pub(crate) struct LedgerView {
     lookout: Lookout,
     /// A lone node holds only what its watchtower could enforce, so its own offers may fail.
     leans_on_tower: bool,
-    /// When the watchtower last began to say that the ledger shows a close, and whether it still does.
-    tower_saw_close: Option<(Now, bool)>,
     view: Option<HeadView>,
     final_height: u64,
     /// Each with the time it became known.
@@ -30,16 +28,8 @@ pub(crate) struct LedgerView {
 
 impl LedgerView {
     pub fn new(least: Stamp, leans_on_tower: bool) -> Self {
-        let (tower_saw_close, view, final_height, events, settled) = Default::default();
-        Self {
-            lookout: Lookout::new(least),
-            leans_on_tower,
-            tower_saw_close,
-            view,
-            final_height,
-            events,
-            settled,
-        }
+        let (view, final_height, events, settled) = Default::default();
+        Self { lookout: Lookout::new(least), leans_on_tower, view, final_height, events, settled }
     }
 
     pub fn query(&self, identity: &Identity) -> ViewQuery {
@@ -68,13 +58,6 @@ impl LedgerView {
             self.settled = view.final_certificate().map(|it| (Arc::new(it.clone()), now_us));
         }
         Some(self.view.insert(view))
-    }
-
-    pub fn on_tower(&mut self, shows_close: bool, out: &Outbox) {
-        self.tower_saw_close = match self.tower_saw_close {
-            None | Some((_, false)) if shows_close => Some((out.now(), true)),
-            earlier => earlier.map(|(since, _)| (since, shows_close)),
-        };
     }
 
     /// As an earlier process has seen.
@@ -107,18 +90,11 @@ impl LedgerView {
 
     /// Whether the tip has moved lately enough to count blocks from.
     pub fn is_current(&self, out: &Outbox) -> bool {
-        let lease_ms = |view: &HeadView| view.block_ms.saturating_mul(LEASE_BLOCKS);
+        let lease_ms = |view: &HeadView| pace_ms(view.block_ms).saturating_mul(LEASE_BLOCKS);
         self.view.as_ref().is_some_and(|view| self.lag_ms(out) < lease_ms(view))
     }
 
     pub fn lease(&self, out: &Outbox) -> Result<(), Lapse> {
-        // Only a block that was made after the watchtower's word can gainsay it.
-        if let Some(((said, _), renewal)) = self.tower_saw_close.zip(self.lookout.renewal())
-            && renewal.since.mono_us <= said.mono_us
-            && !self.view.as_ref().is_some_and(HeadView::shows_close)
-        {
-            return Err(Lapse::ClosedElsewhere);
-        }
         match self.lookout.lease(out.now()) {
             Err(Lapse::NoOffers) if self.leans_on_tower => Ok(()),
             lease => lease,

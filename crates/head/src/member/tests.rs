@@ -273,6 +273,7 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
         endpoint: 0,
         sent: at(0),
         tip_age_ms: None,
+        time_ms: None,
         known_final: None,
         inherited: None,
         offer_answered: None,

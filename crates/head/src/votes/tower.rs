@@ -79,7 +79,7 @@ impl Tower {
         if !self.is_listed {
             return;
         }
-        let (is_ready, mut kept) = (reply.fault().is_none(), reply.memory);
+        let (is_ready, mut kept) = (reply.obstacle.is_none(), reply.memory);
         kept.end_doubt(self.final_number);
         self.has_news |= best.is_some_and(|best| self.wanted.raise(best));
         let before = self.wanted.clone();

@@ -1,8 +1,8 @@
 //! Routine work that several payers offer at once.
 
 use headwater_format::limits::MAX_UNCREDITED;
-use headwater_format::{Operation, Transfer};
-use headwater_ledger::testkit::LEDGER_ID;
+use headwater_format::{Entry, Operation, Transfer};
+use headwater_ledger::testkit::{self, LEDGER_ID};
 use headwater_ledger::{Config, DepositState, Ledger, OfferError, Rules};
 
 use crate::world::*;
@@ -102,4 +102,24 @@ fn older_rules_give_syncs_one_place_until_the_upgrade() {
     world.ledger.upgrade(Rules::V3);
     let honest = world.bid(1, high).unwrap();
     assert_eq!(mine(&mut world), ids(&[&squatter, &honest]));
+}
+
+#[test]
+fn a_certificate_must_list_each_paid_withdrawal_as_it_was_paid() {
+    for rules in [Rules::V3, Rules::V4] {
+        let mut world = World::unopened(Config::default(), 3);
+        world.ledger = Ledger::under(rules, LEDGER_ID, Config::default()).unwrap();
+        world.run(world.head.open());
+        world.fund(0, 1000);
+        let to = |number| Entry::new(5, testkit::address(&testkit::key("payee", number)));
+        let mut other = world.head.clone();
+        world.head.withdraw(0, to(0));
+        other.withdraw(0, to(1));
+        let (hidden, [_, rival]) = (world.head.certify(), [(); 2].map(|()| other.certify()));
+        world.run(show(hidden));
+        assert!(!world.on_ledger().accepts(&rival));
+        assert!(world.on_ledger().accepts(&world.head.clone().certify()));
+        // Journals of earlier releases may have such a block.
+        assert_eq!(world.bid(1, show(rival)).is_ok(), rules == Rules::V3);
+    }
 }

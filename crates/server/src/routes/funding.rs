@@ -53,11 +53,13 @@ async fn withdrawal(
     let (ledger, entry) = (&app.backend.ledger, EntryId::of_withdrawal(app.head, number));
     let progress = |paid, is_final| Ok(Json(WithdrawalProgress { number, entry, paid, is_final }));
     let best = app.best_certificate().await?;
-    if best.is_some_and(|best| number < best.header.withdrawals.first_unpaid) {
+    if best.as_ref().is_some_and(|best| number < best.header.withdrawals.first_unpaid) {
         return progress(true, true);
     }
     // A stalled or closed head takes in no more events, so the ledger has to say.
-    if let Some(is_final) = in_turn(&app, ledger.withdrawal_is_final(app.head, number)).await? {
+    if let Some(is_final) =
+        in_turn(&app, ledger.withdrawal_is_final(app.head, number, best.as_ref())).await?
+    {
         return progress(true, is_final);
     }
     if number < app.latest_certificate().await?.header.withdrawals.count {

@@ -31,8 +31,7 @@ fn a_node_that_was_filled_in_after_the_loss_publishes_it_too() {
 }
 
 #[test]
-fn a_member_with_no_working_fuel_publishes_it_from_the_reserve_and_then_waits_for_fuel() -> Verdict
-{
+fn a_member_with_no_working_fuel_publishes_it_from_the_reserve_and_goes_on_saving() -> Verdict {
     let mut world = World::funded(Setup { fuel: Fuel::Meagre, ..Setup::default() }, 1)?;
     world.trade(2)?;
     let least = world.saved() + MAX_OPEN_ROUNDS;
@@ -41,6 +40,7 @@ fn a_member_with_no_working_fuel_publishes_it_from_the_reserve_and_then_waits_fo
     world.wipe(1)?;
     assert!(world.run_until(25, |world| world.number_on_ledger(0) >= least)?);
     world.run_blocks(2)?;
-    assert!(world.status_of(1)?.obstacle.is_some_and(|it| it.contains("reserve")));
-    world.require_progress(0)
+    assert_eq!(world.status_of(1)?.obstacle, None);
+    world.trade(2)?;
+    world.exit(1)
 }

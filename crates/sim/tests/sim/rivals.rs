@@ -1,6 +1,6 @@
 //! Colluders hide a header that the one honest member signed just before it lost its disk.
 
-use headwater_format::{Answer, Certificate, Hash, Hold, Operation, Phase};
+use headwater_format::{Answer, Certificate, Hash, Hold, Operation, Output, Phase};
 use headwater_head::{Condition, Failure, Message, Reply, Request};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
@@ -296,5 +296,26 @@ fn the_model_keeps_all_of_a_chain_that_wins_again_after_a_rival() -> Verdict {
     assert!(model.highest_certified() < highest);
     model.certify(&anew, true)?;
     assert_eq!(model.highest_certified(), highest);
+    Ok(())
+}
+
+#[test]
+fn a_withdrawal_that_a_hidden_header_paid_to_another_is_not_taken_for_the_members_own() -> Verdict {
+    let (mut world, hidden) = after_hiding(with_tower(), 1, true)?;
+    let output = Output { to_main_ledger: true, ..Output::new(500, world.address(0)) };
+    assert_eq!(hidden.unpaid.iter().map(|it| it.amount).collect::<Vec<_>>(), [500]);
+    assert_ne!(hidden.unpaid[0], output.entry());
+    world.censor = |operation| matches!(operation, Operation::Sync { .. });
+    // The member's own chain gets further than the hidden one.
+    for transfer in [world.spend(vec![output]), world.payment(), world.payment()] {
+        world.send_transfer(0, &transfer);
+        world.run_blocks(1)?;
+    }
+    assert!(world.heads[0].model.highest_certified() > hidden.number());
+    show(&mut world, hidden.clone())?;
+    world.wait_for("the close", |world| world.phase(0) != Some(Phase::Open))?;
+    world.run_blocks(5)?;
+    let on_ledger = world.ledger.head(world.heads[0].id).expect("it was opened");
+    assert_eq!(on_ledger.certificate.unpaid, hidden.unpaid, "it lists what was never paid");
     Ok(())
 }

@@ -98,8 +98,10 @@ impl Verifier {
     pub async fn shows_paid(&self, client: &Client, number: u64) -> Result<bool> {
         // Asked first, so that the header is a stopped head's last.
         let condition = client.status().await?.member.condition;
-        let newest = self.newest_header(client).await?;
-        if number < newest.withdrawals.first_unpaid || self.is_paid_for_good(number).await? {
+        let newest = self.newest_certificate(client).await?;
+        if number < newest.header.withdrawals.first_unpaid
+            || self.is_paid_for_good(&newest, number).await?
+        {
             return Ok(true);
         }
         ensure!(!self.has_ledger(), "the member calls it final, and the main ledger does not");
