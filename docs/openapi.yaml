@@ -975,7 +975,7 @@ components:
         member: { $ref: "#/components/schemas/Count" }
         what:
           type: string
-          enum: [greeting, seal, one_seal, signature, hold, final_height, tail_seal, deposit_proposal, checkpoint_proposal, pong]
+          enum: [greeting, seal, one_seal, signature, hold, final_height, seal_time, tail_seal, deposit_proposal, checkpoint_proposal, pong]
     Status:
       type: object
       required:

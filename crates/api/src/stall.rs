@@ -23,6 +23,8 @@ pub enum Owed {
     CheckpointProposal,
     /// Its answer to the ping that a read waits for.
     Pong,
+    /// A seal whose time the main ledger has reached.
+    SealTime,
 }
 
 #[derive(
@@ -46,6 +48,7 @@ impl Owed {
             Self::DepositProposal => "its approval of a deposit",
             Self::CheckpointProposal => "its checkpoint",
             Self::Pong => "its word for a read",
+            Self::SealTime => "a seal that is not dated ahead",
         }
     }
 }

@@ -25,7 +25,7 @@ pub struct Header {
     pub transfers_root: Hash,
     /// The final main-ledger height whose events this snapshot has taken in.
     pub ledger_height: u64,
-    /// The median of the seals' clocks. It can fall; see [`Self::time_fall`]. No rule reads it.
+    /// The latest of the seals' times. Before version 3 it could fall; see [`Self::time_fall`].
     pub time_ms: u64,
     #[serde_as(as = "Vec<DisplayFromStr>")]
     pub member_totals: Vec<u64>,
@@ -212,6 +212,7 @@ impl Header {
     ///
     /// It rises to `version`, and never goes back to an earlier one.
     pub fn begin_round(&mut self, inputs: &RoundInputs, version: u8) {
+        let was_ledgers = self.version_number() >= 3;
         self.previous = self.hash();
         (self.number, self.inputs) = (inputs.number, inputs.digest());
         if version > self.version_number() {
@@ -222,7 +223,7 @@ impl Header {
                 _ => HeaderVersion::V3 { manifest, record, time_fall, accounts, assets },
             };
         }
-        self.take_time(&inputs.parcels);
+        self.take_time(&inputs.parcels, was_ledgers);
     }
 
     /// The value of all entries of the coin in the head.

@@ -62,6 +62,13 @@ struct Host {
     is_looking_up: bool,
 }
 
+#[derive(Clone, Copy)]
+pub enum Among {
+    All,
+    /// Those that the [`Roster`] has room for.
+    Followed,
+}
+
 /// Which are under way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum LookUps {
@@ -187,8 +194,8 @@ impl Endpoints {
         }
     }
 
-    /// Keeps one task running for each endpoint that the [`Roster`] says to follow. It never returns.
-    pub async fn follow<F>(self, task: impl Fn(Arc<Endpoint>) -> F)
+    /// Keeps one task running for each endpoint `among` those. It never returns.
+    pub async fn follow<F>(self, among: Among, task: impl Fn(Arc<Endpoint>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -196,7 +203,10 @@ impl Endpoints {
             (JoinSet::new(), HashMap::new(), self.changes());
         loop {
             self.look_up_if_due();
-            let followed: Vec<_> = self.state().hosts.iter().flat_map(Host::followed).collect();
+            let followed: Vec<_> = match among {
+                Among::All => self.all(),
+                Among::Followed => self.state().hosts.iter().flat_map(Host::followed).collect(),
+            };
             for endpoint in &followed {
                 running.entry(endpoint.id).or_insert_with(|| tasks.spawn(task(endpoint.clone())));
             }

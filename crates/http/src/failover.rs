@@ -32,6 +32,8 @@ pub enum Cause {
     Gone,
     /// It is fetching that history.
     Coming,
+    /// Its answer does not stand while another may yet carry the request out.
+    Unconfirmed,
     /// No other server would do better.
     Request,
 }
@@ -42,7 +44,7 @@ impl Cause {
         match self {
             Self::Stale => Duration::from_secs(1),
             // A server waits 5 s for its object store.
-            Self::Gone | Self::Coming => Duration::from_secs(6),
+            Self::Gone | Self::Coming | Self::Unconfirmed => Duration::from_secs(6),
             Self::Elsewhere | Self::Connection | Self::Server | Self::Request => REPLY_TIMEOUT,
         }
     }

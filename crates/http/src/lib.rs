@@ -27,7 +27,7 @@ pub use config::{Limits, Scope, ServerConfig, TokenConfig};
 pub use connection::Connection;
 pub use dial::client_builder;
 pub use doorway::{Doorway, Visit};
-pub use endpoints::{Endpoint, Endpoints};
+pub use endpoints::{Among, Endpoint, Endpoints};
 pub use expiry::{Dependency, Expiries, Expiry};
 pub use listener::IDLE_TIMEOUT;
 pub use listener::{Listener, next_connection};

@@ -43,6 +43,8 @@ pub enum LedgerError {
     /// The ledger judged an offered transfer, and did not queue it.
     #[error("the main ledger refused the transfer: {0}")]
     Refused(#[from] OfferError),
+    #[error("the main ledger refused the transfer ({0}), but a silent gateway may yet pass it on")]
+    Unconfirmed(OfferError),
     /// If the request `was_sent`, it may or may not have taken effect.
     #[error("cannot reach the main ledger at {url} ({cause}); check that it is running")]
     Unreachable { url: String, cause: String, was_sent: bool },
@@ -61,7 +63,7 @@ impl LedgerError {
             Self::Refused(_) => true,
             Self::Unreachable { was_sent, .. } => !was_sent,
             Self::Failed { status, .. } => *status < 500,
-            Self::Garbled { .. } | Self::Unusable { .. } => false,
+            Self::Unconfirmed(_) | Self::Garbled { .. } | Self::Unusable { .. } => false,
         }
     }
 }
@@ -187,17 +189,19 @@ impl LedgerClient {
             let outcome = call.offer(bytes.clone(), query, self.offer_timeout()).await;
             open_copies
                 .fetch_sub(outcome.as_ref().is_err_and(LedgerError::is_void).into(), Relaxed);
-            outcome
+            match outcome {
+                Err(LedgerError::Refused(why)) if open_copies.load(Relaxed) > 0 => {
+                    self.gateways.endpoints.prefer(&call.endpoint);
+                    Err(LedgerError::Unconfirmed(why))
+                }
+                outcome => outcome,
+            }
         };
         loop {
             match self.gateways.any(Duration::ZERO, offer).await {
                 Err(LedgerError::Failed { status, .. })
                     if status == StatusCode::TOO_MANY_REQUESTS
                         && began.elapsed() < REPLY_TIMEOUT => {}
-                Err(LedgerError::Refused(why)) if open_copies.load(Relaxed) > 0 => {
-                    let cause = format!("one gateway gave no answer, and another says: {why}");
-                    return Err(self.gateways.unanswered(&cause));
-                }
                 outcome => return outcome,
             }
             tokio::time::sleep(jittered(BUSY_PAUSE)).await;

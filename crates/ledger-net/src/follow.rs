@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use headwater_format::{BlockRef, HeadId, HeadView, Manifest, PublicKey, ViewQuery};
+use headwater_http::Among;
 use headwater_http::retry::Retry;
 use headwater_lookout::{Lookout, Now, Sighting, Stamp};
 use rustix::time::{ClockId, clock_gettime};
@@ -50,7 +51,7 @@ impl Polls {
         let ((sender, sightings), mut tasks) = (mpsc::channel(1), JoinSet::new());
         let (answered, block_ms) = (watch::Sender::new(None), watch::Sender::new(0));
         let (gateways, client, queries) = (&client.gateways, client.clone(), queries.clone());
-        let at_each = gateways.follow(move |call| {
+        let at_each = gateways.follow(Among::Followed, move |call| {
             let (client, block_ms, answered) = (client.clone(), block_ms.clone(), answered.clone());
             let (queries, sightings) = (queries.clone(), sender.clone());
             async move {

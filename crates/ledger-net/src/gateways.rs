@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::stream::{self, StreamExt};
 use headwater_format::{HeadId, LedgerId, PublicKey, Transfer, ViewQuery};
 use headwater_http::failover::{Cause, REPLY_TIMEOUT};
-use headwater_http::{Endpoint, Endpoints};
+use headwater_http::{Among, Endpoint, Endpoints};
 use headwater_lookout::Stamp;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -72,14 +72,16 @@ impl Gateways {
         }
     }
 
-    /// Keeps one task running on the ledger's thread for each endpoint that is followed.
-    pub fn follow<F, T>(&self, task: T) -> impl Future<Output = ()> + use<F, T>
+    /// Keeps one task running for each endpoint `among` those, with connections of its own.
+    pub fn follow<F, T>(&self, among: Among, task: T) -> impl Future<Output = ()> + use<F, T>
     where
         T: Fn(Call) -> F,
         F: Future<Output = ()> + Send + 'static,
     {
         let this = self.clone();
-        self.endpoints.clone().follow(move |it| task(Call::new(&this, it).on_new_connection()))
+        self.endpoints
+            .clone()
+            .follow(among, move |it| task(Call::new(&this, it).on_new_connection()))
     }
 
     /// Whether more than one endpoint is known, or may yet be.
@@ -142,6 +144,7 @@ impl Gateways {
         // A gateway can fail with any status, so only the ledger's own verdict ends the search.
         let cause_of = |error: &LedgerError| match error {
             LedgerError::Refused(_) => Cause::Request,
+            LedgerError::Unconfirmed(_) => Cause::Unconfirmed,
             LedgerError::Unreachable { .. } => Cause::Connection,
             _ => Cause::Server,
         };

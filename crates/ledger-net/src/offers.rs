@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::{FutureExt, join};
 use headwater_format::{Operation, Transfer, encode};
+use headwater_http::Among;
 use headwater_http::retry::Backoff;
 use headwater_ledger::OfferError;
 use parking_lot::Mutex;
@@ -41,7 +42,7 @@ impl Offers {
         let (routine, dispute) = (broadcast::Sender::new(QUEUED_OFFERS), watch::Sender::new(None));
         let (gateways, client) = (&client.gateways, client.clone());
         let (queue, disputes) = (routine.clone(), dispute.subscribe());
-        let mut outlets = Box::pin(gateways.follow(move |call| {
+        let mut outlets = Box::pin(gateways.follow(Among::All, move |call| {
             let outlet =
                 Arc::new(Outlet { client: client.clone(), call, logged: Mutex::default() });
             // An endpoint that is found later starts with the newest dispute.

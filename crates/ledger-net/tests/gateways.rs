@@ -136,3 +136,23 @@ async fn a_refusal_is_not_final_while_another_gateway_may_have_passed_the_offer_
         assert_eq!(matches!(error, LedgerError::Refused(_)), is_final, "{error}");
     }
 }
+
+#[tokio::test]
+async fn an_offer_goes_to_more_gateways_than_are_followed() {
+    let (ledger, mut listed) = (ledger().await, Vec::new());
+    for _ in 0..headwater_lookout::FOLLOWED_ADDRESSES {
+        listed.push(failing_gateway(FAILURES[0]).await);
+    }
+    listed.push(ledger.address);
+    let endpoints = Endpoints::with_resolver("http://localhost", None, move |_| Ok(listed.clone()));
+    let endpoints = endpoints.unwrap();
+    // No address loses its place within so long a block.
+    endpoints.set_block_ms(BY_HAND_BLOCK_MS);
+    let (client, payment) = (LedgerClient::at(endpoints).unwrap(), payment(&ledger).await);
+    client.transfer(payment.id()).await.unwrap();
+    let offers = Offers::start(&client);
+    offers.send(payment.clone());
+    while client.transfer(payment.id()).await.unwrap() == TransferStatus::Unknown {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+}

@@ -71,12 +71,12 @@ impl<A: Copy + PartialEq> Roster<A> {
         }
     }
 
-    /// Each gets a poll, probes and every dispute.
+    /// Each gets a poll and probes.
     pub fn followed(&self) -> impl Iterator<Item = A> {
         self.followed.iter().map(|seat| seat.address)
     }
 
-    /// All that a single question may be put to.
+    /// Each gets every offer, and may be asked a single question.
     pub fn known(&self) -> impl Iterator<Item = A> {
         let unlisted = self.followed().filter(|address| !self.listed.contains(address));
         self.listed.iter().copied().chain(unlisted)

@@ -1,9 +1,9 @@
 //! Keeps the member and its watchtower in contact, over one connection.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
 use headwater_http::{Endpoints, Token};
@@ -20,6 +20,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The head is stalled until the watchtower is ready again.
 const UNREADY_INTERVAL: Duration = Duration::from_millis(100);
+/// After this its name's other addresses are tried.
+const UNREADY_PATIENCE: Duration = Duration::from_secs(5);
 
 pub fn endpoints(config: &TowerConfig) -> Result<Endpoints> {
     let endpoints = Endpoints::new(&config.url, config.ca_file.as_deref()).context("`tower`")?;
@@ -58,9 +60,10 @@ async fn converse(
     inputs: &Inputs,
     retry: &mut Retry,
 ) -> Result<()> {
-    let (config, endpoints) = (config.clone(), endpoints.clone());
-    let tower = tokio::task::spawn_blocking(move || client(&config, &endpoints)).await??;
+    let (config, shared) = (config.clone(), endpoints.clone());
+    let tower = tokio::task::spawn_blocking(move || client(&config, &shared)).await??;
     let (mut connection, mut obstacle) = (tower.connect().await?, None);
+    let (at, mut ready) = (endpoints.first().await, Instant::now());
     loop {
         let contact = newest.borrow_and_update().clone();
         connection.send(&contact).await?;
@@ -81,6 +84,13 @@ async fn converse(
                     Some(why) => warn!(why, "the watchtower is not ready"),
                     None => info!("the watchtower is ready"),
                 }
+            }
+            if obstacle.is_none() {
+                ready = Instant::now();
+            } else if ready.elapsed() >= UNREADY_PATIENCE {
+                // The name may have moved to another machine.
+                endpoints.first().await;
+                ensure!(endpoints.all().iter().all(|it| *it == at), "it has long been unready");
             }
             if inputs.send(Event::Tower(Box::new(reply)).into()).await.is_err() {
                 return Ok(());

@@ -5,6 +5,9 @@
 //!
 //! Only a time that fell, or is in the future, proves that clocks were wrong. Any other doubt may
 //! be a stall or a pause, so a period whose end it would move is refused.
+//!
+//! All that is for headers before version 3. Later ones have the main ledger's time, which is doubted
+//! only if it is in the future.
 
 mod heights;
 
@@ -22,6 +25,7 @@ pub struct Stamp {
     sorted_from: u64,
     /// It is not of version 1.
     may_fall: bool,
+    is_ledgers: bool,
 }
 
 impl From<&Header> for Stamp {
@@ -32,6 +36,7 @@ impl From<&Header> for Stamp {
             height: header.ledger_height,
             sorted_from,
             may_fall: !header.is_v1(),
+            is_ledgers: header.version_number() >= 3,
         }
     }
 }
@@ -39,7 +44,7 @@ impl From<&Header> for Stamp {
 impl Stamp {
     /// The time, and the main ledger's final height, as they are now.
     pub fn present(time_ms: u64, height: u64) -> Self {
-        Self { time_ms, height, sorted_from: 0, may_fall: true }
+        Self { time_ms, height, sorted_from: 0, may_fall: true, is_ledgers: false }
     }
 }
 
@@ -139,6 +144,11 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             doubts.extend(self.long_behind(run, start, period_ms.start).await?);
             doubts.extend(self.long_ahead(run, end, period_ms.end).await?);
         }
+        if let Some(last) = self.runs.last() {
+            let first_sure = self.first(last, |stamp| stamp.is_ledgers).await?;
+            doubts.iter_mut().for_each(|it| it.snapshots.end = it.snapshots.end.min(first_sure));
+            doubts.push(self.ahead_of(last, self.future_ms).await?);
+        }
         doubts.retain(|Doubt { times_ms, .. }| {
             *times_ms.start() < period_ms.end && period_ms.start <= *times_ms.end()
         });
@@ -161,9 +171,6 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
                 snapshots: after.start..end,
                 times_ms: peak_ms..=next_ms.max(peak_ms),
             });
-        }
-        if let Some(last) = self.runs.last() {
-            doubts.push(self.ahead_of(last, self.future_ms).await?);
         }
         Ok(doubts)
     }

@@ -5,7 +5,7 @@ use headwater_format::{BlockRef, HeadView, LedgerId, ViewQuery};
 use headwater_head::Event;
 use headwater_lookout::Sighting;
 
-use crate::node::{Node, Task};
+use crate::node::{EPOCH_MS, Node, Task};
 use crate::world::World;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -64,8 +64,8 @@ impl Node {
     }
 
     pub(crate) fn is_cut_from_ledger(&self) -> bool {
-        let mut followed = self.process.iter().flat_map(|it| it.gateways.followed());
-        !followed.any(|gateway| self.shown_at(gateway) == Some(None))
+        let mut known = self.process.iter().flat_map(|it| it.gateways.known());
+        !known.any(|gateway| self.shown_at(gateway) == Some(None))
     }
 }
 
@@ -131,7 +131,7 @@ impl World {
                 endpoint: gateway.into(),
                 sent,
                 tip_age_ms,
-                time_ms: None,
+                time_ms: Some(EPOCH_MS as u64 + now_ms),
                 known_final: query.known_final,
                 view,
                 inherited: None,

@@ -166,6 +166,10 @@ impl World {
                 seal.chunks.push(chunk.hash());
                 vec![Message::Chunk(chunk), self.seal_as(node, seal)]
             }
+            (Lie::FutureTime, Message::Seal { mut seal, .. }) => {
+                seal.clock_ms = seal.clock_ms.saturating_add(365 * 86_400_000);
+                vec![self.seal_as(node, seal)]
+            }
             (Lie::InflatedHeight, Message::Seal { mut seal, .. }) => {
                 let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
                 (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);

@@ -16,6 +16,8 @@ pub enum Lie {
     /// The same, but it signs whatever the others have signed.
     LowHeight,
     InflatedHeight,
+    /// Dates its seals a year ahead.
+    FutureTime,
     /// Tells a new link of old certificates only, and keeps or forges the parcels it should hand back.
     InRecovery,
     /// Gives false, partial or no history to a member that is catching up.
@@ -57,13 +59,14 @@ pub enum Lie {
 
 impl Lie {
     /// Those that can be told to any member, at any time.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::HideCertificates,
         Self::WithholdHolds,
         Self::FalseHolds,
         Self::TwoLanes,
         Self::FrozenHeight,
         Self::InflatedHeight,
+        Self::FutureTime,
         Self::InRecovery,
         Self::InStateTransfer,
         Self::Trickle { is_slow: false },
@@ -115,6 +118,7 @@ impl Lie {
                 | UnsignedSeals
                 | LowHeight
                 | InflatedHeight
+                | FutureTime
                 | InRecovery
                 | OldSeals
         )
@@ -128,6 +132,7 @@ impl Lie {
             Self::TwoLanes => "lie: two lanes",
             Self::FrozenHeight => "lie: frozen height",
             Self::InflatedHeight => "lie: inflated height",
+            Self::FutureTime => "lie: future time",
             Self::InRecovery => "lie: in recovery",
             Self::InStateTransfer => "lie: in state transfer",
             Self::Trickle { .. } => "lie: trickle",

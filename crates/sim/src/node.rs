@@ -15,7 +15,7 @@ use crate::network::{Packet, Socket};
 use crate::world::World;
 use crate::{Fault, Verdict};
 
-const EPOCH_MS: i64 = 1_800_000_000_000;
+pub(crate) const EPOCH_MS: i64 = 1_800_000_000_000;
 pub(crate) const JOB_US: u64 = 200;
 /// A core that asks to be woken at once this often in a row is spinning.
 const MAX_IDLE_WAKES: u32 = 10_000;

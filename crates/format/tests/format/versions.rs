@@ -83,3 +83,20 @@ proptest! {
         prop_assert_eq!(decode::<[Seal; 2]>(&encode(&seals)).unwrap(), seals);
     }
 }
+
+#[test]
+fn version_3_takes_the_latest_seal_and_falls_only_at_its_start() {
+    let after = |before: &Header, clocks_ms: [u64; 2]| {
+        let (mut next, mut inputs) = (before.clone(), round(true));
+        for (parcel, clock_ms) in inputs.parcels.iter_mut().zip(clocks_ms.into_iter().cycle()) {
+            parcel.seal.clock_ms = clock_ms;
+            parcel.seal.version = SealVersion::V3(Default::default());
+        }
+        next.begin_round(&RoundInputs { number: before.number + 1, ..inputs }, 3);
+        next
+    };
+    let first = after(&header(), [1_000_000, 5]);
+    assert_eq!((first.time_ms, first.highest_time_ms()), (1_000_000, header().time_ms));
+    assert_eq!(after(&first, [0, 7]).time_ms, 1_000_000);
+    assert_eq!(after(&first, [0, 1_000_001]).time_ms, 1_000_001);
+}

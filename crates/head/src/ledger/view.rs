@@ -10,6 +10,7 @@ use headwater_format::{Certificate, EventKind, HeadEvent, HeadView, Header, View
 use headwater_lookout::{LEASE_BLOCKS, Lapse, Lookout, Sighting, Stamp};
 use headwater_mutants::mutant;
 
+use super::LedgerClock;
 use crate::config::Identity;
 use crate::outbox::Outbox;
 use crate::timing::SETTLE_PATIENCE_US;
@@ -19,6 +20,7 @@ pub(crate) struct LedgerView {
     /// A lone node holds only what its watchtower could enforce, so its own offers may fail.
     leans_on_tower: bool,
     view: Option<HeadView>,
+    clock: Option<LedgerClock>,
     final_height: u64,
     /// Each with the time it became known.
     events: VecDeque<(HeadEvent, u64)>,
@@ -28,8 +30,16 @@ pub(crate) struct LedgerView {
 
 impl LedgerView {
     pub fn new(least: Stamp, leans_on_tower: bool) -> Self {
-        let (view, final_height, events, settled) = Default::default();
-        Self { lookout: Lookout::new(least), leans_on_tower, view, final_height, events, settled }
+        let (view, clock, final_height, events, settled) = Default::default();
+        Self {
+            lookout: Lookout::new(least),
+            leans_on_tower,
+            view,
+            clock,
+            final_height,
+            events,
+            settled,
+        }
     }
 
     pub fn query(&self, identity: &Identity) -> ViewQuery {
@@ -47,6 +57,7 @@ impl LedgerView {
             (sighting.sent, sighting.offer_answered) = (out.now(), Some(out.now()));
         }
         self.lookout.take(&sighting).ok()?;
+        self.clock = LedgerClock::of(&sighting, out.now()).or(self.clock);
         let (mut view, now_us) = (sighting.view, out.now_us());
         let events = std::mem::take(&mut view.events);
         if view.events_after <= self.final_height {
@@ -73,6 +84,11 @@ impl LedgerView {
 
     pub fn view(&self) -> Option<&HeadView> {
         self.view.as_ref()
+    }
+
+    /// None until the ledger has said its time.
+    pub fn clock(&self) -> Option<LedgerClock> {
+        self.clock
     }
 
     pub fn tip(&self) -> u64 {

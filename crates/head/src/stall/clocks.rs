@@ -1,4 +1,4 @@
-//! Every member's word on its clock, from which a statement learns that a period is over.
+//! Every member's word on the ledger's time, from which a statement learns that a period is over.
 //!
 //! A snapshot's time comes from its seals. So once each member has said that a time has passed, and
 //! has sealed nothing unsaved, no snapshot with an earlier time can follow. Asking starts no round,
@@ -8,13 +8,11 @@
 
 use headwater_store::{Record, Summary};
 
+use crate::ledger::LedgerClock;
 use crate::links::Links;
 use crate::message::{Clock, Message};
 use crate::outbox::{LogPosition, Outbox};
 use crate::timing::PING_AGAIN_US;
-
-/// A word this far ahead is taken to be a wrong clock's. Keeping it could stop the head's time for years.
-const VOID_AHEAD_MS: u64 = 24 * 3_600_000;
 
 pub(crate) struct Clocks {
     /// By member. A word outlasts its link.
@@ -49,7 +47,7 @@ impl Clocks {
     pub fn advance(
         &mut self,
         (me, sealed): (usize, u64),
-        own: &mut OwnWord,
+        (own, clock): (&mut OwnWord, LedgerClock),
         links: &Links,
         out: &mut Outbox,
     ) {
@@ -57,11 +55,11 @@ impl Clocks {
             self.next_ask_us = out.now_us() + PING_AGAIN_US;
             links.broadcast(Message::AskClock { until_ms }, out);
         }
-        if self.askers == 0 || !own.raise(self.asked_ms, out) {
+        if self.askers == 0 || !own.raise(self.asked_ms, clock, out) {
             return;
         }
         self.asked_ms = 0;
-        if let Some(time_ms) = own.durable_ms(out) {
+        if let Some(time_ms) = own.durable_ms(clock, out) {
             let (word, askers) = (Clock { time_ms, sealed }, std::mem::take(&mut self.askers));
             links.broadcast_where(Message::Clock(word), |peer| askers >> peer & 1 == 1, out);
             self.on_word(me, word);
@@ -90,24 +88,23 @@ impl OwnWord {
     }
 
     /// The time for a seal.
-    pub fn clock_ms(&self, out: &Outbox) -> u64 {
-        self.binding_ms(out).max(out.now().wall_ms)
+    pub fn clock_ms(&self, clock: LedgerClock, out: &Outbox) -> u64 {
+        self.binding_ms(clock, out).max(clock.least_ms(out.now()))
     }
 
-    fn binding_ms(&self, out: &Outbox) -> u64 {
-        let is_void = self.time_ms.saturating_sub(out.now().wall_ms) > VOID_AHEAD_MS;
-        if is_void { 0 } else { self.time_ms }
+    /// Only an earlier release, going by a wrong clock, can have logged a time that is yet to come.
+    fn binding_ms(&self, clock: LedgerClock, out: &Outbox) -> u64 {
+        if self.time_ms > clock.most_ms(out.now()) { 0 } else { self.time_ms }
     }
 
-    fn durable_ms(&self, out: &Outbox) -> Option<u64> {
-        out.is_durable(self.logged_at).then(|| self.binding_ms(out))
+    fn durable_ms(&self, clock: LedgerClock, out: &Outbox) -> Option<u64> {
+        out.is_durable(self.logged_at).then(|| self.binding_ms(clock, out))
     }
 
-    /// It goes no further than it was asked, so a clock that is ahead binds nothing by itself.
     /// Returns false if that must wait, or askers could keep the disk busy.
-    fn raise(&mut self, asked_ms: u64, out: &mut Outbox) -> bool {
-        let time_ms = asked_ms.min(out.now().wall_ms);
-        if time_ms <= self.binding_ms(out) {
+    fn raise(&mut self, asked_ms: u64, clock: LedgerClock, out: &mut Outbox) -> bool {
+        let time_ms = asked_ms.min(clock.least_ms(out.now()));
+        if time_ms <= self.binding_ms(clock, out) {
             return true;
         }
         let may_log = out.is_durable(self.logged_at) && out.reached_or_wake(self.next_log_us);

@@ -7,15 +7,15 @@ use super::{Finding, OwedProposals, Stalls};
 use crate::config::Identity;
 use crate::executor::Executor;
 use crate::lanes::Lanes;
-use crate::ledger::{Duties, LedgerView};
+use crate::ledger::{Duties, LedgerClock, LedgerView};
 use crate::outbox::Outbox;
 use crate::reads::Reads;
 use crate::timing::STALL_US;
 use crate::votes::Votes;
 
 /// The oldest round's first: without them, an honest peer may be unable to pay the later ones.
-const ROUND_DEBTS: [Owed; 5] =
-    [Owed::Hold, Owed::OneSeal, Owed::Signature, Owed::Seal, Owed::FinalHeight];
+const ROUND_DEBTS: [Owed; 6] =
+    [Owed::Hold, Owed::OneSeal, Owed::Signature, Owed::Seal, Owed::FinalHeight, Owed::SealTime];
 
 pub(crate) struct Debts<'a> {
     pub identity: &'a Identity,
@@ -55,6 +55,10 @@ impl Debts<'_> {
             Owed::OneSeal => self.finding(peer) == Some(Finding::Guilty),
             Owed::Signature => signing.oldest().is_some_and(|it| !signing.has_signature(it, peer)),
             Owed::Seal => parcels.is_owed_by(next, peer),
+            Owed::SealTime => parcels.seal(next, peer).is_some_and(|seal| {
+                LedgerClock::is_ahead(self.ledger.clock(), seal, self.out.now())
+                    && self.ledger.is_leased(self.out)
+            }),
             // The round cannot run before the height that the seal names is final.
             _ => parcels.seal(next, peer).is_some_and(|seal| {
                 self.ledger.view().is_some_and(|view| seal.least_height() > view.last_final.height)

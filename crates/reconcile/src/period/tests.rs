@@ -18,7 +18,13 @@ fn stamps(count: u64, wrong: Range<u64>, error: i64, v2_from: u64) -> Vec<Stamp>
             false => (clock_ms.max(last.time_ms), last.sorted_from),
         };
         let height = number * BLOCKS_PER_HOUR;
-        stamps.push(Stamp { time_ms, height, sorted_from, may_fall: number >= v2_from });
+        stamps.push(Stamp {
+            time_ms,
+            height,
+            sorted_from,
+            may_fall: number >= v2_from,
+            is_ledgers: false,
+        });
     }
     stamps
 }
@@ -100,7 +106,7 @@ async fn a_stamp_in_the_future_does_not_show_that_a_period_is_over() {
 }
 
 fn at(time_ms: u64, height: u64) -> Stamp {
-    Stamp { time_ms, height, sorted_from: 0, may_fall: true }
+    Stamp { time_ms, height, sorted_from: 0, may_fall: true, is_ledgers: false }
 }
 
 /// Of snapshots whose time and height each move on by so many hours, for before and after `cut`.
@@ -297,10 +303,23 @@ async fn a_time_that_fell_widens_a_period_and_does_not_refuse_it() {
     assert_eq!(cover, Cover { snapshots: 5..9, doubtful: Some(8..=8) });
 }
 
+#[tokio::test]
+async fn the_ledgers_time_is_not_doubted_after_a_pause_or_after_clocks_that_were_ahead() {
+    for (wrong, error) in [(1..2, -YEAR), (5..8, YEAR)] {
+        let mut stamps = stamps(20, wrong.clone(), error, 1);
+        let first_sure = if error < 0 { 1 } else { wrong.end };
+        stamps[first_sure as usize..].iter_mut().for_each(|stamp| stamp.is_ledgers = true);
+        for hours in periods(20) {
+            let doubtful = cover(&stamps, hours).await.doubtful;
+            assert!(doubtful.is_none_or(|it| *it.end() < first_sure));
+        }
+    }
+}
+
 mod known_issues {
     use super::*;
 
-    /// A pause of the main ledger after the first snapshot leaves the very same headers.
+    /// Before version 3, a pause of the main ledger after the first snapshot left the same headers.
     #[tokio::test]
     #[should_panic(expected = "known issue: an error that looks like a pause")]
     async fn a_first_stamp_that_is_a_day_behind_is_doubted() {

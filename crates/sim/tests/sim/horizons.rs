@@ -1,9 +1,10 @@
 //! What the members' words on the time promise a statement.
 
 use headwater_head::{Reply, Request};
-use headwater_sim::{Fault, Setup, Verdict, World};
+use headwater_sim::{Debt, Fault, Lie, Owed, Setup, Verdict, World};
 
 use crate::groups::{GROUP, grouped, setup};
+use crate::mutants::assert_script_catches;
 use crate::script::Script;
 
 fn horizon_ms(world: &mut World, until_ms: u64) -> Verdict<u64> {
@@ -75,22 +76,41 @@ fn clocks_that_are_ahead_do_not_stop_the_heads_time() -> Verdict {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn a_word_on_the_time_holds_after_the_clock_is_set_back_by_days() -> Verdict {
+    let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
+    let idle_ms = 3 * 86_400_000;
+    (0..2).try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms: idle_ms }))?;
+    world.run_blocks(4)?;
+    let promised_ms = horizon_ms(&mut world, u64::MAX)?;
+    assert!(promised_ms > stamp_ms(&world));
+    world.inject(Fault::ClockJump { node: 1, by_ms: -2 * 86_400_000 })?;
+    assert!(next_stamp_ms(&mut world)? >= promised_ms);
+    Ok(())
+}
 
-    /// No member can tell it from the mending of a clock that was days ahead.
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_word_on_the_time_holds_after_the_clock_is_set_back_by_days() {
-        let script = || {
-            let mut world = World::funded(Setup { members: 2, ..Setup::default() }, 1)?;
-            let idle_ms = 3 * 86_400_000;
-            (0..2).try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms: idle_ms }))?;
-            world.run_blocks(4)?;
-            let promised_ms = horizon_ms(&mut world, u64::MAX)?;
-            world.inject(Fault::ClockJump { node: 1, by_ms: -2 * 86_400_000 })?;
-            Verdict::Ok(next_stamp_ms(&mut world)? >= promised_ms)
-        };
-        assert!(script().unwrap(), "known issue: a snapshot is stamped before the horizon");
+#[test]
+fn stamps_are_right_though_every_clock_is_wrong_from_the_start() -> Verdict {
+    let right_ms = stamp_ms(&World::funded(Setup::default(), 1)?);
+    for by_ms in [-86_400_000, 86_400_000] {
+        let mut world = World::new(Setup::default(), 1)?;
+        (0..world.setup.members)
+            .try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms }))?;
+        world.wait_for("a save", |world| world.saved() > 0)?;
+        assert!(stamp_ms(&world).abs_diff(right_ms) < 60_000);
     }
+    Ok(())
+}
+
+#[test]
+fn no_round_runs_on_a_seal_that_is_dated_ahead_and_its_sealer_is_named() {
+    assert_script_catches("any-time-is-signed", || {
+        let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
+        world.inject(Fault::Lie { head: 0, lie: Lie::FutureTime, victims: u16::MAX })?;
+        let payment = world.payment();
+        world.send_transfer(0, &payment);
+        world.run_blocks(4)?;
+        assert_eq!(world.status_of(0)?.owed, [Debt { member: 1, what: Owed::SealTime }]);
+        Ok(())
+    });
 }
