@@ -1,7 +1,7 @@
 //! What the members' words on the time promise a statement.
 
-use headwater_head::{Reply, Request};
-use headwater_sim::{Debt, Fault, Lie, Owed, Setup, Verdict, World};
+use headwater_head::{Debt, Owed, Reply, Request};
+use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::groups::{GROUP, grouped, setup};
 use crate::mutants::assert_script_catches;
@@ -96,6 +96,7 @@ fn stamps_are_right_though_every_clock_is_wrong_from_the_start() -> Verdict {
         let mut world = World::new(Setup::default(), 1)?;
         (0..world.setup.members)
             .try_for_each(|node| world.inject(Fault::ClockJump { node, by_ms }))?;
+        world.fund();
         world.wait_for("a save", |world| world.saved() > 0)?;
         assert!(stamp_ms(&world).abs_diff(right_ms) < 60_000);
     }
