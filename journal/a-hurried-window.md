@@ -1,5 +1,7 @@
 # A hurried window outruns the lease
 
+[A later entry](the-ledgers-time-and-withdrawals.md) ends this for `mine` too, and says where the argument below went wrong.
+
 **Found by** a model tester, on real processes. 0.6.0 has it too.
 
 **How it showed.** Blocks took 20 s. The nodes lost their link to the ledger, its operator set 200 ms or ran `mine`, and a member left within 11 s. A payment was then `saved`.

@@ -12,7 +12,9 @@
 
 **Test.** `a_peer_is_not_asked_again_for_a_reply_that_is_still_on_its_way`, which failed before.
 
-## Still open: groups, and closed heads
+## Groups, and closed heads
+
+Requests to mates and in calls are now remembered too; see [the later entry](one-gateway-hid-the-others.md). This is how it stood before.
 
 **Found by** a model tester, on real processes. At 1 Mbit/s, a group on empty disks moved over 50 MB in 7 minutes to fetch 5.2 MB of a closed head. A lone node moved 13 to 16 MB.
 At 4 Mbit/s a wiped follower was sent 48 MB for about 16. With two wiped under load, the head stalled for over a minute. Every run ended right, and at 20 Mbit/s nothing came twice.

@@ -131,7 +131,7 @@ impl World {
                 endpoint: gateway.into(),
                 sent,
                 tip_age_ms,
-                time_ms: Some(EPOCH_MS as u64 + now_ms),
+                time_ms: Some(EPOCH_MS as u64 + now_ms + self.ledger_leap_ms),
                 known_final: query.known_final,
                 view,
                 inherited: None,

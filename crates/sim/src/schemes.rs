@@ -136,7 +136,7 @@ impl World {
         Ok(())
     }
 
-    /// Days pass at the honest members, which the liars admit only once more history is written.
+    /// Days pass at the honest members, which the ledger admits only once more history is written.
     fn hold_time_back(&mut self) -> Verdict {
         let keep_ms = self.dice.within(1..=30) * DAY_MS;
         let by_ms = keep_ms + self.dice.within(DAY_MS..=10 * DAY_MS);
@@ -147,12 +147,12 @@ impl World {
             self.nodes[node].disk.set_clock_ms(self.nodes[node].clock(self.now_us()).wall_ms);
         }
         self.await_funds()?;
-        for admitting in [self.liars(0), Vec::new()] {
+        for _ in 0..2 {
             for _ in 0..self.dice.within(20..=60) {
                 self.use_head(0);
                 self.pay(0, 1)?;
             }
-            admitting.into_iter().try_for_each(|liar| self.inject(jump(liar)))?;
+            self.ledger_leap_ms = by_ms;
         }
         for node in honest {
             let Some(db) = self.nodes[node].db() else { continue };

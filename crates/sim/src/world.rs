@@ -91,6 +91,8 @@ pub struct World {
     pub(crate) audited_height: u64,
     pub blocks_mined: u64,
     pub(crate) tip_made_us: u64,
+    /// How far the ledger's clock has been put forward.
+    pub ledger_leap_ms: u64,
     pub(crate) outsiders: Outsiders,
     pub(crate) rollbacks: u64,
 }
@@ -118,6 +120,7 @@ impl World {
             audited_height: 0,
             blocks_mined: 0,
             tip_made_us: 0,
+            ledger_leap_ms: 0,
             outsiders: Outsiders::default(),
             rollbacks: 0,
         };

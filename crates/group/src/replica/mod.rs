@@ -209,6 +209,7 @@ impl Replica {
                 self.mates.hear(link);
                 self.out.send(link, Body::Receiving);
                 self.on_sign_of_life(seat);
+                self.give_member(event);
             }
             event => {
                 if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {

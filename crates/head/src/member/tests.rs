@@ -294,38 +294,32 @@ fn a_leader_is_bound_by_the_doubt_of_the_lone_node_that_its_group_grew_from() {
     assert_eq!(member.keeper.votes.least_to_publish(), Some(3));
 }
 
-mod known_issues {
-    use super::*;
-    use crate::sync::Mate;
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_mate_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
-        let (config, mut head) = two_members();
-        let disk = Arc::new(FakeDisk::new(0));
-        let opened = headwater_store::open(disk, config.manifest.head_id(), StoreConfig::default());
-        let (_, db, summary) = opened.unwrap();
-        let mut member = Member::follower(config, summary, at(0));
-        head.header.number = 1_000_000;
-        let certificate = Arc::new(head.certify());
-        member.tell(at(0), GroupNews::Mates(vec![Mate { link: Some(LINK), rank: 0 }]));
-        member.tell(at(0), GroupNews::Behind(crate::sync::Target::of(&certificate)));
-        member.tell(at(0), GroupNews::Certificate(certificate));
-        let (mut asked, mut records) = (Vec::new(), 0);
-        for now in (0..60 * SECOND_US).step_by(100_000).map(at) {
-            member.handle(now, Event::Receiving { link: LINK });
-            for effect in member.poll(now) {
-                match effect {
-                    Effect::Send { message: Message::Fetch(fetch), .. } => asked.push(fetch),
-                    Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
-                    Effect::Append(_) => records += 1,
-                    _ => {}
-                }
+#[test]
+fn a_mate_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
+    let (config, mut head) = two_members();
+    let disk = Arc::new(FakeDisk::new(0));
+    let opened = headwater_store::open(disk, config.manifest.head_id(), StoreConfig::default());
+    let (_, db, summary) = opened.unwrap();
+    let mut member = Member::follower(config, summary, at(0));
+    head.header.number = 1_000_000;
+    let certificate = Arc::new(head.certify());
+    member.tell(at(0), GroupNews::Mates(vec![crate::sync::Mate { link: Some(LINK), rank: 0 }]));
+    member.tell(at(0), GroupNews::Behind(crate::sync::Target::of(&certificate)));
+    member.tell(at(0), GroupNews::Certificate(certificate));
+    let (mut asked, mut records) = (Vec::new(), 0);
+    for now in (0..60 * SECOND_US).step_by(100_000).map(at) {
+        member.handle(now, Event::Receiving { link: LINK });
+        for effect in member.poll(now) {
+            match effect {
+                Effect::Send { message: Message::Fetch(fetch), .. } => asked.push(fetch),
+                Effect::Run(job) => member.handle(now, Event::Done(job.run(&db))),
+                Effect::Append(_) => records += 1,
+                _ => {}
             }
-            member.handle(now, Event::Durable { records });
         }
-        let first = asked.first().expect("it asks its mate");
-        let times = asked.iter().filter(|it| *it == first).count();
-        assert_eq!(times, 1, "known issue: each time-out asks a mate again");
+        member.handle(now, Event::Durable { records });
     }
+    let first = asked.first().expect("it asks its mate");
+    let times = asked.iter().filter(|it| *it == first).count();
+    assert_eq!(times, 1, "each time-out asks a mate again");
 }

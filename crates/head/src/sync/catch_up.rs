@@ -74,7 +74,7 @@ pub(crate) struct CatchUp {
     time_outs: usize,
     retry_at_us: u64,
     asked: Option<Asked>,
-    /// Requests to peers that have had no reply, also those whose time ran out. Each has the time
+    /// Requests that have had no reply, also those whose time ran out. Each has the time
     /// until which its link counts as busy with a long message.
     unanswered: Vec<(Asked, u64)>,
     /// The round that was the target then.
@@ -250,8 +250,7 @@ impl CatchUp {
         let earlier = self.unanswered.iter().map(|it| it.0).find(|it| it.is_for(source, fetch));
         self.asked =
             earlier.map(|it| it.renewed(now_us)).or_else(|| candidates.ask(source, fetch, out));
-        // A mate, or a peer that is only called, may drop a request.
-        if earlier.is_none() && candidates.links.is_some() && matches!(source, Source::Peer(_)) {
+        if earlier.is_none() {
             self.unanswered.extend(self.asked.map(|it| (it, 0)));
         }
         self.asked_up_to = up_to;

@@ -13,7 +13,7 @@ const MAX_GUESTS: usize = 6;
 const FIRST_CALL_LINK: LinkId = 1 << 62;
 
 /// What a member that has no link to `peer` sends on, to have its node call that.
-pub(crate) fn call_link(peer: usize) -> LinkId {
+pub fn call_link(peer: usize) -> LinkId {
     FIRST_CALL_LINK + peer as LinkId
 }
 

@@ -17,7 +17,7 @@ pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;
 pub use filling::Held;
 pub(crate) use greeting::{greet, parcel_messages};
-pub(crate) use guests::call_link;
+pub use guests::call_link;
 pub use guests::called_on;
 pub(crate) use mending::Mending;
 pub(crate) use replay::{Conflict, replay};

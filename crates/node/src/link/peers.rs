@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures_util::future::select_ok;
 use headwater_group::Event;
-use headwater_head::{CALL_US, Incarnation, MAX_MESSAGE_BYTES, Message};
+use headwater_head::{CALL_US, Incarnation, MAX_MESSAGE_BYTES, Message, call_link};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -19,6 +19,7 @@ use crate::driver::{Input, Inputs};
 const KNOCK_GAP: Duration = Duration::from_millis(200);
 /// For the address at which a peer answered the last call.
 const HEAD_START: Duration = Duration::from_millis(500);
+const STILL_CALLING_GAP: Duration = Duration::from_secs(1);
 const MAX_WELCOME_BYTES: usize = 64 << 10;
 
 pub struct Peers {
@@ -99,7 +100,18 @@ impl Peers {
             if let Some(message) = message {
                 stream.write_all(&frame(&message)).await?;
                 stream.flush().await?;
-                _ = report(read_frame(&mut stream, MAX_MESSAGE_BYTES).await?).await;
+                // While this call lasts, a second would only share the line with it.
+                let mut reply = std::pin::pin!(read_frame(&mut stream, MAX_MESSAGE_BYTES));
+                let reply = loop {
+                    match timeout(STILL_CALLING_GAP, &mut reply).await {
+                        Ok(reply) => break reply?,
+                        Err(_) => {
+                            let event = headwater_head::Event::Receiving { link: call_link(peer) };
+                            _ = inputs.send(event.into()).await;
+                        }
+                    }
+                };
+                _ = report(reply).await;
             }
             Ok(())
         };

@@ -24,12 +24,12 @@ pub fn long_past(setup: Setup) -> Verdict<(World, Vec<(Transfer, Answer)>)> {
 }
 
 #[test]
-fn members_that_hold_header_time_back_get_no_history_deleted() -> Verdict {
+fn a_ledger_whose_clock_was_behind_gets_no_history_deleted() -> Verdict {
     const DAY_MS: u64 = 24 * 3_600_000;
     let mut world = World::funded(Setup { members: 4, liars: 2, ..Setup::default() }, 1)?;
     let header_ms = |world: &World| world.heads[0].model.last_saved().header.time_ms;
     let now_ms = header_ms(&world);
-    // Forty days pass, which the liars do not admit.
+    // Forty days pass, which the ledger does not admit.
     let later_ms = now_ms + 40 * DAY_MS;
     let jump = |node| Fault::ClockJump { node, by_ms: 40 * DAY_MS as i64 };
     world.nodes[0].disk.set_clock_ms(later_ms);
@@ -42,8 +42,9 @@ fn members_that_hold_header_time_back_get_no_history_deleted() -> Verdict {
         Ok(())
     };
     trade_for_parts(&mut world)?;
-    assert!(header_ms(&world) < now_ms + DAY_MS, "the liars hold time back");
-    [2, 3].into_iter().try_for_each(|node| world.inject(jump(node)))?;
+    assert!(header_ms(&world) < now_ms + DAY_MS, "the ledger holds time back");
+    world.ledger_leap_ms = 40 * DAY_MS;
+    world.run_blocks(2)?;
     trade_for_parts(&mut world)?;
 
     let db = world.nodes[0].db().unwrap().clone();

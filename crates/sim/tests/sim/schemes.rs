@@ -45,7 +45,7 @@ fn a_new_leader_publishes_the_header_that_its_group_owes() {
 }
 
 #[test]
-fn liars_that_hold_time_back_get_no_history_deleted() {
+fn time_that_is_held_back_gets_no_history_deleted() {
     assert_schemes_catch("expire-by-header-time");
 }
 
