@@ -100,8 +100,8 @@ fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict 
                 }
             }
         }
-        let saved = world.saved();
-        world.wait_for("a save", |world| world.saved() > saved.max(hidden.number()))?;
+        // The doubt may have ended already.
+        world.wait_for("a save", |world| world.saved() > hidden.number())?;
         outlive(world, hidden)?;
     }
     Ok(())
