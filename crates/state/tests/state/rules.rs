@@ -130,10 +130,10 @@ fn a_deposit_is_credited_once_in_its_turn_and_leaves_the_approved_list() {
 }
 
 #[test]
-fn one_liar_moves_neither_time_nor_the_end() {
+fn one_liar_moves_neither_the_end_nor_a_time_of_version_2() {
     let mut state = State::new(&manifest(100, 1_000), 0);
     let mut run = |seals: [(u64, bool); MEMBERS]| {
-        let mut inputs = empty_round(state.header(), 0);
+        let mut inputs = round_at(&state, [0; MEMBERS]);
         for (Parcel { seal, .. }, (value, end)) in inputs.parcels.iter_mut().zip(seals) {
             (seal.clock_ms, seal.proposals.end) = (value, end);
         }
