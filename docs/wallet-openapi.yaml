@@ -62,11 +62,12 @@ paths:
   /v1/incoming:
     get:
       operationId: incoming
-      summary: List the new money in an account, oldest first for each of its addresses. Its own change is never listed.
-      description: After a change of key, a cursor can get 409 or 410, with one to go on from.
+      summary: List the new money in an account, oldest first. Its own change is never listed.
+      description: Where the account has former addresses, a cursor can get 409 or 410, with one to go on from in `resume_from`.
       x-scope: read
       parameters:
-        - { name: account, in: query, description: Needed if there are several., schema: { type: string } }
+        - $ref: "#/components/parameters/account"
+        - { name: sub, in: query, description: "A sub-account's number, or `all` for the account and all its sub-accounts. A cursor belongs to one choice.", schema: { type: string } }
         - { name: from, in: query, description: "An earlier `next` or `cursor`, a snapshot number, or `now`. Without it, the head's start.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - { name: wait_ms, in: query, description: How long to wait if there is none yet., schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
@@ -121,11 +122,106 @@ paths:
           description: The payment. It is `saved` if the cancellation came too late.
           content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/statement:
+    get:
+      operationId: statement
+      summary: List an account's or a sub-account's money in and out, oldest first, with a running balance
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - $ref: "#/components/parameters/limit"
+        - { name: sub, in: query, schema: { $ref: "#/components/schemas/Sub" } }
+        - { name: from, in: query, description: "An earlier `next`. Without it, the head's start. With a snapshot number, every `balance` is null.", schema: { type: string } }
+      responses:
+        "200":
+          description: One page. It can be empty although `caught_up` is false.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Statement" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sub-accounts:
+    get:
+      operationId: subAccounts
+      summary: List an account's open sub-accounts, by number
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - $ref: "#/components/parameters/limit"
+        - { name: from, in: query, description: An earlier `next`., schema: { $ref: "#/components/schemas/Sub" } }
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubAccounts" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: openSubAccounts
+      summary: Open up to 10,000 sub-accounts, with the numbers that you choose
+      description: It is safe to repeat. A standby answers `not_ready`.
+      x-scope: pay
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Opening" } } }
+      responses:
+        "200":
+          description: One for each number, in the same order
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubAccounts" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sub-accounts/{sub}:
+    get:
+      operationId: subAccount
+      summary: Get a sub-account's address and balance
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/sub"
+        - $ref: "#/components/parameters/account"
+      responses:
+        "200":
+          description: The sub-account
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubAccount" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sub-accounts/{sub}/token:
+    post:
+      operationId: makeToken
+      summary: Make a token that reaches only this sub-account, in place of any that it had
+      x-scope: pay
+      parameters:
+        - $ref: "#/components/parameters/sub"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } }
+      responses:
+        "200":
+          description: The token, which is not shown again
+          content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: removeToken
+      summary: Take a sub-account's token away
+      x-scope: pay
+      parameters:
+        - $ref: "#/components/parameters/sub"
+        - $ref: "#/components/parameters/account"
+      responses:
+        "200":
+          description: The sub-account
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubAccount" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/sub-account-changes:
+    get:
+      operationId: subAccountChanges
+      summary: Only for the wallet's partner, which copies the sub-accounts and their tokens' hashes
+      x-scope: pay
+      parameters:
+        - { name: instance, in: query, required: true, description: As in the last reply., schema: { type: string } }
+        - { name: count, in: query, required: true, description: As in the last reply., schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200": { description: The next changes, content: { application/json: {} } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/status:
     get:
       operationId: status
       summary: Get the wallet's status and accounts
       x-scope: read
+      parameters:
+        - { name: balances, in: query, description: "If false, no member is asked for them, so they may be old.", schema: { type: boolean, default: true } }
       responses:
         "200":
           description: The status
@@ -176,6 +272,16 @@ components:
       in: path
       required: true
       schema: { $ref: "#/components/schemas/PaymentId" }
+    account:
+      name: account
+      in: query
+      description: Its name. Needed if the token can use several.
+      schema: { type: string }
+    sub:
+      name: sub
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/Sub" }
     created_at:
       name: created_at
       in: query
@@ -201,6 +307,8 @@ components:
     Hash: { type: string, pattern: "^[0-9a-f]{64}$" }
     Time: { type: string, format: date-time }
     Count: { type: integer, minimum: 0 }
+    Sub: { type: integer, minimum: 1, maximum: 4294967295 }
+    Balance: { type: [string, "null"], pattern: "^[0-9]+$" }
     Order:
       type: object
       required: [id, amount]
@@ -208,6 +316,8 @@ components:
       properties:
         id: { $ref: "#/components/schemas/PaymentId", description: A token with `accounts` creates only those that start with its `id_prefix`. }
         account: { type: string, description: The paying account's name. Needed if there are several. }
+        sub: { $ref: "#/components/schemas/Sub", description: "Pay from this sub-account, which must be open." }
+        valid_until: { $ref: "#/components/schemas/Count", description: "The last main-ledger height at which it may be paid. A resend cannot change it." }
         to: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
@@ -220,6 +330,8 @@ components:
       required: [head, status, final, message]
       properties:
         head: { $ref: "#/components/schemas/Hash", description: The only head that this report speaks for. }
+        earlier_head: { $ref: "#/components/schemas/Hash", description: "If it ended in an earlier head: that one, to which `transfer`, `snapshot` and `payout` belong." }
+        sub: { $ref: "#/components/schemas/Sub", description: If `from` is a sub-account. }
         id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of." }
         status:
           description: A `stopped` id is not paid from now on, but history that is gone may have paid it.
@@ -236,7 +348,7 @@ components:
         code:
           type: string
           description: >-
-            When failed, `insufficient_funds` or `head_settled`. When pending, the member's latest
+            When failed, `insufficient_funds`, `expired` or `head_settled`. When pending, the member's latest
             refusal, with the codes of the client API.
         message: { type: string }
     Payments:
@@ -250,6 +362,7 @@ components:
       type: object
       required: [payments]
       properties:
+        whole: { type: boolean, default: false, description: "Take no id unless the accounts cover all the new orders. A refusal is then one error, such as `insufficient_funds`." }
         payments: { type: array, maxItems: 10000, items: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to] } }
     BatchReport:
       type: object
@@ -271,8 +384,9 @@ components:
       properties:
         entry: { $ref: "#/components/schemas/Hash", description: No other incoming payment has the same. }
         account: { type: string }
+        sub: { $ref: "#/components/schemas/Sub", description: If it was paid to a sub-account. }
         kind:
-          description: Credit only the first two. A `sweep` may be the account's own money. A `gap` is only posted, and says that history is gone from its `snapshot` up to its `cursor`.
+          description: Credit only the first two. A `sweep` came from one of the account's former addresses. A `gap` is only posted, and says that history is gone from its `snapshot` up to its `cursor`.
           enum: [received, deposit, sweep, gap]
         amount: { $ref: "#/components/schemas/Amount" }
         from: { type: array, items: { $ref: "#/components/schemas/Address" } }
@@ -290,6 +404,62 @@ components:
         next: { type: string, description: The next request's `from`. It moves on even if nothing was found. }
         caught_up: { type: boolean }
         left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history shows no first sweep from them." }
+    Statement:
+      type: object
+      required: [lines, balance, next, caught_up]
+      properties:
+        lines: { type: array, items: { $ref: "#/components/schemas/Line" } }
+        balance: { $ref: "#/components/schemas/Balance", description: After this page. }
+        next: { type: string, description: The next request's `from`. }
+        caught_up: { type: boolean }
+    Line:
+      type: object
+      required: [kind, amount, balance, id, parties, reference, transfer, snapshot, time]
+      properties:
+        kind: { enum: [deposit, received, paid, withdrawn] }
+        amount: { $ref: "#/components/schemas/Amount" }
+        balance: { $ref: "#/components/schemas/Balance", description: After this line. }
+        id: { type: [string, "null"], description: "The payment id, if this wallet has been told it." }
+        parties: { type: array, items: { $ref: "#/components/schemas/Address" }, description: The payers or the payees. }
+        reference: { type: [string, "null"] }
+        transfer: { $ref: "#/components/schemas/Hash" }
+        snapshot: { $ref: "#/components/schemas/Count" }
+        time: { $ref: "#/components/schemas/Time" }
+    Opening:
+      type: object
+      required: [subs]
+      properties:
+        account: { type: string }
+        subs: { type: array, minItems: 1, maxItems: 10000, items: { $ref: "#/components/schemas/Sub" } }
+    SubAccounts:
+      type: object
+      required: [sub_accounts]
+      properties:
+        sub_accounts: { type: array, items: { $ref: "#/components/schemas/SubAccount" } }
+        next: { type: [integer, "null"], description: "In a list, the next request's `from`. Null on the last page." }
+    SubAccount:
+      type: object
+      required: [account, sub, address, token_scope, id_prefix]
+      properties:
+        account: { type: string }
+        sub: { $ref: "#/components/schemas/Sub" }
+        address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
+        available: { $ref: "#/components/schemas/Balance", description: Only in the reply to a GET. Null if no member answers. }
+        token_scope: { enum: [read, pay, null] }
+        id_prefix: { type: string, description: Its token creates only ids that start with this. }
+    TokenRequest:
+      type: object
+      required: [scope]
+      properties:
+        account: { type: string }
+        scope: { enum: [read, pay] }
+    Token:
+      type: object
+      required: [token, scope, id_prefix]
+      properties:
+        token: { type: string }
+        scope: { enum: [read, pay] }
+        id_prefix: { type: string }
     WebhookBody:
       type: object
       required: [type, data]
@@ -311,21 +481,25 @@ components:
       properties:
         head: { $ref: "#/components/schemas/Hash" }
         role:
-          description: A wallet is `replaced` once another has taken its accounts over, or one of them was swept to a new key.
+          description: A wallet is `replaced` while the head has another key or book for its accounts. Its log says what to do.
           enum: [catching_up, paying, standby, replaced]
         instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
+        term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
+        book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
+        ledger_height: { type: [integer, "null"], description: "The main ledger's height, for `valid_until`." }
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
         pending: { $ref: "#/components/schemas/Count" }
         saved: { $ref: "#/components/schemas/Count", description: This and the other counts start with the process. }
         cancelled: { $ref: "#/components/schemas/Count", description: With those that were stopped. }
         failed: { $ref: "#/components/schemas/Count" }
-        conflicts: { $ref: "#/components/schemas/Count", description: Times that another spender took the wallet's entries. }
+        conflicts: { $ref: "#/components/schemas/Count", description: Times that another holder of the wallet's keys took its entries or wrote into its book. }
         merges: { $ref: "#/components/schemas/Count" }
         history_gone_until:
           type: [string, "null"]
           format: date-time
           description: If set, a new id needs a later `created_at`.
+        unread_adoptions: { type: array, items: { $ref: "#/components/schemas/Hash" }, description: "Links that adopt ids which this wallet cannot read. A thief's can be listed as `disowned`." }
         journal_damage: { type: array, items: { type: string }, description: What was wrong with the journal that the wallet started on. }
         accounts: { type: object, additionalProperties: { $ref: "#/components/schemas/Account" } }
     Account:
@@ -334,11 +508,14 @@ components:
       properties:
         address: { $ref: "#/components/schemas/Address" }
         head_address: { $ref: "#/components/schemas/Address", description: The one to give to payers. It names the head. }
-        available: { $ref: "#/components/schemas/Amount", description: What is left once all that is signed is saved. }
+        available: { $ref: "#/components/schemas/Amount", description: "Its balance, less what pending orders take. Its sub-accounts are not counted." }
+        key: { type: [string, "null"], description: The account key that the head has for it. }
+        sub_accounts: { $ref: "#/components/schemas/Count", description: How many are open. }
         free_entries: { $ref: "#/components/schemas/Count" }
         queued: { $ref: "#/components/schemas/Count", description: Payments that are not signed yet. }
         journal: { enum: [catching_up, current], description: It is `current` while the role is `paying`. }
         webhook_cursor: { type: [string, "null"], description: How far its incoming payments have been posted. }
+        sub_accounts_cursor: { type: [string, "null"], description: The same for its sub-accounts. }
         former_cursors: { type: object, additionalProperties: { type: string }, description: The same for each former address. }
     ErrorBody:
       type: object
@@ -351,8 +528,9 @@ components:
       properties:
         code:
           enum: [bad_request, unauthorized, forbidden, not_found, method_not_allowed, request_timeout,
-                 conflict, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
+                 conflict, insufficient_funds, pruned, too_large, rate_limited, disk_failure, busy, not_ready, stopping]
         message: { type: string }
+        resume_from: { type: string, description: "The cursor to go on from, where the error offers one." }
         history_from: { $ref: "#/components/schemas/Count", description: "With `pruned`, for incoming payments: the first snapshot that is kept." }
         head: { $ref: "#/components/schemas/Hash", description: "With `conflict`: its own head, if the request named another." }
         history_from_ms: { $ref: "#/components/schemas/Count", description: "With `pruned`: no history that is gone is later than this." }

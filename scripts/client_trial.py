@@ -89,7 +89,7 @@ def main() -> None:
             'ledger = {ledger}\napi.listen = "127.0.0.1:0"\n'
             'api.tokens = [{{ file = {token_file}, scope = "pay" }}]\n'.format_map(files)
         )
-        init = [BINARY, "wallet", "init", f"--config={config}"]
+        init = [BINARY, "wallet", "init", "--first", f"--config={config}"]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
         with serving("wallet", "serve", f"--config={config}") as wallet:
             url, token_file = wallet["url"], desk["token_file"]

@@ -7,7 +7,7 @@ import random
 import shutil
 
 from ..client.codec import Json
-from .wallet import WalletCallers
+from .wallet import ACCOUNTS, WalletCallers
 
 
 class Commands:
@@ -54,11 +54,13 @@ class Commands:
             await asyncio.sleep(self.rng.uniform(0.1, 1))
 
     async def _trespass(self) -> None:
-        """From an account that the service has paid from: a new id, or one that it paid from any account."""
+        """From an account that the service has paid from: a new id, or one that it paid from any account.
+        The first account is the service's book, so a command shares its ids there."""
         if not (paid := [order for order in self.callers.paid if not order["withdrawal"]]):
             return
         account = self.rng.choice(paid)["account"]
-        order = self.rng.choice(paid) if self.rng.random() < 0.5 else self._order(is_out_of_scope=True)
+        is_new = self.rng.random() < 0.5
+        order = self._order(is_out_of_scope=account != ACCOUNTS[0]) if is_new else self.rng.choice(paid)
         await self._pay(order, "--key", self.callers.key_files[account], "--from", self.callers.accounts[account])
 
     async def call(self) -> None:

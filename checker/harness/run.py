@@ -52,9 +52,6 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     def spawn(*jobs: Coroutine[Any, Any, None]) -> list[asyncio.Task[None]]:
         return [group.create_task(job) for job in jobs]
 
-    def follow(address: str) -> None:
-        reading.extend(spawn(readers.follow_feed("addresses", address)))
-
     def start_load() -> list[asyncio.Task[None]]:
         traders.active = True
         trading = (traders.trade() for _ in range(plan.traders))
@@ -99,7 +96,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
     calm = asyncio.Event()
-    wallet_faults = WalletFaults(wallet, rng("wallet faults"), calm, follow)
+    wallet_faults = WalletFaults(wallet, rng("wallet faults"), calm)
     shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet_faults.run())
     if plan.hosts:
         print(f"The head is under load. Break its machines for the next {plan.seconds:.0f} s.", flush=True)

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import random
 from pathlib import Path
 
@@ -19,7 +18,6 @@ class WalletCallers:
         self.services = self.cluster.wallets
         self.accounts: dict[str, str] = {}
         self.key_files: dict[str, Path] = {}
-        self.formers: dict[str, list[str]] = {name: [] for name in ACCOUNTS}
         self.paid: list[Json] = []
         self.holds_back = False
         self._numbers = itertools.count()
@@ -29,7 +27,9 @@ class WalletCallers:
     async def set_up(self) -> None:
         cluster, home = self.cluster, self.services[0].folder
         for name in ACCOUNTS:
-            self.key_files[name], self.accounts[name] = await self.new_key(name)
+            self.key_files[name], key = await self.new_key(name)
+            self.accounts[name] = address_of(cluster.members[0].keys["funds"].public, key)
+        self.recorder.write("wallet_accounts", accounts=list(self.accounts.values()))
         (home / "token").touch(0o600)
         (home / "token").write_text(self.rng.randbytes(24).hex())
         for service in self.services:
@@ -40,11 +40,9 @@ class WalletCallers:
             await service.start()
 
     async def new_key(self, account: str) -> tuple[Path, str]:
-        """Its file and its address."""
+        """Its file and its public key."""
         file = self.services[0].folder / f"{account}-{next(self._numbers)}.key"
-        address = address_of(self.cluster.members[0].keys["funds"].public, (await self.cluster.keygen(file)).public)
-        self.recorder.write("wallet_accounts", accounts=[address])
-        return file, address
+        return file, (await self.cluster.keygen(file)).public
 
     def configure(self, service: Service) -> None:
         cluster, home = self.cluster, self.services[0].folder
@@ -52,7 +50,7 @@ class WalletCallers:
         lines += [f'tokens = [{{ file = "{home}/token", scope = "pay" }}]']
         for name in ACCOUNTS:
             lines += [f"[accounts.{name}]", f'key = "{self.key_files[name]}"']
-            lines += [f"former = {json.dumps(self.formers[name])}"] if self.formers[name] else []
+            lines += [f'address = "{self.accounts[name]}"'] if service.command[0] == cluster.new_binary else []
             lines += [f'owner = "{cluster.members[0].keys["funds"].public}"']
         for node in self.rng.sample(cluster.machines, len(cluster.machines)):
             lines += ["[[members]]", f'url = "{node.url}"', f'token_file = "{node.token_file.parent}/pay.token"']
@@ -64,7 +62,8 @@ class WalletCallers:
             cluster.give_ledger_to(service)
 
     async def make_journal(self, service: Service) -> None:
-        await self.cluster.cli(service.folder, "wallet", "init", binary=service.command[0])
+        first = ["--first"] if service.command[0] == self.cluster.new_binary else []
+        await self.cluster.cli(service.folder, "wallet", "init", *first, binary=service.command[0])
 
     async def _call(self, action: str, order: Json, wait_ms: int = 1500, service: Service | None = None) -> Json:
         service = service or self.rng.choice(self.services)

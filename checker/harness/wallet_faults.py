@@ -5,7 +5,6 @@ import contextlib
 import random
 import shutil
 import signal
-from collections.abc import Callable
 from pathlib import Path
 
 from .disks import flip_a_bit
@@ -13,15 +12,12 @@ from .service import Service, passes, until
 from .wallet import ACCOUNTS, WalletCallers
 
 # The head's faults go on meanwhile.
-SWEEP_PATIENCE_S = 300
+REKEY_PATIENCE_S = 300
 
 
 class WalletFaults:
-    def __init__(
-        self, callers: WalletCallers, rng: random.Random, calm: asyncio.Event, follow: Callable[[str], None]
-    ) -> None:
-        """`follow` has an address's feed recorded."""
-        self.callers, self.cluster, self.rng, self.calm, self.follow = callers, callers.cluster, rng, calm, follow
+    def __init__(self, callers: WalletCallers, rng: random.Random, calm: asyncio.Event) -> None:
+        self.callers, self.cluster, self.rng, self.calm = callers, callers.cluster, rng, calm
         self._backups: list[Path] = []
 
     async def run(self) -> None:
@@ -47,37 +43,29 @@ class WalletFaults:
                 await self.callers.send_again()
 
     async def _change_key(self, account: str) -> None:
-        """By the runbook for a stolen key. Payments are open, and half of the wallets then lose their journals."""
+        """By the runbook for a stolen key, with payments open. Each wallet runs on, restarts, or loses its journal."""
         callers, cluster = self.callers, self.cluster
-        await asyncio.gather(*(service.stop() for service in cluster.wallets))
-        old, (file, new) = callers.accounts[account], await callers.new_key(account)
-        self.follow(new)
+        file, key = await callers.new_key(account)
+        owner = cluster.members[0].folder / "funds.key"
 
-        insisting: list[str] = []
-
-        async def swept() -> bool:
+        async def changed() -> bool:
             node = self.rng.choice(cluster.machines)
-            options = ["--from", old, "--to", new, "--key", callers.key_files[account], "--timeout", 3]
+            options = [callers.accounts[account], "--new-key", key, "--key", owner, "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
-            status, _, errors = await cluster.try_cli(file.parent, "sweep", *options, *insisting)
-            # Any other history comes back, so the sweep must then go through as it is.
-            if "history is gone that could show" in errors and cluster.kept_from > 1:
-                insisting.append("--to-used")
-            if "is empty, but" in errors:
-                # An empty account cannot be marked as replaced. Its key is not used again here.
-                return bool((await node.get(f"/v1/addresses/{old}/balance")).get("amount") == "0")
-            return status == 0
+            return (await cluster.try_cli(file.parent, "rekey", *options))[0] == 0
 
-        await until("an account was swept to its new key", swept, SWEEP_PATIENCE_S)
-        callers.formers[account].append(old)
-        callers.key_files[account], callers.accounts[account] = file, new
+        await until("an account had its new key", changed, REKEY_PATIENCE_S)
+        callers.key_files[account] = file
         cluster.recorder.write("wallet_fault", name="new_key")
         for service in cluster.wallets:
             callers.configure(service)
-            if self.rng.random() < 0.5:
+            how = self.rng.choice(["runs_on", "restarts", "deleted"])
+            if how != "runs_on":
+                await service.stop()
+            if how == "deleted":
                 shutil.rmtree(service.folder / "journal")
                 await callers.make_journal(service)
-                cluster.recorder.write("journal_lost", wallet=service.folder.name, how="deleted")
+                cluster.recorder.write("journal_lost", wallet=service.folder.name, how=how)
             await service.start()
 
     async def _freeze(self, service: Service) -> None:
@@ -122,7 +110,7 @@ class WalletFaults:
         return True
 
     async def _empty_and_refill(self) -> None:
-        """An account with no entry has nothing to sweep, so money that reaches it is a risk of its own."""
+        """An empty account must still end ids, and must notice new money."""
         callers = self.callers
         while self.cluster.plan.loses_journals and not await passes(self.calm, 0.3):
             if self.rng.random() < 0.05:

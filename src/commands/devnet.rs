@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_devnet::{Devnet, MemberId, MemberPlan, Plan, Spec};
-use headwater_format::Address;
+use headwater_files::{Readers, write_key, write_new};
 use headwater_format::limits::{MAX_MEMBERS, MIN_MEMBERS};
+use headwater_format::{Address, HeadAddress, SecretKey};
 use headwater_node::GROUP_SIZE;
 use serde_json::{Value, json};
 
@@ -66,7 +67,9 @@ async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
     let deposits: Vec<_> = devnet.plan().members().map(|member| (member.id, DEPOSIT)).collect();
     devnet.deposit(&deposits).await?;
     devnet.ledger_admin()?.set_block_ms(args.block_ms).await?;
-    out.result(&describe(&devnet), instructions(&devnet)?);
+    let desks = devnet.plan().members().map(|member| set_up_wallet(&devnet, member));
+    let desks = desks.collect::<Result<Vec<_>>>()?;
+    out.result(&describe(&devnet, &desks), instructions(&devnet, desks[0])?);
 
     // People may kill members on purpose, so only the ledger's end is an error.
     let ledger = devnet.ledger().context("the ledger runs elsewhere")?;
@@ -76,9 +79,26 @@ async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
     anyhow::bail!("the ledger ended. {}", ledger.log_tail())
 }
 
-fn describe(devnet: &Devnet) -> Value {
+/// Writes a wallet's files, and gives its account. The funds key owns it, and so can replace its key.
+fn set_up_wallet(devnet: &Devnet, member: &MemberPlan) -> Result<HeadAddress> {
+    let (plan, folder, key) = (devnet.plan(), devnet.folder(member.id), SecretKey::generate());
+    let (owner, ledger) = (member.funds_key.public(), plan.ledger_url());
+    let urls = plan.machines(member.id).map(MemberPlan::api_url).collect::<Vec<_>>().join(",");
+    let config = format!(
+        "journal = \"wallet-journal\"\nmanifest = \"manifest.json\"\nledger = \"{ledger}\"\n\
+         named_payees = true\n\n\
+         [api]\ntokens = [{{ file = \"token\", scope = \"pay\" }}]\n\n\
+         [[members]]\nurl = \"{urls}\"\ntoken_file = \"token\"\nown = true\n\n\
+         [accounts.desk]\nkey = \"desk.key\"\nowner = \"{owner}\"\n"
+    );
+    write_key(&folder.join("desk.key"), &key)?;
+    write_new(&folder.join("wallet.toml"), config, Readers::OwnerOnly)?;
+    Ok(Address::new(owner, Some(key.public())).named(plan.manifests[member.id.head].head_id()))
+}
+
+fn describe(devnet: &Devnet, desks: &[HeadAddress]) -> Value {
     let plan = devnet.plan();
-    let members = plan.members().map(|member| {
+    let members = plan.members().zip(desks).map(|(member, desk)| {
         let folder = devnet.folder(member.id);
         let file = |name: &str| folder.join(name).display().to_string();
         let node = |node: &MemberPlan| {
@@ -99,6 +119,9 @@ fn describe(devnet: &Devnet) -> Value {
             "config_file": file("node.toml"),
             "address": Address::owner_only(member.funds_key.public()),
             "head_address": devnet.head_address(member.id),
+            "wallet_config_file": file("wallet.toml"),
+            "desk_key_file": file("desk.key"),
+            "desk_address": desk,
             "balance": DEPOSIT.to_string(),
         })
     });
@@ -111,7 +134,7 @@ fn describe(devnet: &Devnet) -> Value {
     })
 }
 
-fn instructions(devnet: &Devnet) -> Result<String> {
+fn instructions(devnet: &Devnet, desk: HeadAddress) -> Result<String> {
     let plan = devnet.plan();
     let urls = |id| plan.machines(id).map(MemberPlan::api_url).collect::<Vec<_>>().join(",");
     let mut text = format!(
@@ -138,7 +161,12 @@ fn instructions(devnet: &Devnet) -> Result<String> {
          export HEADWATER_KEY_FILE={key}\n  \
          headwater pay {payee} 250\n  \
          headwater balance\n\n\
+         To run its wallet service, whose account has a key of its own and the funds key as owner:\n\n  \
+         headwater pay {desk} 10000\n  \
+         headwater wallet init --first --config {wallet}\n  \
+         headwater wallet serve --config {wallet}\n\n\
          Ctrl-C stops everything.",
+        wallet = file("wallet.toml"),
         page = first.status_page(),
         root = devnet.root().display(),
         id = first.id,

@@ -25,11 +25,11 @@ mod pay;
 mod payout;
 mod prepared;
 mod receipt;
+mod rekey;
 mod send;
 mod sign;
 mod statement;
 mod status;
-mod sweep;
 mod wallet;
 mod watch;
 mod watch_token;
@@ -73,7 +73,7 @@ commands! {
     Pay => pay,
     Deposit => deposit,
     Withdraw => withdraw,
-    Sweep => sweep,
+    Rekey => rekey,
     Sign => sign,
     Send => send,
     Wallet => wallet,

@@ -5,16 +5,15 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Body, Deposit, Entry, HeadId, Operation, PublicKey, SecretKey, Transfer, VERSION,
-    Witness,
+    Address, Body, Deposit, Entry, HeadId, Operation, PublicKey, Rekey, SecretKey, Transfer,
+    VERSION, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::output::Output;
 
-/// Enough for a sweep of 25 million entries.
-const MAX_FILE_BYTES: u64 = 4 << 30;
+const MAX_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,17 +26,24 @@ pub struct Prepared {
     /// Each former address of a deposit's payer, with the tag that the deposit's id has there.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_tags: Vec<(Address, PublicKey)>,
+    /// For a `Rekey`: how many came before it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rekeys: Option<u32>,
 }
 
 /// What a file does, taken only from what is signed.
 pub enum Purpose<'a> {
-    Sweep { to: Address },
+    Rekey { rekey: Rekey, transfer: &'a Transfer },
     Deposit { deposit: &'a Deposit, entry: Entry, transfer: &'a Transfer },
 }
 
 impl Prepared {
     pub fn new(head: HeadId, from: Address, transfers: Vec<Transfer>) -> Self {
-        Self { version: VERSION, head, from, transfers, former_tags: Vec::new() }
+        Self { version: VERSION, head, from, transfers, former_tags: Vec::new(), rekeys: None }
+    }
+
+    pub fn after_rekeys(self, rekeys: u32) -> Self {
+        Self { rekeys: Some(rekeys), ..self }
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -81,20 +87,13 @@ impl Prepared {
         {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
-        let payee = |body: &Body| match &body.outputs[..] {
-            [only] if !only.to_main_ledger && body.fee == 0 && body.operation.is_none() => {
-                Some(only.address)
-            }
-            _ => None,
-        };
-        match self.bodies().next().and_then(payee) {
-            Some(to) if self.bodies().all(|body| payee(body) == Some(to)) => {
-                Ok(Purpose::Sweep { to })
-            }
-            _ => bail!(
-                "the file is neither one deposit nor a sweep to one address: prepare it again"
-            ),
+        if let ([transfer], Some(rekeys)) = (&self.transfers[..], self.rekeys)
+            && let Some(&rekey) = transfer.body.rekey()
+            && rekey.into_body(self.head, rekeys) == transfer.body
+        {
+            return Ok(Purpose::Rekey { rekey, transfer });
         }
+        bail!("the file is neither one deposit nor one change of key: prepare it again")
     }
 
     pub fn is_signed(&self) -> bool {

@@ -7,20 +7,17 @@ use tokio::time::Instant;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
 use super::prepared::{Prepared, Purpose};
-use super::{deposit, sweep};
+use super::{deposit, rekey};
 use crate::output::Output;
 
-/// Send a deposit or a sweep that was signed offline, and wait for its outcome.
+/// Send a deposit or a change of key that was signed offline, and wait for its outcome.
 ///
 /// If it times out or is interrupted, run the same command again: a file takes effect only once.
 #[derive(clap::Args)]
 pub struct Args {
     /// What `headwater sign` has signed.
     file: PathBuf,
-    /// Send a sweep although its new address has spent before. See `headwater sweep`.
-    #[arg(long)]
-    to_used: bool,
-    /// Stop waiting after this many seconds [default: 60 for a sweep, 3600 for a deposit].
+    /// Stop waiting after this many seconds [default: 60 for a change of key, 3600 for a deposit].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
     #[command(flatten)]
@@ -41,9 +38,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
         let client = client.for_head(prepared.head);
         match prepared.purpose()? {
-            Purpose::Sweep { to } => {
+            Purpose::Rekey { rekey, transfer } => {
                 let patience = timeout.unwrap_or(HEAD_TIMEOUT);
-                sweep::send(&client, &prepared, (to, args.to_used), patience, out).await
+                rekey::send((&client, manifest), rekey, transfer, patience, out).await
             }
             Purpose::Deposit { entry, transfer, .. } => {
                 let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));

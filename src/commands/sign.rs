@@ -3,17 +3,16 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use headwater_files::{fingerprint, read_key};
-use headwater_format::{Address, PublicKey, Venue, check_shape};
+use headwater_format::{Address, PublicKey, Rekey, Venue, check_shape};
 use serde_json::json;
 
 use super::prepared::{Prepared, Purpose, add_witness};
-use super::sweep::Moved;
 use crate::output::Output;
 
-/// Show what a prepared deposit or sweep does, and sign it. Needs no network.
+/// Show what a prepared deposit or change of key does, and sign it. Needs no network.
 #[derive(clap::Args)]
 pub struct Args {
-    /// What `deposit --prepare` or `sweep --prepare` wrote. It is changed in place.
+    /// What `deposit --prepare` or `rekey --prepare` wrote. It is changed in place.
     file: PathBuf,
     /// The secret key that signs.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
@@ -27,6 +26,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (mut prepared, key) = (Prepared::read(&args.file)?, read_key(&args.key)?);
     let (name, from) = (args.key.display(), prepared.from);
     ensure!(from.is_spendable_by(&key.public()), "{name} cannot spend from {from}");
+    if let Purpose::Rekey { rekey, .. } = prepared.purpose()? {
+        ensure!(rekey.account.owner == key.public(), "{name} is not the account's owner key");
+    }
     let (effect, venue) = describe(&prepared, key.public())?;
     for transfer in &mut prepared.transfers {
         add_witness(transfer, &key);
@@ -55,9 +57,20 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
         format!("{address}\n  owner key   {owner} ({}){account}", whose(owner))
     };
     match prepared.purpose()? {
-        Purpose::Sweep { to } => {
-            let moved: Moved = prepared.bodies().collect();
-            Ok((format!("move {moved} to {}", keys(to)), Venue::Head))
+        Purpose::Rekey { rekey: Rekey { account, key, book }, .. } => {
+            let mut text = format!("in the head {}, give {account}\n", fingerprint(prepared.head));
+            match key {
+                Some(key) => write!(
+                    text,
+                    "the key {key} ({}, which can then spend all that it has)",
+                    whose(key)
+                )?,
+                None => text += "no key, so that only its owner can spend",
+            }
+            if let Some(book) = book {
+                write!(text, "\nkeep its ids in the book of {}", keys(book))?;
+            }
+            Ok((text, Venue::Head))
         }
         Purpose::Deposit { deposit, entry, transfer } => {
             let (body, head) = (&transfer.body, fingerprint(deposit.head));

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use headwater_format::HeadAddress;
-use headwater_wallet::{Journal, Service, Setup};
+use headwater_wallet::{Past, Service, Setup};
 use serde_json::json;
 use tokio::runtime::{Builder, Runtime};
 
@@ -24,8 +24,17 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make an empty journal. The wallet fills it in from the head's history.
-    Init,
+    /// Make a journal. The wallet fills it in from its book in the head.
+    ///
+    /// If the accounts have no book in this head yet, it needs --first or --after.
+    Init {
+        /// The accounts have paid no id in an earlier head, and replace no others that have.
+        #[arg(long, conflicts_with = "after")]
+        first: bool,
+        /// The journal that this one follows, or the earlier head's archive. None of its ids is paid again. Give it once for each.
+        #[arg(long, value_name = "FOLDER")]
+        after: Vec<PathBuf>,
+    },
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
     Serve {
         /// Only check the file, the keys, tokens and certificates that it names, and that there is a journal.
@@ -43,11 +52,17 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let named = accounts.iter().map(|(name, address)| (name.clone(), address.named(setup.head)));
     let named: BTreeMap<_, _> = named.collect();
     match args.action {
-        Action::Init => {
-            Journal::create(&setup.journal, setup.head)?;
+        Action::Init { first, after } => {
+            let past = match () {
+                _ if first => Past::Nowhere,
+                _ if after.is_empty() => Past::Unsaid,
+                _ => Past::In(after),
+            };
+            start_logging(out);
+            super::block_on(setup.init(past))?;
             out.result(
                 &json!({ "journal": journal, "accounts": accounts, "head_addresses": named }),
-                format_args!("made an empty journal in {journal}{}", lines(&named)),
+                format_args!("made a journal in {journal}{}", lines(&named)),
             );
             Ok(())
         }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use headwater_client::api::{
     ApiError, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
 };
@@ -63,9 +63,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
-    let (amount, from) = (args.amount.context("give an amount")?, args.payer.signer()?.1);
+    let (amount, from) = (args.amount.context("give an amount")?, args.payer.address()?);
     // An account key is hot. It should not be able to spend what has left the head.
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
+    ensure!(!to.plain().is_sub_account(), "--to is a sub-account, and the main ledger has none");
     let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
     let member = args.payer.member(&args.node, client).await?;
     let client = &member.client;
@@ -73,7 +74,7 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
     out.progress(&payment.answer.message);
-    // Both may be from before a change of key.
+    // Both may be a former address's.
     let (from, to) = (payment.order.from, args.to.unwrap_or(payment.order.output.address.into()));
     let following = async {
         let Some(snapshot) = payment.answer.snapshot.filter(|_| args.payer.has_id()) else {

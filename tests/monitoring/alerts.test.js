@@ -45,7 +45,7 @@ writeFileSync(
   members = [{ url = "${me.url}", token_file = "${me.token_file}" }]
   accounts.desk.key = "${payee.key_file}"`,
 );
-execFileSync(process.env.HEADWATER_BIN, ["wallet", "init"], { cwd });
+execFileSync(process.env.HEADWATER_BIN, ["wallet", "init", "--first"], { cwd });
 execFileSync(process.env.HEADWATER_BIN, ["keygen", "empty.key"], { cwd });
 const wallet = await scrapeService(["wallet", "serve"], me.token, /wallet_paying 1/);
 const watch = ["watch", "--manifest", me.manifest_file, "--data", "tower", "--ledger", ledger_url];

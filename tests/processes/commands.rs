@@ -43,6 +43,9 @@ async fn wait_until_nothing_listens(ready: &Value) {
 async fn a_devnet_is_funded_and_leaves_nothing_when_it_stops() {
     let folder = tempfile::tempdir().unwrap();
     let (process, ready) = devnet(&folder.path().join("log"), &[]).await;
+    let first = &ready["members"][0];
+    let init = format!("wallet init --first --config {}", text(&first["wallet_config_file"]));
+    assert_eq!(run(folder.path(), &init)["head_addresses"]["desk"], first["desk_address"]);
     let members = ready["members"].as_array().unwrap();
     assert_eq!(members.len(), 4);
     for member in members {

@@ -62,7 +62,7 @@ async fn resuming_a_payment_that_the_journal_does_not_have_pays_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_url_that_moves_to_another_head_gets_no_sweep_and_no_deposit_there() {
+async fn a_url_that_moves_to_another_head_gets_no_rekey_and_no_deposit_there() {
     let (net, heads) = (two_heads().await, [member(0), NEXT]);
     let [old, new] =
         heads.map(|id| net.plan().member(id)).map(|it| (it.api_url(), it.token.clone()));
@@ -88,11 +88,11 @@ async fn a_url_that_moves_to_another_head_gets_no_sweep_and_no_deposit_there() {
     // The same address has money in both.
     net.pay(NEXT, Output::new(700, from)).await.unwrap();
 
-    let sweep = format!("sweep --from {from} --to {to} --to-used --timeout 20");
-    assert_fails(&folder, &format!("{sweep} --key funds.key {moving}"), "head");
-    run(&folder, &format!("{sweep} --prepare sweep.json {first}"));
-    run(&folder, "sign sweep.json --key funds.key --yes");
-    assert_fails(&folder, &format!("send sweep.json --to-used {moving}"), "head");
+    let rekey = format!("rekey {from} --new-key {} --timeout 20", to.owner);
+    assert_fails(&folder, &format!("{rekey} --key funds.key {moving}"), "head");
+    run(&folder, &format!("{rekey} --prepare rekey.json {first}"));
+    run(&folder, "sign rekey.json --key funds.key --yes");
+    assert_fails(&folder, &format!("send rekey.json {moving}"), "head");
 
     let deposit = format!("deposit 5000 --id a --key funds.key --ledger {ledger}");
     let entry = headwater_format::Entry::new(20_000, from);

@@ -58,7 +58,7 @@ def service(
         webhook = {{ url = "http://127.0.0.1:{receiver.server_port}", secret_file = "secret" }}
     """)
     command = [os.environ["HEADWATER_BIN"], "--json", "wallet"]
-    subprocess.run([*command, "init"], cwd=folder, check=True)
+    subprocess.run([*command, "init", "--first"], cwd=folder, check=True)
     with subprocess.Popen([*command, "serve"], cwd=folder, stdout=subprocess.PIPE) as wallet:
         try:
             url = json.loads(wallet.stdout.readline())["url"]

@@ -34,7 +34,7 @@ writeFileSync(
   accounts.desk.key = "${own.key_file}"
   webhook = { url = "http://127.0.0.1:${receiver.address().port}", secret_file = "secret" }`,
 );
-execFileSync(process.env.HEADWATER_BIN, ["wallet", "init"], { cwd });
+execFileSync(process.env.HEADWATER_BIN, ["wallet", "init", "--first"], { cwd });
 const stdio = ["ignore", "pipe", "ignore"];
 const child = spawn(process.env.HEADWATER_BIN, ["--json", "wallet", "serve"], { cwd, stdio });
 const exited = once(child, "exit");

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, replace};
-use headwater_format::{Transfer, hash_of};
+use headwater_format::{SecretKey, Transfer, hash_of};
 use serde::{Deserialize, Serialize};
 
 const NAMED_FOLDER: &str = "named";
@@ -40,6 +40,18 @@ pub struct Signed {
     pub split: Option<Transfer>,
     pub transfer: Transfer,
     pub saved_in: Option<u64>,
+}
+
+impl Signed {
+    /// A `Rekey` may have replaced the key that signed it. Its id stays, so it still takes effect once.
+    pub fn witnessed_by(self, key: &SecretKey) -> Self {
+        let sign = |it: Transfer| match self.saved_in.is_some() || it.is_witnessed_by(&key.public())
+        {
+            true => it,
+            false => it.body.sign([key]),
+        };
+        Self { split: self.split.map(sign), transfer: sign(self.transfer), saved_in: self.saved_in }
+    }
 }
 
 impl From<Transfer> for Signed {

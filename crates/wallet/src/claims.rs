@@ -1,4 +1,4 @@
-//! Keeps each of a command's ids to one head and one account, as history elsewhere cannot show it.
+//! Keeps each of a command's ids to one head and one account, as no book shows what another has.
 //!
 //! A command's journal has a folder for each scope. A list there has the ids that may have been
 //! signed in it.
@@ -12,11 +12,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use headwater_book::{IdHash, Refusal, Scope, old};
 use headwater_format::{Address, hash_of};
-use headwater_wallet_engine::{Cache, IdHash, Place, Refusal, Scope};
 
-use crate::journal::{CACHE_FOLDER, Store};
-pub use formers::Formers;
+use crate::journal::{CACHE_FOLDER, OLD_TABLE, Store};
+pub use formers::keep_formers;
 use list::List;
 
 pub struct Claims {
@@ -44,8 +44,8 @@ impl Claims {
     }
 
     /// Call it with the scope's folder locked, and before opening its cache.
-    pub fn open(journal: &Path, scope: Scope) -> Result<Self> {
-        let claims = Self { journal: journal.into(), scope, formers: Vec::new() };
+    pub fn open(journal: &Path, scope: Scope, formers: Vec<Address>) -> Result<Self> {
+        let claims = Self { journal: journal.into(), scope, formers };
         let (_lock, own_folder) = (lock(journal)?, claims.own_folder());
         for folder in claims.folders()? {
             if !List::is_in(&folder) {
@@ -62,13 +62,6 @@ impl Claims {
             List::create(&own_folder, scope, BTreeSet::new())?;
         }
         Ok(claims)
-    }
-
-    /// See [`Formers::keep`].
-    pub fn keep_formers(&mut self, given: &Formers) -> Result<Formers> {
-        let all = given.keep(&self.journal, self.scope)?;
-        self.formers = all.listed.iter().copied().collect();
-        Ok(all)
     }
 
     /// Takes each id that no other scope has. Durable on return.
@@ -134,13 +127,9 @@ fn paid_in_cache(folder: &Path) -> Result<Option<(Scope, BTreeSet<IdHash>)>> {
     if !folder.join(CACHE_FOLDER).exists() {
         return Ok(None);
     }
-    let cache = Cache::open(Store::open(&folder.join(CACHE_FOLDER), CACHE_FOLDER)?)?;
-    let Some(memory) = cache.memory()? else { return Ok(None) };
-    let scopes = memory.bookmarks.keys().map(|&account| Scope { head: memory.head, account });
-    let records = cache.list(Place::FIRST, u64::MAX, usize::MAX)?;
-    let paid = records.into_iter().filter(|(_, it)| it.is_paid()).map(|(place, _)| place.key);
+    let (scopes, paid) = old::paid_in(&Store::open(&folder.join(CACHE_FOLDER), OLD_TABLE)?)?;
     let journal = folder.parent().context("it is in no journal")?;
-    Ok({ scopes }.find(|it| Claims::folder(journal, *it) == folder).map(|it| (it, paid.collect())))
+    Ok(scopes.into_iter().find(|it| Claims::folder(journal, *it) == folder).map(|it| (it, paid)))
 }
 
 fn damaged(folder: &Path) -> String {
@@ -153,11 +142,9 @@ fn damaged(folder: &Path) -> String {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{HeadId, SecretKey, TransferId};
-    use headwater_wallet_engine::{Ending, Record};
+    use headwater_format::{HeadId, SecretKey};
 
     use super::*;
-    use crate::journal::Contents;
 
     fn new_scope(journal: &Path) -> Scope {
         let account = Address::owner_only(SecretKey::generate().public());
@@ -167,7 +154,7 @@ mod tests {
     }
 
     fn holder(journal: &Path, scope: Scope, id: &str) -> Option<Scope> {
-        let claimed = Claims::open(journal, scope).unwrap().claim(&[IdHash::of(id)]);
+        let claimed = Claims::open(journal, scope, Vec::new()).unwrap().claim(&[IdHash::of(id)]);
         claimed.unwrap().elsewhere.into_values().next()
     }
 
@@ -184,21 +171,5 @@ mod tests {
             fs::write(&file, flipped).unwrap();
             assert_eq!(holder(journal.path(), second, "a"), Some(first));
         }
-    }
-
-    #[test]
-    fn what_an_older_release_paid_is_claimed() {
-        let journal = tempfile::tempdir().unwrap();
-        let (old, new) = (new_scope(journal.path()), new_scope(journal.path()));
-        let Contents { mut cache, mut memory, .. } =
-            Contents::of_cache(&Claims::folder(journal.path(), old), old.head).unwrap();
-        memory.bookmarks.entry(old.account).or_default();
-        cache
-            .add(IdHash::of("a"), Record::new(Ending::Saved(TransferId([2; 32])), Some(1)))
-            .unwrap();
-        cache.set_memory(&memory).unwrap();
-        cache.write(true).unwrap();
-        drop(cache);
-        assert_eq!(["a", "b"].map(|id| holder(journal.path(), new, id)), [Some(old), None]);
     }
 }

@@ -13,15 +13,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use headwater_book::*;
 use headwater_files::{Readers, create_folder};
-use headwater_format::Transfer;
-use headwater_wallet_engine::*;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::claims::{Claims, Formers};
+use crate::claims::Claims;
 use crate::config::Remotes;
 use crate::core::{Core, Handle, Ticket};
-use crate::journal::{CACHE_FOLDER, Contents, Store, try_lock};
+use crate::journal::{Contents, Kind, Store, try_lock};
 use crate::report::explain_correction;
 use crate::{Node, Verifier};
 use progress::Progress;
@@ -65,25 +64,16 @@ impl Command {
         let _lock = timeout_at(deadline, locking).await;
         let _lock =
             _lock.context("another command is paying from this account: run this one again")??;
-        let claims = Claims::open(journal, scope)?;
+        let claims = Claims::open(journal, scope, signer.formers.clone())?;
         Ok(Self { nodes, verifier, signer, folder, claims, say, _lock })
     }
 
-    fn open_cache(
-        &mut self,
-        check: impl Fn(Store) -> io::Result<Cache<Store>>,
-    ) -> Result<Contents> {
-        let check = |rows: Store| check(rows.with_short_log(CACHE_FOLDER)?);
-        let mut contents = Contents::of_cache_with(&self.folder, self.verifier.head(), check)?;
+    fn open_cache(&self, check: impl Fn(Store) -> io::Result<Cache<Store>>) -> Result<Contents> {
+        let contents =
+            Contents::open(&self.folder, Some(self.verifier.head()), Kind::Command(&check))?;
         for what in &contents.damage {
             (self.say)(format!("the journal was damaged: {what}"));
         }
-        contents.memory.rewind_for_lineages();
-        // Release 0.6.0 kept them only in the cache.
-        let known = contents.memory.lineages.values().flat_map(|it| &it.formers);
-        let known = known.chain(self.signer.formers.iter().flatten());
-        let listed = known.filter(|it| !self.signer.strangers.contains(it)).copied().collect();
-        self.claims.keep_formers(&Formers { listed, ..Formers::default() })?.tell(&mut self.signer);
         Ok(contents)
     }
 
@@ -91,10 +81,10 @@ impl Command {
     ///
     /// `signed` gets each payment's transfer before it leaves.
     pub async fn run(
-        mut self,
+        self,
         requests: Vec<Request>,
         patience: Duration,
-        mut signed: impl FnMut(&Transfer) + Send + 'static,
+        mut signed: impl FnMut(&Unsigned) + Send + 'static,
     ) -> Result<Vec<Reply>> {
         let keys: Vec<_> = requests.iter().map(|request| IdHash::of(&request.id)).collect();
         let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &[]))?;
@@ -106,12 +96,14 @@ impl Command {
         let has_signed = Arc::new(AtomicBool::new(false));
         let (signs, say) = (has_signed.clone(), self.say.clone());
         let keeper = Box::new(move |_: &mut _, effects: &Effects| {
-            signs.fetch_or(!effects.signed.is_empty(), Relaxed);
-            effects.signed.iter().for_each(&mut signed);
+            for payment in effects.transfers.iter().filter(|it| it.is_payment()) {
+                signs.store(true, Relaxed);
+                signed(payment);
+            }
             say_corrections(&say, effects);
             Ok(())
         });
-        let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
+        let core = Core::new(config(self.signer), contents, keeper)?;
         let progress = Progress::new(patience, &self.say);
         let work = async |core: Handle| {
             let mut link = core.members.link.clone();
@@ -125,9 +117,23 @@ impl Command {
             }
         };
         let outcome = core.run(Remotes::of_command(self.nodes), self.verifier, work).await;
-        let is_unsigned = |key: &IdHash| claimed.new.contains(key) && !has_signed.load(Relaxed);
+        // What an earlier run signed can be saved at any time.
+        let is_unsigned = |key: &IdHash, reply: &Reply| {
+            let is_refused = matches!(reply, Err(Refusal::TooLittle { .. }));
+            claimed.new.contains(key) && (is_refused || !has_signed.load(Relaxed))
+        };
         release(&self.claims, &keys, &replies, is_unsigned)?;
         outcome.map(|()| replies)
+    }
+}
+
+fn config(signer: Signer) -> Config {
+    Config {
+        role: Role::Command,
+        signers: vec![signer],
+        seed: rand::random(),
+        may_have_forgotten: false,
+        disowned: Vec::new(),
     }
 }
 
@@ -144,15 +150,16 @@ fn release(
     claims: &Claims,
     keys: &[IdHash],
     replies: &[Reply],
-    is_unsigned: impl Fn(&IdHash) -> bool,
+    is_unsigned: impl Fn(&IdHash, &Reply) -> bool,
 ) -> Result<()> {
     let (mut free, mut settled) = (BTreeSet::new(), BTreeSet::new());
     for (key, reply) in keys.iter().zip(replies) {
         match reply.as_ref().map(|it| it.state) {
-            Ok(State::Ended { ending: Ending::Rejected(_), .. }) => _ = settled.insert(*key),
-            Err(Refusal::TooLittle { .. } | Refusal::NotFound) => _ = free.insert(*key),
+            Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
+                _ = settled.insert(*key)
+            }
             Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => {}
-            _ => free.extend(Some(key).filter(|key| is_unsigned(key))),
+            _ => free.extend(Some(key).filter(|key| is_unsigned(key, reply))),
         }
     }
     claims.release(&(&free | &settled))?;

@@ -5,21 +5,21 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use headwater_book::Signer;
 use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_format::{Address, HeadAddress, HeadId, PublicKey};
-use headwater_http::{Server, ServerConfig, TlsFiles, Token, TokenConfig};
+use headwater_format::{Address, HeadAddress, HeadId, PublicKey, SecretKey, TransferId};
+use headwater_http::{Server, ServerConfig, ServiceUrl, TlsFiles, Token, TokenConfig};
 use headwater_ledger_net::LedgerClient;
-use headwater_wallet_engine::Signer;
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
 
 use crate::webhook::Webhook;
-use crate::{Journal, Node, RemoteWallet, Verifier};
+use crate::{Journal, Node, RemoteWallet, Verifier, keys};
 
 const DEFAULT_PORT: u16 = 7403;
-/// The feed of each is read every second.
+/// The record of each is read in turn. Sub-accounts do not count.
 const MAX_ACCOUNTS: usize = 256;
 
 #[serde_as]
@@ -31,12 +31,15 @@ struct File {
     /// See [`Verifier`] for these three.
     #[serde(default)]
     #[serde_as(as = "OneOrMany<Same>")]
-    ledger: Vec<String>,
+    ledger: Vec<ServiceUrl>,
     ledger_ca_file: Option<PathBuf>,
     #[serde(default)]
     read_all: bool,
     #[serde(default)]
     named_payees: bool,
+    /// See [`headwater_book::Config::disowned`].
+    #[serde(default)]
+    disowned: Vec<TransferId>,
     api: Api,
     members: Vec<Member>,
     partner: Option<Endpoint>,
@@ -55,7 +58,7 @@ struct Api {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Endpoint {
-    url: String,
+    url: ServiceUrl,
     token_file: PathBuf,
     ca_file: Option<PathBuf>,
 }
@@ -63,7 +66,7 @@ struct Endpoint {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Member {
-    url: String,
+    url: ServiceUrl,
     token_file: PathBuf,
     ca_file: Option<PathBuf>,
     /// See [`Node`].
@@ -74,9 +77,11 @@ struct Member {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct WebhookFiles {
-    url: String,
+    url: ServiceUrl,
     secret_file: PathBuf,
     ca_file: Option<PathBuf>,
+    #[serde(default)]
+    sub_accounts: bool,
 }
 
 #[derive(Deserialize)]
@@ -85,13 +90,11 @@ struct AccountFiles {
     key: PathBuf,
     /// Without it, the key is its own owner.
     owner: Option<PublicKey>,
-    /// Its addresses before a change of key.
-    former: Option<Vec<HeadAddress>>,
-    /// See [`Signer`] for these four.
+    /// Needed where `key` is not the account's first, and the journal is new.
+    address: Option<HeadAddress>,
+    /// See [`Signer`] for these three.
     #[serde(default)]
-    no_other_former: bool,
-    #[serde(default)]
-    not_former: Vec<HeadAddress>,
+    former: Vec<HeadAddress>,
     #[serde(default)]
     since: u64,
     #[serde(default)]
@@ -104,6 +107,7 @@ pub struct Setup {
     pub journal: PathBuf,
     pub head: HeadId,
     pub(crate) named_payees: bool,
+    pub(crate) disowned: Vec<TransferId>,
     pub(crate) api: ServerConfig,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
@@ -111,6 +115,7 @@ pub struct Setup {
 }
 
 /// Whom the wallet calls, with the tokens and certificates for them.
+#[derive(Clone)]
 pub(crate) struct Remotes {
     pub nodes: Vec<Node>,
     pub partner: Option<RemoteWallet>,
@@ -133,7 +138,7 @@ impl Setup {
             "`ledger`: give the main ledger's URL. Only it can show that the head has settled, so \
              without it orders could stay pending for ever"
         );
-        let ledger = LedgerClient::new(&file.ledger.join(","), ledger_ca_file.as_deref());
+        let ledger = LedgerClient::new(ServiceUrl::list(&file.ledger), ledger_ca_file.as_deref());
         let ledger = Some(ledger.context("`ledger`")?);
         let verifier = Arc::new(Verifier::new(manifest, ledger, file.read_all));
         let head = verifier.head();
@@ -146,57 +151,20 @@ impl Setup {
             (1..=MAX_ACCOUNTS).contains(&file.accounts.len()),
             "`accounts`: list from 1 to {MAX_ACCOUNTS}"
         );
+        let (journal, named_payees) = (folder.join(file.journal), file.named_payees);
         let (mut signers, mut addresses) = (BTreeMap::new(), BTreeSet::new());
+        let remembered = keys::remembered(&journal);
         for (name, account) in file.accounts {
-            let AccountFiles { key, owner, former, not_former, since, former_since, .. } = account;
-            let has_no_other_former =
-                account.no_other_former || former.as_ref().is_some_and(Vec::is_empty);
-            let key = read_key(&folder.join(key)).with_context(|| format!("`accounts.{name}`"))?;
-            let address = match owner {
-                Some(owner) => Address::new(owner, Some(key.public())),
-                None => Address::owner_only(key.public()),
-            };
-            ensure!(
-                !address.has_small_order_key(),
-                "`accounts.{name}`: anyone could sign for `owner`"
-            );
-            ensure!(addresses.insert(address), "`accounts.{name}` repeats another account");
-            let in_head =
-                |all: Vec<HeadAddress>| all.into_iter().map(|it| it.in_head(head)).collect();
-            let formers: Option<Vec<_>> = former
-                .map(in_head)
-                .transpose()
-                .with_context(|| format!("`accounts.{name}.former`"))?;
-            for former in formers.iter().flatten() {
-                ensure!(addresses.insert(*former), "`accounts.{name}.former` repeats {former}");
+            let signer = account.resolve(folder, head, remembered.get(&name));
+            let signer = signer.with_context(|| format!("`accounts.{name}`"))?;
+            for address in signer.formers.iter().chain([&signer.address]) {
+                ensure!(addresses.insert(*address), "`accounts.{name}` repeats {address}");
             }
-            let strangers: Result<Vec<_>, _> = in_head(not_former);
-            let strangers = strangers.with_context(|| format!("`accounts.{name}.not_former`"))?;
-            if let Some(both) = formers.iter().flatten().find(|it| strangers.contains(it)) {
-                bail!("`accounts.{name}` has {both} as both `former` and `not_former`");
-            }
-            let signer = Signer {
-                key,
-                address,
-                formers,
-                has_no_other_former,
-                strangers,
-                since,
-                former_since,
-            };
             signers.insert(name, signer);
         }
-        let journal = folder.join(file.journal);
-        Ok(Self {
-            path: path.into(),
-            journal,
-            head,
-            named_payees: file.named_payees,
-            api,
-            verifier,
-            signers,
-            remotes,
-        })
+        let disowned = file.disowned;
+        let path = path.into();
+        Ok(Self { path, journal, head, named_payees, disowned, api, verifier, signers, remotes })
     }
 
     /// Fails as a start would, short of opening the journal and taking the port.
@@ -208,13 +176,47 @@ impl Setup {
     /// Those that the file names, former ones too.
     pub(crate) fn listed(&self) -> Vec<Address> {
         let signers = self.signers.values();
-        signers.flat_map(|it| it.formers.iter().flatten().chain([&it.address])).copied().collect()
+        signers.flat_map(|it| it.formers.iter().chain([&it.address])).copied().collect()
     }
 
     /// Each account's name and address.
     pub fn addresses(&self) -> BTreeMap<String, Address> {
         self.signers.iter().map(|(name, signer)| (name.clone(), signer.address)).collect()
     }
+}
+
+impl AccountFiles {
+    fn resolve(self, folder: &Path, head: HeadId, remembered: Option<&Address>) -> Result<Signer> {
+        let key = read_key(&folder.join(self.key))?;
+        let formers = self.former.into_iter().map(|it| it.in_head(head)).collect::<Result<_, _>>();
+        let formers: Vec<_> = formers.context("`former`")?;
+        let remembered =
+            remembered.filter(|it| Some(it.owner) == self.owner && !formers.contains(it));
+        let address = match (self.address, self.owner) {
+            (Some(address), _) => address.in_head(head).context("`address`")?,
+            (None, Some(owner)) => *remembered.unwrap_or(&Address::new(owner, Some(key.public()))),
+            (None, None) => Address::owner_only(key.public()),
+        };
+        ensure!(self.owner.is_none_or(|it| it == address.owner), "`address` has another `owner`");
+        ensure!(!address.has_small_order_key(), "anyone could sign for `owner`");
+        ensure!(
+            !formers.iter().chain([&address]).any(Address::is_sub_account),
+            "it names a sub-account: list the account, which has them all"
+        );
+        Ok(Signer {
+            formers,
+            since: self.since,
+            former_since: self.former_since,
+            ..Signer::new(key, address)
+        })
+    }
+}
+
+/// The key that the file at `path` now names for an account.
+pub(crate) fn read_key_of(path: &Path, name: &str) -> Result<SecretKey> {
+    let file: File = read_toml(path)?;
+    let account = file.accounts.get(name).with_context(|| format!("`accounts.{name}` is gone"))?;
+    read_key(&path.parent().unwrap_or(Path::new(".")).join(&account.key))
 }
 
 impl Remotes {
@@ -237,10 +239,17 @@ impl Remotes {
                 RemoteWallet::new(url, &folder.join(token_file), within(ca_file).as_deref());
             partner.map(|it| it.in_head(head)).context("`partner`")
         });
-        let webhook = file.webhook.as_ref().map(|WebhookFiles { url, secret_file, ca_file }| {
-            Webhook::new(url, &folder.join(secret_file), within(ca_file).as_deref())
+        let webhook = file.webhook.as_ref().map(
+            |WebhookFiles { url, secret_file, ca_file, sub_accounts }| {
+                Webhook::new(
+                    url,
+                    &folder.join(secret_file),
+                    within(ca_file).as_deref(),
+                    *sub_accounts,
+                )
                 .context("`webhook`")
-        });
+            },
+        );
         Ok(Self { nodes, partner: partner.transpose()?, webhook: webhook.transpose()? })
     }
 
@@ -249,11 +258,11 @@ impl Remotes {
         let new = Self::of(&read_toml(path)?, path.parent().unwrap_or(Path::new(".")), head)?;
         let shape = |it: &Self| {
             let urls: Vec<_> = it.nodes.iter().map(|node| node.client.url()).collect();
-            (urls, it.partner.is_some(), it.webhook.is_some())
+            (urls, it.partner.is_some(), it.webhook.as_ref().map(|it| it.has_sub_accounts))
         };
         ensure!(
             shape(&new) == shape(self),
-            "other members, or adding or removing a partner or a webhook, need a restart"
+            "other members, or adding or removing a partner, a webhook or its `sub_accounts`, need a restart"
         );
         Ok(new)
     }

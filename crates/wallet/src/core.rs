@@ -2,23 +2,21 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
-use headwater_format::Address;
-use headwater_wallet_engine::*;
+use headwater_book::*;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
+use crate::archives::Archived;
 use crate::config::Remotes;
 use crate::journal::{Contents, Store};
 use crate::link::{self, LinkState};
 use crate::questions::{Caught, Members};
-use crate::report::{LONG_READ, explain_correction};
-use crate::time::Uptime;
+use crate::report::{LONG_READ, explain_bar, explain_correction};
 use crate::verifier::lie;
 use crate::{Time, Verifier};
 
@@ -34,8 +32,9 @@ pub type Wallet = Engine<Store>;
 pub type Keeper = Box<dyn FnMut(&mut Wallet, &Effects) -> Result<()> + Send>;
 
 enum Message {
-    Event(Event),
+    Event(Box<Event>),
     Requests(Vec<Request>, oneshot::Sender<Vec<Ticket>>),
+    Whole(Vec<Request>, oneshot::Sender<Result<(), Refusal>>),
     Inspect(Box<dyn FnOnce(&mut Wallet) + Send>),
     Tick,
     Stop,
@@ -56,12 +55,19 @@ pub struct Handle {
 
 impl Handle {
     pub async fn tell(&self, event: Event) {
-        let _ = self.messages.send(Message::Event(event)).await;
+        let _ = self.messages.send(Message::Event(event.into())).await;
     }
 
     pub async fn request(&self, requests: Vec<Request>) -> Option<Vec<Ticket>> {
         let (reply, replied) = oneshot::channel();
         self.messages.send(Message::Requests(requests, reply)).await.ok()?;
+        replied.await.ok()
+    }
+
+    /// Takes all of the ids, or none.
+    pub async fn request_whole(&self, requests: Vec<Request>) -> Option<Result<(), Refusal>> {
+        let (reply, replied) = oneshot::channel();
+        self.messages.send(Message::Whole(requests, reply)).await.ok()?;
         replied.await.ok()
     }
 
@@ -78,35 +84,31 @@ impl Handle {
 
 pub struct Core {
     wallet: Wallet,
-    accounts: Vec<Address>,
+    archives: Vec<Archived>,
     keeper: Keeper,
     waiting: HashMap<IdHash, Vec<oneshot::Sender<Reply>>>,
+    /// The callers of whole batches, by ticket, and how many there have been.
+    batches: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
+    tickets: u64,
 }
 
 struct Outlets {
-    transfers: mpsc::UnboundedSender<Vec<(u64, Bytes)>>,
+    transfers: mpsc::UnboundedSender<Vec<Unsigned>>,
     questions: mpsc::UnboundedSender<Question>,
     caught: watch::Sender<Option<Caught>>,
 }
 
 impl Core {
-    pub fn new(
-        role: Role,
-        signers: Vec<Signer>,
-        contents: Contents,
-        keeper: Keeper,
-    ) -> Result<Self> {
-        let accounts = signers.iter().map(|signer| signer.address).collect();
-        let may_have_forgotten = contents.may_have_forgotten;
-        let config = Config { role, signers, seed: rand::random(), may_have_forgotten };
-        let mut wallet = Engine::new(config, contents.cache, contents.memory, contents.tasks)?;
-        contents.old_cache.map(|old| wallet.recheck(old)).transpose()?;
-        Ok(Self { wallet, accounts, keeper, waiting: HashMap::new() })
+    pub fn new(config: Config, contents: Contents, keeper: Keeper) -> Result<Self> {
+        let Contents { cache, tasks, archives, .. } = contents;
+        let (wallet, (waiting, batches, tickets)) =
+            (Engine::new(config, cache, tasks)?, Default::default());
+        Ok(Self { wallet, archives, keeper, waiting, batches, tickets })
     }
 
     /// Until `work` ends, or the journal fails.
     pub(crate) async fn run<T>(
-        self,
+        mut self,
         remotes: watch::Receiver<Remotes>,
         verifier: Arc<Verifier>,
         work: impl AsyncFnOnce(Handle) -> Result<T>,
@@ -117,6 +119,7 @@ impl Core {
         let (state, watched) = watch::channel(LinkState::default());
         let handle = Handle { messages, members: Members::new(remotes, verifier, watched) };
         let outlets = Outlets { transfers, questions, caught: handle.members.caught.clone() };
+        let archives = std::mem::take(&mut self.archives);
         let mut thread = spawn_blocking(move || self.work(inbox, outlets));
         let ticking = async {
             while handle.messages.send(Message::Tick).await.is_ok() {
@@ -126,7 +129,7 @@ impl Core {
         // As tasks of their own, so that reading a long page does not hold up the answers.
         let mut tasks = tokio::task::JoinSet::new();
         tasks.spawn(link::keep_linked(handle.clone(), to_send, state));
-        tasks.spawn(crate::questions::answer_all(handle.clone(), to_ask));
+        tasks.spawn(crate::questions::answer_all(handle.clone(), archives, to_ask));
         let outcome = tokio::select! {
             biased;
             () = ticking => None,
@@ -142,16 +145,21 @@ impl Core {
     }
 
     fn work(mut self, mut inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
-        let (mut uptime, mut batch) = (Uptime::new(), Vec::new());
+        let (began, mut batch) = (Instant::now(), Vec::new());
         while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
-            let now_ms = uptime.ms();
+            let now_ms = began.elapsed().as_millis() as u64;
             let (mut replies, mut looks) = (Vec::new(), Vec::new());
             for message in batch.drain(..) {
                 match message {
-                    Message::Event(event) => self.wallet.handle(now_ms, event)?,
+                    Message::Event(event) => self.wallet.handle(now_ms, *event)?,
                     Message::Requests(requests, caller) => {
                         let tickets = requests.into_iter().map(|request| self.take(request));
                         replies.push((caller, tickets.collect::<Result<_>>()?));
+                    }
+                    Message::Whole(requests, caller) => {
+                        self.tickets += 1;
+                        self.batches.insert(self.tickets, caller);
+                        self.wallet.request_whole(self.tickets, requests);
                     }
                     Message::Inspect(look) => looks.push(look),
                     Message::Tick => {}
@@ -192,104 +200,49 @@ impl Core {
             let waiters = self.waiting.remove(&key).into_iter().flatten();
             waiters.for_each(|waiter| _ = waiter.send(reply.clone()));
         }
-        effects.notices.into_iter().for_each(|notice| self.report(notice, outlets));
+        for (ticket, outcome) in effects.batches {
+            self.batches.remove(&ticket).map(|caller| caller.send(outcome.map(drop)));
+        }
+        effects.notices.into_iter().for_each(|notice| report(notice, outlets));
     }
+}
 
-    fn report(&self, notice: Notice, outlets: &Outlets) {
-        match notice {
-            Notice::CaughtUp => info!("caught up with the head"),
-            Notice::OtherSpender { account } => {
-                warn!(account = %self.accounts[account], "another spender took entries; catching up again")
-            }
-            Notice::Replaced => error!(
-                "another wallet has taken these accounts over, so this one has stopped paying"
-            ),
-            Notice::Succeeds(Move { from, to }) => {
-                warn!(account = %to, former = %from, "an address was swept to this account, and the ids that it has ended are refused: list it under `former`, or else `not_former`")
-            }
-            Notice::LongRead(account) => error!(%account, "{LONG_READ}"),
-            Notice::Left(Move { from, to }) => error!(
-                account = %from, new = %to,
-                "an account was swept to a new address, so this wallet has stopped paying: give it the new key"
-            ),
-            Notice::HistoryGone { until_ms } => warn!(
-                until = %Time(until_ms),
-                "history that the journal lacks is gone: an order now needs a later `created_at`"
-            ),
-            Notice::ReadsWhole { address, from } => warn!(
-                account = %address, from,
-                "its feed does not add up to its entries: reading every snapshot"
-            ),
-            Notice::FalseListing(address) => {
-                let lie = lie(format!("its history of {address} does not add up to its entries"));
-                outlets.caught.send_replace(Some(Caught { member: None, lie }));
-            }
-            Notice::Corrected(old) => error!("{}", explain_correction(&old)),
-            Notice::Dropped { id } => {
-                error!(id, "a pending order is given up, as history that is gone may have paid it")
-            }
+fn report(notice: Notice, outlets: &Outlets) {
+    match notice {
+        Notice::CaughtUp => info!("caught up with the head"),
+        Notice::OtherSpender(account) => warn!(%account, "another spender took entries"),
+        Notice::OtherWriter { snapshot } => {
+            warn!(snapshot, "another holder of this wallet's keys has written into its book")
+        }
+        Notice::Barred(bar) => error!("{}", explain_bar(bar)),
+        Notice::LongRead(account) => error!(%account, "{LONG_READ}"),
+        Notice::HistoryGone { until_ms } => warn!(
+            until = %Time(until_ms),
+            "history that the journal lacks is gone: an order now needs a later `created_at`"
+        ),
+        Notice::UnreadAdoption { link, snapshot } => warn!(
+            %link, snapshot,
+            "this link adopts ids that cannot be read here. If a thief wrote it, list it under `disowned`"
+        ),
+        Notice::FalseLinks => {
+            let lie = lie("its links of the wallet's book form no chain");
+            outlets.caught.send_replace(Some(Caught { member: None, lie }));
+        }
+        Notice::Corrected(old) => error!("{}", explain_correction(&old)),
+        Notice::Dropped { id } => {
+            error!(id, "a pending order is given up, as history that is gone may have paid it")
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{
-        Answer, Body, EntryId, HeadId, Output, SecretKey, Transfer, TransferId, decode,
-    };
+    use headwater_format::{Address, HeadId, Output, SecretKey};
 
     use super::*;
 
-    /// Has caught up with a head in which it has one entry.
-    fn paying(folder: &std::path::Path, signer: Signer, keeper: Keeper) -> Core {
-        let contents = Contents::of_cache(folder, HeadId([1; 32])).unwrap();
-        let mut core = Core::new(Role::Service, vec![signer], contents, keeper).unwrap();
-        let mut events = vec![Event::Status(HeadStatus {
-            is_settled: false,
-            needs_ledger: false,
-            valid_from: 0,
-            valid_until: 9,
-        })];
-        let deposit = Coin { id: EntryId([2; 32]), amount: 100 };
-        let (transfer, kind) = (TransferId([2; 32]), ItemKind::Entry(deposit));
-        let (mut unread, mut saved) = (vec![Item { snapshot: 1, transfer, kind }], 1);
-        for _ in 0..20 {
-            events.drain(..).for_each(|event| core.wallet.handle(0, event).unwrap());
-            let Effects { questions, transfers, .. } = core.wallet.poll(0).unwrap();
-            for (tag, sweep) in transfers {
-                saved += 1;
-                events.push(Event::Answers(vec![(tag, Answer::Saved { snapshot: saved })]));
-                let Transfer { body, .. } = decode(&sweep).unwrap();
-                let (transfer, Body { inputs, outputs, .. }) = (body.id(), body);
-                let swept =
-                    ItemKind::Entry(Coin { id: EntryId::of_output(transfer, 0), ..deposit });
-                let kinds = [ItemKind::Spent { amount: deposit.amount, inputs, outputs }, swept];
-                unread.extend(kinds.map(|kind| Item { snapshot: saved, transfer, kind }));
-            }
-            events.extend(questions.into_iter().map(|question| match question {
-                Question::Entries { account, sweep, .. } => {
-                    Event::Entries { account, sweep, snapshot: 1, coins: vec![deposit] }
-                }
-                _ => {
-                    let (items, next) = (std::mem::take(&mut unread), (saved + 1).to_string());
-                    let page = Page {
-                        items,
-                        next,
-                        through: saved,
-                        is_last: true,
-                        basis: Basis::EveryRound,
-                        is_far_behind: false,
-                    };
-                    Event::Feed { account: 0, page }
-                }
-            }));
-        }
-        assert_eq!(core.wallet.standing(), Standing::Current);
-        core
-    }
-
     #[test]
-    fn nothing_is_sent_or_answered_unless_its_order_is_written() {
+    fn nothing_is_asked_or_answered_unless_its_order_is_written() {
         for is_written in [true, false] {
             let (folder, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
             let address = Address::owner_only(key.public());
@@ -297,20 +250,35 @@ mod tests {
                 assert_eq!(effects.tasks.len(), 1);
                 is_written.then_some(()).context("the disk is full")
             });
-            let core = paying(folder.path(), Signer::new(key, address), keeper);
+            let (signers, disowned) = (vec![Signer::new(key, address)], Vec::new());
+            let config = Config {
+                role: Role::Service,
+                signers,
+                seed: 1,
+                may_have_forgotten: false,
+                disowned,
+            };
+            let contents = Contents::open(
+                folder.path(),
+                Some(HeadId([1; 32])),
+                crate::journal::Kind::Service(&[]),
+            );
+            let core = Core::new(config, contents.unwrap(), keeper).unwrap();
 
-            let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(1), oneshot::channel());
+            let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(2), oneshot::channel());
+            let status =
+                HeadStatus { links_from: Some(1), is_saving: true, ..HeadStatus::default() };
             let action = Action::Pay(Order { from: address, output: Output::new(5, address) });
-            let request = Request { id: "a".into(), action, created_at_ms: None };
+            let request = Request::new("a".into(), action);
+            assert!(messages.try_send(Message::Event(Event::Status(status).into())).is_ok());
             assert!(messages.try_send(Message::Requests(vec![request], caller)).is_ok());
             drop(messages);
-            let ((transfers, mut sent), (questions, _asked)) =
+            let ((transfers, _sent), (questions, mut asked)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-            let has_run = core
-                .work(inbox, Outlets { transfers, questions, caught: Default::default() })
-                .is_ok();
+            let outlets = Outlets { transfers, questions, caught: Default::default() };
+            let has_run = core.work(inbox, outlets).is_ok();
             assert_eq!(
-                [has_run, sent.try_recv().is_ok(), reply.try_recv().is_ok()],
+                [has_run, asked.try_recv().is_ok(), reply.try_recv().is_ok()],
                 [is_written; 3]
             );
         }

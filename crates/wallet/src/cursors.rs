@@ -1,10 +1,10 @@
 //! Callers store cursors, and may come back with one in the next head, where it would skip much. So
 //! each carries its head's mark. One with none, such as a snapshot number, is taken as it is.
 
+use headwater_book::{IdHash, Place};
 use headwater_client::api::{ApiError, ErrorCode, HeadMark};
 use headwater_format::{Address, HeadId, hash_of};
 use headwater_store::Cursor;
-use headwater_wallet_engine::{IdHash, Place};
 
 pub fn of_other_head() -> ApiError {
     ApiError::new(
@@ -19,6 +19,11 @@ pub fn unreadable() -> ApiError {
 
 fn check_mark(mark: Option<HeadMark>, head: HeadId) -> Result<(), ApiError> {
     mark.is_none_or(|it| it == HeadMark::of(head)).then_some(()).ok_or_else(of_other_head)
+}
+
+/// The last snapshot that is wholly before a feed's cursor.
+pub fn read_through(cursor: &str) -> Option<u64> {
+    Some(cursor.split('.').next()?.parse::<u64>().ok()?.saturating_sub(1))
 }
 
 /// Stands for an address in a cursor.

@@ -3,9 +3,9 @@
 
 use std::collections::BTreeSet;
 
+use headwater_book::{IdHash, Place};
 use headwater_client::api::{ApiError, ErrorCode};
 use headwater_format::{Address, HeadId};
-use headwater_wallet_engine::{IdHash, Place};
 
 use crate::cursors::{read_ended, tag, unreadable, write_ended};
 
@@ -39,12 +39,12 @@ impl Reader {
         let first = sources.iter().filter(|it| is_unmet(&it.0)).filter_map(|it| it.1).min();
         let first = first.map(|it| Place { snapshot: it.max(self.start), key: IdHash([0; 16]) });
         if let Some(place) = first.filter(|it| *it < self.place) {
+            let again = Self { place, ..self }.write(head);
             let message = format!(
                 "that cursor went past ids of an address that the wallet did not list then: read \
-                 again with from={}, and take each id only once",
-                Self { place, ..self }.write(head)
+                 again with from={again}, and take each id only once"
             );
-            return Err(ApiError::new(ErrorCode::Conflict, message));
+            return Err(ApiError::new(ErrorCode::Conflict, message).resuming_from(again));
         }
         Ok(Self { tags: sources.iter().map(|it| tag(&it.0)).collect(), ..self })
     }

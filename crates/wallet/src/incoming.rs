@@ -4,26 +4,24 @@
 mod item;
 mod places;
 
-use std::sync::atomic::{
-    AtomicU64,
-    Ordering::{Relaxed, SeqCst},
-};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use headwater_book::{Bar, Signer};
 use headwater_client::Error;
 use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
-use headwater_store::{Cursor, Movement, MovementKind};
-use headwater_wallet_engine::{Depth, Memo, Move, Signer};
+use headwater_store::{Cursor, Party};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::cursors::of_other_head;
 use crate::questions::api_error;
+use crate::report::explain_bar;
 use crate::state::ServiceState;
+use crate::verifier::{Depth, address_of};
 pub use item::Incoming;
 pub use places::Places;
 
@@ -36,7 +34,7 @@ const SECOND_OPINION_PATIENCE: Duration = Duration::from_secs(3);
 const FORMERS_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Each takes a connection to a member, and callers may have all the other files.
-static READS: Semaphore = Semaphore::const_new(32);
+pub static READS: Semaphore = Semaphore::const_new(32);
 static HINTS: Semaphore = Semaphore::const_new(64);
 /// For a reader that gets no hint.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,35 +42,43 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// What the service keeps for an account's feed.
 pub struct Account {
     pub address: Address,
-    pub formers: Vec<Address>,
-    /// The partner's address for this account, if this wallet does not list it. The sweep to it may be
-    /// in history that is gone.
-    pub at_partner: OnceLock<Address>,
-    since: u64,
+    pub since: u64,
     former_since: u64,
-    /// Through this snapshot, the engine knows of every sweep from `address`.
-    checked_through: AtomicU64,
+    lists_formers: bool,
     /// When a member that is not in use was last asked, and how many have been.
     second_opinions: Mutex<(Instant, usize)>,
 }
 
 impl Account {
     pub fn new(&Signer { address, ref formers, since, former_since, .. }: &Signer) -> Self {
-        let (formers, second_opinions) =
-            (formers.clone().unwrap_or_default(), (Instant::now(), 0).into());
-        let (at_partner, checked_through) = Default::default();
-        Self { address, formers, at_partner, since, former_since, checked_through, second_opinions }
+        Self {
+            address,
+            since,
+            former_since,
+            lists_formers: !formers.is_empty(),
+            second_opinions: (Instant::now(), 0).into(),
+        }
     }
+}
+
+/// Which of an account's money a feed has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Part {
+    Own,
+    SubAccount(u32),
+    SubAccounts,
+    All,
 }
 
 pub struct Feed<'a> {
     service: &'a ServiceState,
     name: &'a str,
-    /// The engine's number for the account.
-    index: usize,
     account: &'a Account,
-    /// Each address with its last snapshot. After a former one's first sweep, a thief could pay in
-    /// there, have that credited, and take it back.
+    part: Part,
+    /// The last of `sources`.
+    party: Party,
+    /// Each address with its last snapshot. Before 0.8.0 a new key meant a new address, and a sweep.
+    /// After that sweep, a thief could pay in at the former one, have that credited, and take it back.
     pub sources: Vec<(Address, u64)>,
     /// The former addresses whose first sweep history does not show.
     pub left_out: Vec<Address>,
@@ -83,54 +89,52 @@ pub struct Page {
     pub next: Cursor,
     pub caught_up: bool,
     pub is_far_behind: bool,
-    /// It has a sweep from the present address.
-    shows_move: bool,
 }
 
 impl<'a> Feed<'a> {
-    pub async fn of(service: &'a ServiceState, name: &'a str) -> Result<Self> {
-        let (index, (_, account)) = service
-            .accounts
-            .iter()
-            .enumerate()
-            .find(|it| it.1.0 == name)
-            .context("no such account")?;
-        let deadline = Instant::now() + FORMERS_PATIENCE;
+    pub async fn of(service: &'a ServiceState, name: &'a str, part: Part) -> Result<Self> {
+        let account = service.accounts.get(name).context("no such account")?;
+        let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
+        let party = match part {
+            Part::Own => Party::Address(address),
+            Part::SubAccount(number) => Party::Address(address.sub_account(number)),
+            Part::SubAccounts | Part::All => Party::Account(address),
+        };
         let ends = loop {
-            match service.core.inspect(move |it| it.former_ends(index)).await.context("stopping")? {
-                Some(ends) => break ends,
-                None if Instant::now() < deadline => sleep(10 * SHORTEST_HINT).await,
-                None => bail!("the history of this account's former addresses is not read yet"),
+            // Only a sweep puts a former address into a feed, and those are older than links.
+            let has_no_sweeps =
+                !account.lists_formers && service.core.members.verifier.has_only_links_from(1);
+            if has_no_sweeps || matches!(part, Part::SubAccount(_) | Part::SubAccounts) {
+                break Vec::new();
             }
+            let look = service.core.inspect(move |it| (it.formers(address), it.bar_of(address)));
+            match look.await.context("stopping")? {
+                // The feed would lack what came in there, and have what a thief pays in here.
+                (_, Some(bar @ Bar::Moved(_))) => bail!(explain_bar(bar)),
+                (Some(ends), _) => break ends,
+                (None, _) => ensure!(Instant::now() < deadline, "the wallet is catching up"),
+            }
+            sleep(SHORTEST_HINT).await;
         };
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
-        let sources = sources.chain([(account.address, u64::MAX)]).collect();
+        let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        Ok(Self { service, name, index, account, sources, left_out })
+        Ok(Self { service, name, account, part, party, sources, left_out })
     }
 
     /// Call it before the first `read`.
     pub fn meet(&self, places: &mut Places) {
-        places.meet(self.account.address, &self.sources, &self.left_out);
+        places.meet(address_of(self.party), &self.sources, &self.left_out);
     }
 
-    /// Reads past the account's own payments, change and loans, until it has something or `wait` is over.
+    /// Reads past the account's own payments and change, until it has something or `wait` is over.
     /// It moves `places` only past what has nothing for the reader.
     pub async fn read(&self, places: &mut Places, limit: usize, wait: Duration) -> Result<Page> {
         let (members, deadline) = (&self.service.core.members, Instant::now() + wait);
-        let (present, sources) = (self.account.address, &self.sources);
+        let (present, sources) = (address_of(self.party), &self.sources);
         loop {
             let turn = READS.acquire().await?;
-            let mut page = match members.ask(|node| self.page(node, places)).await {
-                Ok(page) => page,
-                Err(error) => match first_kept(&error) {
-                    Some(kept) if places.of(&present) < kept && self.is_newer_than(kept).await => {
-                        places.advance(&[(present, u64::MAX)], kept);
-                        continue;
-                    }
-                    _ => return Err(error),
-                },
-            };
+            let mut page = members.ask(|node| self.page(node, places)).await?;
             let mut onward = places.clone();
             onward.advance(sources, page.next);
             if page.payments.is_empty()
@@ -139,7 +143,6 @@ impl<'a> Feed<'a> {
                 page = other;
             }
             drop(turn);
-            self.require_present_key(places.of(&present), &page).await?;
             if let Some(left_out) = page.payments.drain(limit.min(page.payments.len())..).next() {
                 (page.next, page.caught_up) = (left_out.at, false);
             }
@@ -162,52 +165,14 @@ impl<'a> Feed<'a> {
         }
     }
 
-    /// Fails if the address has been swept to one that this wallet does not list. The page would lack
-    /// what came in there, and have what a thief pays in here.
-    async fn require_present_key(&self, from: Cursor, page: &Page) -> Result<()> {
-        let (index, checked) = (self.index, &self.account.checked_through);
-        let through =
-            page.next.snapshot.saturating_sub(1).max(from.snapshot * u64::from(from.position > 0));
-        let is_checked = !page.shows_move && from <= Cursor::start_of(checked.load(Relaxed) + 1);
-        let deadline = Instant::now() + FORMERS_PATIENCE;
-        loop {
-            let look = self.service.core.inspect(move |it| {
-                let is_read = is_checked || it.read_through_of(index) >= through;
-                (!is_read).then(|| it.want_all_read());
-                (it.move_of(index), is_read)
-            });
-            let (moved, is_read) = look.await.context("stopping")?;
-            let has_asked = !self.service.awaits_partner.load(SeqCst);
-            if let (None, Some(other)) = (&moved, self.account.at_partner.get()) {
-                bail!("the partner has {other} for this account: give this wallet the new key");
-            }
-            match (moved, is_read && has_asked) {
-                (Some(Move { from, to }), _) => {
-                    bail!("{from} was swept to {to}: give this wallet the new key")
-                }
-                (None, true) => break,
-                (None, false) => ensure!(Instant::now() < deadline, "the wallet is catching up"),
-            }
-            sleep(SHORTEST_HINT).await;
-        }
-        checked.fetch_max(through, Relaxed);
-        Ok(())
-    }
-
-    /// Whether the present address had no key before `first`, and so got nothing.
-    async fn is_newer_than(&self, first: Cursor) -> bool {
-        let index = self.index;
-        let keyless = self.service.core.inspect(move |it| it.keyless_through(index)).await;
-        keyless.is_some_and(|it| first.snapshot <= it + 1)
-    }
-
     /// Returns once a member says that the address has done something, which is taken for no more.
     async fn await_hint(&self, from: Cursor, wait: Duration) {
         let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
         let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
-        let query = &PaymentsQuery { from, limit: Some(1), wait_ms, ..Default::default() };
+        let sub_accounts = matches!(self.party, Party::Account(_));
+        let query = &PaymentsQuery { from, limit: Some(1), wait_ms, sub_accounts };
         let ask =
-            |it: Node| async move { Ok(it.client.payments(&self.account.address, query).await?) };
+            |it: Node| async move { Ok(it.client.payments(&address_of(self.party), query).await?) };
         let _ = timeout(wait + LONGEST_HINT, self.service.core.members.ask(ask)).await;
     }
 
@@ -231,16 +196,20 @@ impl<'a> Feed<'a> {
     }
 
     async fn page(&self, node: Node, places: &Places) -> Result<Page> {
-        let (Account { address: present, formers, since, former_since, .. }, members) =
-            (self.account, &self.service.core.members);
+        let (present, members) = (&address_of(self.party), &self.service.core.members);
+        let formers = self.sources.iter().map(|it| it.0).filter(|it| it != present);
+        let formers: Vec<_> = formers.chain(self.left_out.iter().copied()).collect();
         let (mut payments, mut through) = (Vec::new(), u64::MAX);
-        let (mut caught_up, mut is_far_behind, mut shows_move) = (true, false, false);
+        let (mut caught_up, mut is_far_behind) = (true, false);
         let sources =
             self.sources.iter().map(|&(address, last)| (address, places.of(&address), last));
         for (address, from, last) in sources.filter(|(_, from, last)| from.snapshot <= *last) {
-            let since = if address == *present { *since } else { *former_since };
-            let depth = Depth { since, ..Depth::default() };
-            let feed = members.verifier.feed(&node, address, from, depth).await?;
+            let (party, since) = match address == *present {
+                true => (self.party, self.account.since),
+                false => (Party::Address(address), self.account.former_since),
+            };
+            let depth = Depth { since, can_check: false };
+            let feed = members.verifier.feed(&node, party, from, depth).await?;
             if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
                 Err(Error::from(of_other_head()))?;
             }
@@ -249,23 +218,18 @@ impl<'a> Feed<'a> {
                 caught_up &= feed.end.is_some() && address == *present;
                 is_far_behind |= feed.is_far_behind;
             }
-            shows_move |= address == *present && feed.movements.iter().any(is_move);
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
-            payments.extend(own.filter_map(|it| Incoming::of(it, (self.name, formers))));
+            payments.extend(own.filter_map(|it| Incoming::of(it, (self.name, &formers))));
         }
         payments.retain(|it| it.at.snapshot <= through);
+        payments.retain(|it| self.part != Part::SubAccounts || it.address.is_sub_account());
         payments.sort_by_key(|it| it.at);
         let next = places.least(&self.sources).max(Cursor::start_of(through.saturating_add(1)));
-        Ok(Page { payments, next, caught_up, is_far_behind, shows_move })
+        Ok(Page { payments, next, caught_up, is_far_behind })
     }
 }
 
 /// Where history begins, if the error is that an earlier part is gone.
 pub fn first_kept(error: &anyhow::Error) -> Option<Cursor> {
     api_error(error)?.history_from.map(Cursor::start_of)
-}
-
-fn is_move(movement: &Movement) -> bool {
-    let MovementKind::Spent { outputs, .. } = &movement.kind else { return false };
-    outputs.iter().any(|it| Memo::in_reference(&it.reference) == Some(Memo::Moved))
 }

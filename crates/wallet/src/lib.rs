@@ -4,6 +4,7 @@
 //! One thread, the core, runs the engine and owns the journal. It works in batches, and nothing
 //! leaves before the batch's orders are on disk.
 
+mod archives;
 mod claims;
 mod command;
 mod config;
@@ -11,7 +12,9 @@ mod core;
 mod cursors;
 mod ended;
 mod incoming;
+mod init;
 mod journal;
+mod keys;
 mod link;
 mod nodes;
 mod partner;
@@ -21,14 +24,16 @@ mod report;
 mod routes;
 mod service;
 mod state;
+mod sub_accounts;
 mod time;
 mod verifier;
 mod webhook;
 
-pub use claims::Formers;
+pub use claims::keep_formers;
 pub use command::Command;
 pub use config::Setup;
-pub use headwater_wallet_engine as engine;
+pub use headwater_book as engine;
+pub use init::Past;
 pub use journal::{Journal, Store};
 pub use nodes::Node;
 pub use remote::RemoteWallet;

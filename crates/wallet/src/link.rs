@@ -6,15 +6,15 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::{FutureExt, StreamExt, stream};
+use headwater_book::{Event, HeadStatus, Standing, Unsigned};
+use headwater_client::StreamSender;
 use headwater_client::api::{Condition, ServerFrame};
-use headwater_client::wallet::valid_heights;
-use headwater_format::{Answer, Transfer, TransferId};
+use headwater_format::{Answer, TransferId};
 use headwater_http::retry::Backoff;
-use headwater_wallet_engine::{Event, HeadStatus, Standing};
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
@@ -31,6 +31,9 @@ const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const LONGEST_IDLE_TURN: Duration = Duration::from_secs(10);
 /// A member may answer `saved` a moment before it can give the proof.
 const PROOF_PATIENCE: Duration = Duration::from_secs(2);
+/// More than this many are signed on other threads, in shares of this size.
+const SIGNED_AT_ONCE: usize = 64;
+const SIGNING_THREADS: usize = 4;
 
 #[derive(Debug, Clone, Default)]
 pub struct LinkState {
@@ -38,11 +41,12 @@ pub struct LinkState {
     pub member: Option<usize>,
     pub condition: Option<Condition>,
     pub saved: u64,
+    pub ledger_height: Option<u64>,
     /// Why the last member was left, and whether waiting could help.
     pub complaint: Option<(String, bool)>,
 }
 
-type Outgoing = mpsc::UnboundedReceiver<Vec<(u64, Bytes)>>;
+type Outgoing = mpsc::UnboundedReceiver<Vec<Unsigned>>;
 
 /// Takes the members in turn, for ever.
 pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sender<LinkState>) {
@@ -79,7 +83,7 @@ async fn use_member(
         let (mut sender, mut receiver) = client.stream().await?;
         // The engine sends all that is still open again.
         while outgoing.try_recv().is_ok() {}
-        core.tell(Event::Linked).await;
+        core.tell(Event::Connected).await;
         if complaint.is_empty() {
             info!(member = client.url(), "connected");
         }
@@ -87,7 +91,7 @@ async fn use_member(
             loop {
                 let transfers = outgoing.recv().await.context("stopping")?;
                 sent.note(&transfers);
-                sender.submit(&transfers).await?;
+                sign_and_send(&transfers, &mut sender).await?;
             }
         };
         let receiving = async {
@@ -116,7 +120,7 @@ async fn use_member(
     let watching = async {
         loop {
             let status = core.members.status_of(index).await?;
-            let (condition, (valid_from, valid_until)) = (status.condition, valid_heights(&status));
+            let condition = status.condition;
             let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
             let may_stay = is_sound || core.members.count() == 1 || began.elapsed() < SHORTEST_TURN;
             ensure!(may_stay, "its condition is {condition:?}");
@@ -124,6 +128,7 @@ async fn use_member(
                 member: Some(index),
                 condition: Some(condition),
                 saved: status.saved,
+                ledger_height: status.ledger.as_ref().map(|it| it.height),
                 complaint: None,
             });
             let (verifier, is_said) = (&core.members.verifier, condition == Condition::Settled);
@@ -133,7 +138,15 @@ async fn use_member(
                 ensure!(!needs_ledger, NEEDS_LEDGER);
                 bail!("it says that the head has settled, and the main ledger does not");
             }
-            let status = HeadStatus { is_settled, needs_ledger, valid_from, valid_until };
+            // An idle head's own height may be far behind the ledger's.
+            let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
+            let status = HeadStatus {
+                settled: verifier.settled(),
+                needs_ledger,
+                links_from: verifier.links_from(client).await,
+                is_saving: condition == Condition::Saving,
+                height: final_height.max(status.snapshot_height),
+            };
             core.tell(Event::Status(status)).await;
             sleep(STATUS_INTERVAL).await;
         }
@@ -157,6 +170,21 @@ async fn use_member(
     }
 }
 
+async fn sign_and_send(transfers: &[Unsigned], sender: &mut StreamSender) -> Result<()> {
+    let sign =
+        |share: &[Unsigned]| Vec::from_iter(share.iter().map(|it| (it.tag, it.signed_bytes())));
+    if transfers.len() <= SIGNED_AT_ONCE {
+        return Ok(sender.submit(&sign(transfers)).await?);
+    }
+    let shares: Vec<_> = transfers.chunks(SIGNED_AT_ONCE).map(<[_]>::to_vec).collect();
+    let signing = stream::iter(shares).map(|share| spawn_blocking(move || sign(&share)));
+    let mut signed = signing.buffered(SIGNING_THREADS);
+    while let Some(share) = signed.next().await {
+        sender.submit(&share?).await?;
+    }
+    Ok(())
+}
+
 /// An answer of `saved`, which the engine does not hear until it is proven.
 struct Claim {
     tag: u64,
@@ -169,10 +197,9 @@ struct Claim {
 struct Sent(Mutex<HashMap<u64, TransferId>>);
 
 impl Sent {
-    fn note(&self, transfers: &[(u64, Bytes)]) {
-        let id = |bytes| Transfer::decode_with_id(bytes).expect("the engine has encoded it").0;
+    fn note(&self, transfers: &[Unsigned]) {
         let mut sent = self.0.lock().expect("nothing panics under the lock");
-        sent.extend(transfers.iter().map(|(tag, bytes)| (*tag, id(bytes))));
+        sent.extend(transfers.iter().map(|it| (it.tag, it.id)));
     }
 
     /// Leaves no `saved` among the answers. After any other, the engine sends again or gives up.
@@ -221,7 +248,7 @@ async fn expect_progress(core: &Handle) -> Result<Infallible> {
         let has_work = match now.standing {
             Standing::CatchingUp => true,
             Standing::Current => now.pending > 0,
-            Standing::StandingBy { .. } => false,
+            Standing::StandingBy | Standing::Barred(_) => false,
         };
         let ended = has_work.then_some(now.counts.saved + now.counts.cancelled + now.counts.failed);
         ensure!(ended.is_none() || ended != before, "no payment has ended there for a while");

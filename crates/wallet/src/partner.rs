@@ -1,27 +1,29 @@
 //! Two wallets that stand by for each other. A wrong guess about whether the partner is paying
-//! costs only a sweep.
+//! costs only time.
 
 mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use headwater_book::{Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid};
 use headwater_client::api::{Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_wallet_engine::{
-    Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid,
-};
 use reqwest::Method;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
-use tracing::{error, warn};
+use tracing::{error, info, warn};
 
+use crate::incoming::Part;
 use crate::state::ServiceState;
+use crate::sub_accounts::Change;
 use crate::{RemoteWallet, Time};
 use turn::{PATIENCE, Partner, Turn};
 
@@ -36,6 +38,9 @@ struct Status {
     role: String,
     #[serde(default)]
     instance: String,
+    #[serde(default)]
+    term: u64,
+    book: Option<Address>,
     /// None if it has no member.
     condition: Option<Condition>,
     pending: usize,
@@ -49,6 +54,7 @@ struct Status {
 struct Account {
     address: Address,
     webhook_cursor: Option<String>,
+    sub_accounts_cursor: Option<String>,
     #[serde(default)]
     former_cursors: BTreeMap<Address, String>,
 }
@@ -79,58 +85,65 @@ impl Status {
 }
 
 async fn status_of(partner: &RemoteWallet, head: HeadId) -> Result<Status> {
-    let asking = partner.request(Method::GET, "/v1/status").timeout(STATUS_TIMEOUT);
+    let asking = partner.request(Method::GET, "/v1/status?balances=false").timeout(STATUS_TIMEOUT);
     let status: Status = partner.send(asking).await?;
     ensure!(status.head == head, "it is in another head, {}", status.head);
     Ok(status)
 }
 
-/// `listed` has the addresses whose ids this wallet reads. Ends when the core does.
-pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> {
-    let mut turn = Turn::new();
-    let (mut complaint, mut unlisted, mut idle) = (String::new(), BTreeSet::new(), Idle::default());
+/// Ends when the core does.
+pub async fn run(service: &Arc<ServiceState>) {
+    tokio::select! {
+        _ = take_turns(service) => {}
+        _ = learn_ids(service) => {}
+        _ = learn_sub_accounts(service) => {}
+    }
+}
+
+async fn take_turns(service: &ServiceState) -> Option<()> {
+    let (mut turn, mut idle, mut complaint) = (Turn::new(), Idle::default(), String::new());
+    let (mut has_turn, mut partners_term, mut partners_book) = (false, 0, None);
+    let mut had_other_book = false;
     loop {
         sleep(INTERVAL).await;
-        let (standing, is_settled) =
-            service.core.inspect(|wallet| (wallet.standing(), wallet.is_settled())).await?;
-        let condition = service.core.members.link.borrow().condition;
-        let (Standing::StandingBy { .. }, Some(condition)) = (standing, condition) else {
-            turn.put_off();
-            idle = Idle::default();
-            continue;
-        };
         let partner = service.partner()?;
         let status = status_of(&partner, service.core.members.head).await;
-        for (name, Account { address, webhook_cursor, former_cursors }) in
-            status.iter().filter(|it| it.has_turn()).flat_map(|it| &it.accounts)
-        {
-            if !listed.contains(address) && unlisted.insert(*address) {
-                let address = *address;
-                service.accounts.get(name).inspect(|it| _ = it.at_partner.set(address));
-                service.core.inspect(move |it| it.note_partners_account(address)).await?;
-                // It is answered after the next poll, so no restart that the log leads to forgets this.
-                service.core.inspect(|_| ()).await?;
-                error!(%address, "will not take over, as it could pay the partner's ids again: list this account of the partner's, and restart");
+        let (own, is_settled) = service.core.inspect(|it| (it.summary(), it.is_settled())).await?;
+        let condition = service.core.members.link.borrow().condition;
+        if let Ok(status) = &status {
+            partners_term = status.term;
+            partners_book = if status.role == "paying" { status.book } else { partners_book };
+            if status.has_turn() && !has_turn {
+                follow_posts(service, status);
             }
-            webhook_cursor.iter().for_each(|it| service.delivered.set(*address, it.clone()));
-            former_cursors
-                .iter()
-                .for_each(|(former, it)| service.delivered.set(*former, it.clone()));
         }
-        service.awaits_partner.store(false, SeqCst);
+        let has_other_book = own.book.zip(partners_book).is_some_and(|(own, other)| own != other);
+        if !std::mem::replace(&mut had_other_book, has_other_book) && has_other_book {
+            error!(
+                "will not take over, as the partner has another book: list the same accounts in both"
+            );
+        }
         let goes_first = status.as_ref().is_ok_and(|it| {
-            !is_settled
-                && !it.has_turn()
-                && it.condition.is_some()
-                && it.instance < service.instance
+            it.role == "standby" && it.condition.is_some() && it.instance < service.instance
         });
-        let seen = if goes_first { Partner::GoesFirst } else { Partner::NotPaying };
         let paying = status.and_then(|status| {
-            // No memo tells of the ids that fail then, so each wallet ends its own.
+            // No link tells of the ids that fail then, so each wallet ends its own.
             ensure!(!is_settled, "the head has settled");
-            status.require_paying(condition, &mut idle).map(|()| status)
+            ensure!(!has_other_book, "it has another book");
+            status
+                .require_paying(condition.unwrap_or(Condition::Stalled), &mut idle)
+                .map(|()| status)
         });
         match paying {
+            Ok(status) if has_turn => {
+                if (status.term, &service.instance) > (service.term.load(Relaxed), &status.instance)
+                {
+                    info!("standing by, as the partner has taken over");
+                    service.core.tell(Event::StandBy).await;
+                    has_turn = false;
+                }
+                turn.put_off();
+            }
             Ok(status) => {
                 let handed = hand_over(service, &partner, &status).await;
                 let why = handed.err().map(|error| format!("{error:#}"));
@@ -140,18 +153,67 @@ pub async fn stand_by(service: &ServiceState, listed: &[Address]) -> Option<()> 
                 }
                 turn.has_come(Partner::Paying);
             }
-            Err(why) if unlisted.is_empty() && turn.has_come(seen) => {
-                warn!(why = format!("{why:#}"), "taking over, as the partner is not paying");
-                service.core.tell(Event::TakeOver).await;
+            Err(_) if has_turn || has_other_book || condition.is_none() => turn.put_off(),
+            Err(_) if matches!(own.standing, Standing::Barred(_)) => turn.put_off(),
+            Err(why) => {
+                if turn.has_come(if goes_first { Partner::GoesFirst } else { Partner::NotPaying }) {
+                    warn!(why = format!("{why:#}"), "taking over, as the partner is not paying");
+                    service.term.store(
+                        service.term.load(Relaxed).max(partners_term).saturating_add(1),
+                        Relaxed,
+                    );
+                    service.core.tell(Event::TakeOver).await;
+                    (has_turn, idle) = (true, Idle::default());
+                }
             }
-            Err(_) => {}
         }
     }
 }
 
-/// Gets the text of each id that the partner has ended, as history has only its hash. Ends when
-/// the core does.
-pub async fn learn_ids(service: &ServiceState) -> Option<()> {
+/// So that a take-over posts little again.
+fn follow_posts(service: &ServiceState, status: &Status) {
+    for Account { address, webhook_cursor, sub_accounts_cursor, former_cursors } in
+        status.accounts.values()
+    {
+        let formers = former_cursors.iter().map(|(former, it)| ((*former, Part::Own), it));
+        let own = webhook_cursor.iter().map(|it| ((*address, Part::Own), it));
+        let subs = sub_accounts_cursor.iter().map(|it| ((*address, Part::SubAccounts), it));
+        formers
+            .chain(own)
+            .chain(subs)
+            .for_each(|(stream, it)| service.delivered.set(stream, it.clone()));
+    }
+}
+
+async fn learn_sub_accounts(service: &Arc<ServiceState>) -> Option<()> {
+    #[derive(Deserialize)]
+    struct Changes {
+        instance: String,
+        count: usize,
+        changes: Vec<Change>,
+    }
+    let (mut had, mut retry) =
+        (json!({ "instance": "", "count": 0 }), Retry::new("the partner's sub-accounts", PATIENCE));
+    loop {
+        let partner = service.partner()?;
+        let learning = async {
+            let asking = partner.request(Method::GET, "/v1/sub-account-changes").query(&had);
+            let Changes { instance, count, changes } =
+                partner.send(asking.timeout(PATIENCE)).await?;
+            let (service, is_last) = (service.clone(), changes.is_empty());
+            spawn_blocking(move || service.sub_accounts.join(changes)).await??;
+            anyhow::Ok((json!({ "instance": instance, "count": count }), is_last))
+        };
+        let Some((next, is_last)) = retry.check(learning.await).await else { continue };
+        had = next;
+        if is_last {
+            sleep(INTERVAL).await;
+        }
+    }
+}
+
+/// Gets the text of each id that the partner has ended, as the book has only its hash.
+async fn learn_ids(service: &ServiceState) -> Option<()> {
     let (mut first, mut retry) = (Place::FIRST, Retry::new("the partner's list", PATIENCE));
     loop {
         let page = service.core.inspect(move |wallet| wallet.list(first, MAX_LIMIT)).await?.ok()?;
@@ -162,7 +224,7 @@ pub async fn learn_ids(service: &ServiceState) -> Option<()> {
             let Some(mut ids) = retry.check(ids).await else { continue };
             let wanted: BTreeSet<_> = unnamed.iter().map(|place| place.key).collect();
             ids.retain(|id| wanted.contains(&IdHash::of(id)));
-            let look = |id| Request { id, action: Action::Look, created_at_ms: None };
+            let look = |id| Request::new(id, Action::Look);
             service.core.request(ids.into_iter().map(look).collect()).await?;
         }
         first = page.last().map_or(first, |(last, ..)| last.next());
@@ -172,23 +234,23 @@ pub async fn learn_ids(service: &ServiceState) -> Option<()> {
     }
 }
 
-/// Sends on what this wallet took before it was replaced. Each stays here until history shows its end.
+/// Sends on what this wallet took before it stood by. Each stays here until the book shows its end.
 async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Status) -> Result<()> {
     let pending =
         service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
-    for Task { id, order, created_at_ms, verdict, .. } in pending {
+    for Task { id, order, created_at_ms, verdict, valid_until, .. } in pending {
         let created_at = created_at_ms.map(Time);
         let account = order.as_ref().and_then(|order| service.name_of(order.from));
-        // The partner may have a newer key.
-        let present = account.and_then(|name| status.accounts.get(name)).map(|it| it.address);
-        let order = order.filter(|order| !present.is_some_and(|it| order.pays_replaced_owner(it)));
-        let request = match order.filter(|_| verdict != Some(Unpaid::Cancelled)) {
-            Some(Order { output, .. }) => {
+        let may_be_paid = matches!(verdict, None | Some(Unpaid::TooLittle | Unpaid::Expired));
+        let request = match order.filter(|_| may_be_paid) {
+            Some(Order { from, output }) => {
                 let path = if output.to_main_ledger { "/v1/withdrawals" } else { "/v1/payments" };
                 partner.request(Method::POST, path).json(&json!({
                     "id": id,
                     "account": account,
+                    "sub": from.is_sub_account().then_some(from.number),
+                    "valid_until": valid_until,
                     "to": output.address.named(status.head),
                     "amount": output.amount.to_string(),
                     "reference": String::from_utf8_lossy(&output.reference),
@@ -222,6 +284,8 @@ mod tests {
             head: HeadId([1; 32]),
             role: "paying".into(),
             instance: String::new(),
+            term: 0,
+            book: None,
             condition: Some(Condition::Saving),
             pending: 1,
             saved: 0,

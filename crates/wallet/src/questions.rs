@@ -5,22 +5,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::join_all;
+use headwater_book::{Coin, Event, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
-use headwater_store::{Cursor, Movement, MovementKind};
-use headwater_wallet_engine::{Coin, Event, Item, ItemKind, Page, Question};
+use headwater_store::{Cursor, Movement, MovementKind, Party};
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
-use tracing::debug;
+use tracing::{debug, error};
 
 use crate::Node;
+use crate::archives::{Archived, Reader};
 use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
-use crate::verifier::{Feed, Lie, Verifier, lie};
+use crate::verifier::{Depth, Lie, Verifier, lie};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -137,15 +139,26 @@ pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
     }
 }
 
-pub async fn answer_all(core: Handle, mut questions: mpsc::UnboundedReceiver<Question>) {
-    let mut asking = JoinSet::new();
+pub async fn answer_all(
+    core: Handle,
+    archives: Vec<Archived>,
+    mut questions: mpsc::UnboundedReceiver<Question>,
+) {
+    let (mut asking, archives) = (JoinSet::new(), Arc::<[_]>::from(archives));
     while let Some(question) = questions.recv().await {
         while asking.try_join_next().is_some() {}
-        let core = core.clone();
+        let (core, archives) = (core.clone(), archives.clone());
         asking.spawn(async move {
+            if let Question::Links { book: Scope { head, .. }, .. }
+            | Question::Spends { of: Scope { head, .. }, .. } = question
+                && head != core.members.head
+            {
+                let reading = spawn_blocking(move || answer_from(&archives, head, question));
+                return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
+            }
             let mut retry = Retry::new("history", LONGEST_PAUSE);
             loop {
-                if let Some(event) = retry.check(answer(&core.members, &question).await).await {
+                if let Some(event) = retry.check(answer(&core.members, question).await).await {
                     return core.tell(event).await;
                 }
             }
@@ -153,31 +166,77 @@ pub async fn answer_all(core: Handle, mut questions: mpsc::UnboundedReceiver<Que
     }
 }
 
-async fn answer(members: &Members, question: &Question) -> Result<Event> {
+/// For a question about an earlier head.
+fn answer_from(archives: &[Archived], head: HeadId, question: Question) -> Event {
+    let Some(archived) = archives.iter().find(|it| it.head == head) else {
+        return Event::Unreadable;
+    };
+    let read = |reader: Reader| match question {
+        Question::Links { book, after, snapshot } => reader.links(book, after, snapshot),
+        Question::Spends { of, first, .. } => reader.spends(of, first),
+        _ => Ok(Event::Unreadable),
+    };
+    archived.open().and_then(read).unwrap_or_else(|why| {
+        error!("cannot read an earlier head's archive, so its history counts as gone: {why:#}");
+        Event::Unreadable
+    })
+}
+
+async fn answer(members: &Members, question: Question) -> Result<Event> {
     let verifier = &*members.verifier;
-    match *question {
-        Question::Entries { account, address, sweep } => {
-            let (snapshot, coins) = members.ask(|it| entries(it.client, address)).await?;
-            Ok(Event::Entries { account, sweep, snapshot, coins })
+    match question {
+        Question::Record(account) => {
+            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            Ok(Event::Record(account, members.ask(ask).await?))
         }
-        Question::Feed { account, address, ref from, depth } => {
-            let from: Cursor =
-                from.as_deref().unwrap_or("1").parse().map_err(anyhow::Error::msg)?;
-            let read = |node| async move { verifier.feed(&node, address, from, depth).await };
-            let error = match members.ask(read).await {
-                Ok(feed) => return Ok(Event::Feed { account, page: page(feed) }),
-                Err(error) => error,
+        Question::Links { book: Scope { account: book, .. }, after, snapshot } => {
+            let ask = |it: Node| async move {
+                verifier.links_after(&it.client, book, (after, snapshot)).await
             };
-            let Some(&ApiError { history_from: Some(first), .. }) = api_error(&error) else {
-                return Err(error);
+            let first = match members.ask(ask).await {
+                Ok(links) => return Ok(Event::Links(links)),
+                Err(error) => first_kept_after(snapshot, error)?,
             };
-            ensure!(
-                first > from.snapshot,
-                "it lacks no history from snapshot {first} on, yet gives none"
-            );
-            let date = |it: Node| async move { verifier.time_before(&it.client, first).await };
-            let until_ms = members.ask(date).await?;
-            Ok(Event::Gone { account, first, until_ms })
+            let ask = |it: Node| async move {
+                verifier.links_kept((&it.client, it.is_own), book, first).await
+            };
+            Ok(Event::Links(members.ask(ask).await?))
+        }
+        Question::Spends { of, first, since, can_check } => {
+            let (party, depth) = (Party::Address(of.account), Depth { since, can_check });
+            let read =
+                |it| async move { verifier.feed(&it, party, Cursor::start_of(first), depth).await };
+            Ok(Event::Spends(match members.ask(read).await {
+                Ok(feed) => Spends {
+                    gone_until_ms: None,
+                    ends_memos: false,
+                    spends: spends_in(feed.movements),
+                    through: feed.through,
+                    is_last: feed.end.is_some(),
+                    is_far_behind: feed.is_far_behind,
+                },
+                Err(error) => {
+                    let kept = first_kept_after(first, error)?;
+                    let date =
+                        |it: Node| async move { verifier.time_before(&it.client, kept).await };
+                    let gone_until_ms = Some(members.ask(date).await?);
+                    let ends_memos = verifier.has_only_links_from(kept);
+                    Spends { gone_until_ms, ends_memos, through: kept - 1, ..Spends::default() }
+                }
+            }))
+        }
+        Question::Entries { address, is_decisive } => {
+            let ask = |it: Node| async move { Ok((it.is_own, entries(it.client, address).await?)) };
+            let (is_own, coins) = members.ask(ask).await?;
+            let second_opinion = async |index| {
+                members.status_of(index).await.ok()?;
+                timeout(STATUS_TIMEOUT, entries(members.client(index), address)).await.ok()?.ok()
+            };
+            let others =
+                if is_decisive && !is_own && members.count() > 1 { members.count() } else { 0 };
+            let all = join_all((0..others).map(second_opinion)).await.into_iter().flatten();
+            let worth = |coins: &Vec<Coin>| coins.iter().map(|it| it.amount).sum::<u64>();
+            Ok(Event::Entries(address, all.chain([coins]).max_by_key(worth).unwrap_or_default()))
         }
         Question::Clock => {
             let header =
@@ -188,8 +247,18 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
     }
 }
 
+/// Where history begins, if `error` says that it is gone up to `snapshot` at least.
+fn first_kept_after(snapshot: u64, error: anyhow::Error) -> Result<u64> {
+    let first = api_error(&error).and_then(|it| it.history_from).ok_or(error)?;
+    ensure!(
+        first > snapshot.max(1),
+        "it lacks no history from snapshot {first} on, yet gives none"
+    );
+    Ok(first)
+}
+
 /// Entries are listed oldest first, so whatever the last page's snapshot has is on some page.
-async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>)> {
+async fn entries(client: Client, address: Address) -> Result<Vec<Coin>> {
     let (mut coins, mut after, mut total) = (Vec::new(), None, 0u64);
     loop {
         let page = client.entries(&address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
@@ -200,28 +269,27 @@ async fn entries(client: Client, address: Address) -> Result<(u64, Vec<Coin>)> {
         ensure!(coins.len() <= MAX_LISTED, "it lists over {MAX_LISTED} entries of {address}");
         after = page.next;
         if after.is_none() {
-            return Ok((page.snapshot, coins));
+            return Ok(coins);
         }
     }
 }
 
-fn page(Feed { movements, through, end, basis, is_far_behind }: Feed) -> Page {
-    let item = |Movement { cursor, id, amount, kind, .. }| {
-        let kind = match kind {
-            MovementKind::Spent { inputs, outputs } => ItemKind::Spent { amount, inputs, outputs },
-            MovementKind::Withdrawal { number, .. } => ItemKind::Withdrawal { number },
-            MovementKind::Received { entry, reference, from, is_change: false } => {
-                ItemKind::received(Coin { id: entry, amount }, &reference, &from)
+pub fn spends_in(movements: impl IntoIterator<Item = Movement>) -> Vec<Spend> {
+    let mut spends = Vec::<Spend>::new();
+    for Movement { cursor: Cursor { snapshot, .. }, id: transfer, kind, .. } in movements {
+        match (kind, spends.last_mut()) {
+            (MovementKind::Spent { inputs, outputs }, _) => {
+                spends.push(Spend { snapshot, transfer, inputs, outputs, first_withdrawal: None })
             }
-            MovementKind::Deposit { entry, .. } | MovementKind::Received { entry, .. } => {
-                ItemKind::Entry(Coin { id: entry, amount })
+            (MovementKind::Withdrawal { number, .. }, Some(spend))
+                if spend.transfer == transfer =>
+            {
+                spend.first_withdrawal.get_or_insert(number);
             }
-        };
-        Item { snapshot: cursor.snapshot, transfer: id, kind }
-    };
-    let next = Cursor::start_of(through.saturating_add(1)).to_string();
-    let items = movements.into_iter().map(item).collect();
-    Page { items, next, through, is_last: end.is_some(), basis, is_far_behind }
+            _ => {}
+        }
+    }
+    spends
 }
 
 async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {

@@ -1,11 +1,11 @@
 //! The engine's replies as callers see them.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, num::NonZeroU32, str::FromStr};
 
+use headwater_book::*;
 use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
 use headwater_files::fingerprint;
-use headwater_format::{Address, Answer, EntryId, HeadId, Output, TransferId};
-use headwater_wallet_engine::*;
+use headwater_format::{Address, EntryId, HeadId, Output, TransferId};
 use serde::Serialize;
 use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_none};
 
@@ -49,10 +49,13 @@ impl FromStr for PaymentId {
 pub struct PaymentJson {
     id: Option<String>,
     head: HeadId,
+    /// Where it ended, if that was before this head. Its transfer, snapshot and payout are that one's.
+    earlier_head: Option<HeadId>,
     status: &'static str,
     #[serde(rename = "final")]
     is_final: bool,
     from: Option<Address>,
+    sub: Option<NonZeroU32>,
     to: Option<Address>,
     #[serde_as(as = "Option<DisplayFromStr>")]
     amount: Option<u64>,
@@ -76,7 +79,12 @@ struct PayoutJson {
 }
 
 impl PaymentJson {
-    pub fn new(id: Option<String>, Report { order, former, state }: &Report, head: HeadId) -> Self {
+    pub fn new(
+        id: Option<String>,
+        Report { order, former, head: earlier, state }: &Report,
+        head: HeadId,
+    ) -> Self {
+        let earlier_head = *earlier;
         let (status, code, message) = describe(state);
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
@@ -88,9 +96,11 @@ impl PaymentJson {
         Self {
             id,
             head,
+            earlier_head,
             status,
             is_final: state.is_final(),
             from: former.or(order.as_ref().map(|order| order.from)),
+            sub: order.as_ref().and_then(|order| NonZeroU32::new(order.from.number)),
             to: output.map(|output| output.address),
             amount: output.map(|output| output.amount),
             reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
@@ -98,7 +108,8 @@ impl PaymentJson {
             transfer,
             snapshot,
             payout: payout.map(|Payout { number, is_final }| {
-                let entry = number.map(|number| EntryId::of_withdrawal(head, number));
+                let entry = number
+                    .map(|number| EntryId::of_withdrawal(earlier_head.unwrap_or(head), number));
                 PayoutJson { number, entry, is_final }
             }),
             code,
@@ -139,8 +150,11 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
         State::Ended { ending: Ending::Unpaid(Unpaid::TooLittle), .. } => {
             failed(Some("insufficient_funds"), &"the account has too little")
         }
-        State::Ended { ending: Ending::Rejected(why), .. } => {
-            failed(answer_code(Answer::Rejected(why)), &why)
+        State::Ended { ending: Ending::Unpaid(Unpaid::Expired), .. } => {
+            failed(Some("expired"), &"its `valid_until` has passed")
+        }
+        State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. } => {
+            failed(Some("head_settled"), &"the head in which it was ordered has settled")
         }
     }
 }
@@ -158,10 +172,11 @@ fn explain_delay(delay: Delay) -> String {
     match delay {
         Delay::CatchingUp => "it waits for the wallet to catch up with the head",
         Delay::StandingBy => "this wallet stands by, so send it to the one that is paying",
+        Delay::Barred(bar) => return explain_bar(bar),
         Delay::Ledger => NEEDS_LEDGER,
         Delay::LongRead => LONG_READ,
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
-        Delay::Entries => "it waits for free entries, or for money to reach the wallet",
+        Delay::Entries => "it waits for its turn, or for a list of what its account has",
         Delay::Head { is_ending_unpaid: true, .. } => {
             "it is being cancelled or has too little behind it, which the head has yet to record"
         }
@@ -169,6 +184,33 @@ fn explain_delay(delay: Delay) -> String {
         Delay::Head { .. } => "it waits for the head",
     }
     .into()
+}
+
+pub(crate) fn explain_bar(bar: Bar) -> String {
+    match bar {
+        Bar::Key(account) => format!(
+            "the head has another key for {account}: use the key that `headwater rekey` last set for it"
+        ),
+        Bar::UnlistedBook(book) => format!(
+            "this account's ids are in the book of {book}: pay through the service that has that \
+             account, under the same id, or list it in this wallet too"
+        ),
+        Bar::OtherBook(account) => format!(
+            "{account} has another book than this wallet's other accounts: take it out of the file, \
+             or have its owner run `headwater rekey --book`"
+        ),
+        Bar::OpenBook(book) => format!(
+            "the book of {book} has ids of this wallet's, and can still grow: have its owner run \
+             `headwater rekey --book`, with this wallet's"
+        ),
+        Bar::Moved(to) => format!(
+            "an account was swept to {to}, which has its ids now: pay from there, under the same id"
+        ),
+        Bar::Served(account) => format!(
+            "a wallet service has used {account}, and may have paid this id from another account: \
+             pay through the service, under the same id"
+        ),
+    }
 }
 
 pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
@@ -198,45 +240,24 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
         Refusal::CatchingUp => {
             not_ready("the wallet is catching up with the head: send it again later")
         }
-        Refusal::StandingBy => not_ready(
-            "this wallet stands by while another has its accounts: send it to that one. \
-             If there is none, start this one again",
-        ),
+        Refusal::StandingBy => {
+            not_ready("this wallet stands by while its partner pays: send it to that one")
+        }
         Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
         Refusal::LongRead => not_ready(LONG_READ),
-        Refusal::Unlisted(address) => not_ready(&format!(
-            "{address} was swept to this account, and may have paid {id}. If it is the account's \
-             earlier address, list it as `former` (--former). If it is somebody else's, list it as \
-             `not_former` (--not-former). Then send this again, under the same id"
-        )),
-        Refusal::Crowded(account) => not_ready(&format!(
-            "over {MAX_FORMERS} addresses were swept to {account}, too many to read, and one may have \
-             paid {id}. List all of that account's earlier addresses as `former` (--former), and set \
-             `no_other_former` (--no-other-former). Then send this again, under the same id"
-        )),
-        Refusal::NoMoney => not_ready(
-            "every account is empty, so the head could not record how this ends: \
-             pay something in, and send it again",
-        ),
-        Refusal::Moved(moved) => not_ready(&format!(
-            "{} was swept to {}, which has its ids now: pay from there, under the same id",
-            moved.from, moved.to
-        )),
-        Refusal::Served => not_ready(&format!(
-            "a wallet service has used this account, and may have paid {id} from another: \
-             pay through the service, under the same id"
-        )),
+        Refusal::Barred(bar) => not_ready(&explain_bar(*bar)),
         Refusal::Elsewhere(scope) => {
             let (account, head) = (scope.account, fingerprint(scope.head));
             let message = format!(
                 "the id {id} belongs to {account} in the head {head}, and may be paid: run it there \
-                 to find out. If this account is that one with a new key, add --former {account}"
+                 to find out. If this account replaces that one, add --former {account}"
             );
             (ErrorCode::Conflict, message)
         }
-        Refusal::TooLittle { has } => {
-            not_ready(&format!("the account has {has}: deposit more, or pay less"))
-        }
+        Refusal::TooLittle { has } => (
+            ErrorCode::InsufficientFunds,
+            format!("the account has {has}: deposit more, or pay less"),
+        ),
         Refusal::HistoryGone { until_ms } => {
             let message = format!(
                 "history from the head's start until {} is gone, and may have paid {id}. If its \

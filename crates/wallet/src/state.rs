@@ -1,13 +1,15 @@
 //! What the service's routes and background tasks share.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
 
 use headwater_format::Address;
 
 use crate::RemoteWallet;
 use crate::core::Handle;
 use crate::incoming::Account;
+use crate::sub_accounts::SubAccounts;
 use crate::webhook::{Delivered, Webhook};
 
 pub struct ServiceState {
@@ -21,8 +23,11 @@ pub struct ServiceState {
     /// What was wrong with the journal at the start.
     pub damage: Vec<String>,
     pub delivered: Delivered,
-    /// Until the partner has been asked once, which may know of a newer key.
-    pub awaits_partner: AtomicBool,
+    pub sub_accounts: SubAccounts,
+    /// Rises past the partner's at each take-over. Of two that pay, the one with the lower gives way.
+    pub term: AtomicU64,
+    /// Each account's last balance, for when no member gives one.
+    pub balances: Mutex<BTreeMap<Address, u128>>,
 }
 
 impl ServiceState {
@@ -36,6 +41,6 @@ impl ServiceState {
     }
 
     pub fn name_of(&self, address: Address) -> Option<&String> {
-        self.accounts.iter().find(|(_, it)| it.address == address).map(|(name, _)| name)
+        self.accounts.iter().find(|(_, it)| it.address == address.account()).map(|(name, _)| name)
     }
 }

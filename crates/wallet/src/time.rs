@@ -1,6 +1,6 @@
-//! Times as callers write them, and the engine's clock.
+//! Times as callers write them.
 
-use std::{fmt, str::FromStr, time::Instant};
+use std::{fmt, str::FromStr};
 
 use jiff::Timestamp;
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -40,40 +40,5 @@ impl fmt::Display for Time {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let time = self.0.try_into().ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
         time.unwrap_or(Timestamp::MAX).fmt(f)
-    }
-}
-
-/// Never goes back. Unlike [`Instant`], it also counts the time that the machine was suspended, in
-/// which a service's memos grow old too.
-pub(crate) struct Uptime {
-    began: Instant,
-    began_at: Time,
-    missed_ms: u64,
-}
-
-impl Uptime {
-    pub fn new() -> Self {
-        Self { began: Instant::now(), began_at: Time::now(), missed_ms: 0 }
-    }
-
-    pub fn ms(&mut self) -> u64 {
-        self.ms_at(Time::now(), self.began.elapsed().as_millis() as u64)
-    }
-
-    fn ms_at(&mut self, now: Time, running_ms: u64) -> u64 {
-        self.missed_ms = self.missed_ms.max(now.0.saturating_sub(self.began_at.0 + running_ms));
-        running_ms + self.missed_ms
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn uptime_counts_a_suspension_and_goes_on_when_the_clock_is_set_back() {
-        let mut uptime = Uptime { began_at: Time(1000), ..Uptime::new() };
-        let steps = [(1010, 10), (9020, 20), (500, 30)];
-        assert_eq!(steps.map(|(now, ms)| uptime.ms_at(Time(now), ms)), [10, 8020, 8030]);
     }
 }

@@ -1,5 +1,6 @@
 //! Takes from a member only what every member has signed. See `journal/believing-members.md`.
 
+mod book;
 mod commands;
 mod feeds;
 mod pace;
@@ -23,7 +24,8 @@ use headwater_store::{Movement, MovementKind, Party, movements};
 use tokio::task::spawn_blocking;
 
 use crate::report::NEEDS_LEDGER;
-pub(crate) use feeds::Feed;
+pub(crate) use book::{links_in, place_after};
+pub(crate) use feeds::{Depth, address_of};
 use pace::Pace;
 use recent::{Recent, Round};
 use scans::Scans;
@@ -50,7 +52,9 @@ pub struct Verifier {
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
     /// No later snapshot can be saved.
-    settled: OnceLock<u64>,
+    settled: OnceLock<Header>,
+    /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
+    links_from: AtomicU64,
     recent: Recent,
     scans: Scans,
     pace: Pace,
@@ -61,7 +65,18 @@ impl Verifier {
         let (head, (saved, settled, recent, scans, pace)) =
             (manifest.head_id(), Default::default());
         let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
-        Self { manifest, head, ledger, reads_all, saved, settled, recent, scans, pace }
+        Self {
+            manifest,
+            head,
+            ledger,
+            reads_all,
+            saved,
+            settled,
+            links_from: u64::MAX.into(),
+            recent,
+            scans,
+            pace,
+        }
     }
 
     pub fn head(&self) -> HeadId {
@@ -141,15 +156,15 @@ impl Verifier {
                 rounds = fetch_rounds(client, after, Some(count), true).await?;
             }
         }
-        let Some((last, earlier)) = rounds.split_last_mut() else {
+        let Some((_, earlier)) = rounds.split_last_mut() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
         };
         // The last certificate vouches for all, and each costs a signature for every member.
         earlier.iter_mut().for_each(|round| round.certificate = None);
-        let (number, mut chain) = (last.header.number, Chain::new(&self.manifest, after));
+        let mut chain = Chain::new(&self.manifest, after);
         let checking = spawn_blocking(move || chain.extend(&rounds).map(|ids| (rounds, ids)));
         let (rounds, ids) = checking.await?.map_err(lie)?;
-        self.note_certified(number);
+        rounds.iter().for_each(|round| self.note_certified(&round.header));
         let rounds = rounds.into_iter().zip(ids).map(|(applied, ids)| Round { applied, ids });
         let mut rounds: Vec<_> = rounds.map(Arc::new).collect();
         self.recent.keep(&rounds);
@@ -161,13 +176,34 @@ impl Verifier {
     }
 
     /// No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
-    fn note_certified(&self, number: u64) {
-        self.saved.fetch_max(number.saturating_sub(MAX_OPEN_ROUNDS), Relaxed);
+    fn note_certified(&self, header: &Header) {
+        self.saved.fetch_max(header.number.saturating_sub(MAX_OPEN_ROUNDS), Relaxed);
+        if header.accounts_root().is_some() {
+            self.links_from.fetch_min(header.number.max(1), Relaxed);
+        }
+    }
+
+    /// Memos are older than that snapshot. So a head that has never had any is not read for them.
+    pub(crate) async fn links_from(&self, client: &Client) -> Option<u64> {
+        let known = || Some(self.links_from.load(Relaxed)).filter(|it| *it < u64::MAX);
+        if known().is_none() && self.newest_header(client).await.is_ok() && known() > Some(1) {
+            // It may be gone.
+            let _ = self.rounds(client, 1..=1).await;
+        }
+        known()
+    }
+
+    pub(crate) fn has_only_links_from(&self, snapshot: u64) -> bool {
+        self.links_from.load(Relaxed) <= snapshot
+    }
+
+    pub(crate) fn settled(&self) -> Option<u64> {
+        self.settled.get().map(|header| header.number)
     }
 
     fn certified(&self, certificate: Certificate) -> Result<Header> {
         certificate.verify(&self.manifest).map_err(lie)?;
-        self.note_certified(certificate.number());
+        self.note_certified(&certificate.header);
         Ok(certificate.header)
     }
 
@@ -186,13 +222,7 @@ impl Verifier {
         }
         let receipt = client.receipt(id).await?;
         let saved = match receipt.verify(&self.manifest, None) {
-            Err(BadReceipt::NeedsSettlement) => {
-                let is_settled = client.status().await?.member.condition == Condition::Settled;
-                // Even a `last` certificate may be hidden, and the head settled on an earlier one.
-                ensure!(!is_settled || self.has_ledger(), NEEDS_LEDGER);
-                ensure!(is_settled && self.has_settled(client).await?, "it has no holds for {id}");
-                self.settled.get().copied().unwrap_or(0)
-            }
+            Err(BadReceipt::NeedsSettlement) => self.require_settled(client).await?,
             verdict => verdict.map_err(lie)?,
         };
         if saved < snapshot {
@@ -204,6 +234,19 @@ impl Verifier {
             self.newest_header(client).await?;
         }
         Ok(())
+    }
+
+    /// For a proof that has no holds. Returns the snapshot on which the head has settled.
+    async fn require_settled(&self, client: &Client) -> Result<u64> {
+        let is_said = client.status().await?.member.condition == Condition::Settled;
+        // Even a `last` certificate may be hidden, and the head settled on an earlier one.
+        ensure!(!is_said || self.has_ledger(), NEEDS_LEDGER);
+        ensure!(is_said && self.has_settled(client).await?, "its proof has no holds");
+        self.settled().context("the head has not settled")
+    }
+
+    pub(crate) fn ledger(&self) -> Result<&LedgerClient> {
+        self.ledger.as_ref().context(NEEDS_LEDGER)
     }
 
     pub fn has_ledger(&self) -> bool {
@@ -219,7 +262,7 @@ impl Verifier {
             Some(ledger) => ledger.settled_header(self.head).await?,
             None => Some(self.newest_header(client).await?).filter(|it| it.last),
         };
-        Ok(header.map(|header| self.settled.get_or_init(|| header.number)).is_some())
+        Ok(header.map(|header| self.settled.get_or_init(|| header)).is_some())
     }
 
     /// A time that no header before the snapshot `first` has passed.

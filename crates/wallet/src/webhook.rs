@@ -10,19 +10,20 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::future::join_all;
+use headwater_book::Standing;
 use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
-use headwater_http::{client_builder, retry::Retry};
+use headwater_http::{ServiceUrl, client_builder, read_reply, retry::Retry};
 use headwater_store::Cursor;
-use headwater_wallet_engine::Standing;
 use hmac::{Hmac, KeyInit, Mac};
+use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
 use serde_json::json;
 use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use crate::incoming::{Feed, Incoming, Places, first_kept};
+use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
 use crate::report::LONG_READ;
 use crate::state::ServiceState;
 use crate::{Node, Time};
@@ -32,6 +33,7 @@ pub use delivered::Delivered;
 const LEAST_SECRET_BYTES: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(15);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const MAX_REPLY_BYTES: usize = 1 << 20;
 const FEED_WAIT: Duration = Duration::from_secs(5);
 /// Between savings of the cursors, and between looks at whether this wallet is the one that pays.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -39,17 +41,23 @@ const INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Webhook {
     http: reqwest::Client,
-    url: String,
+    url: ServiceUrl,
     signer: Hmac<Sha256>,
+    pub has_sub_accounts: bool,
 }
 
 /// Ends when the core does.
 pub async fn deliver_all(service: &ServiceState) {
-    let accounts = join_all(service.accounts.keys().map(|name| deliver(service, name)));
+    // Each has a place of its own, so that sub-accounts that are added later start at their first payment.
+    let has_sub_accounts = service.webhook().is_some_and(|it| it.has_sub_accounts);
+    let parts = &[Part::Own, Part::SubAccounts][..1 + usize::from(has_sub_accounts)];
+    let streams =
+        service.accounts.keys().flat_map(|name| parts.iter().map(move |part| (name, *part)));
+    let accounts = join_all(streams.map(|(name, part)| deliver(service, name, part)));
     tokio::select! { _ = accounts => {}, () = service.delivered.keep_saving() => {} }
 }
 
-async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
+async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
     let (mut reading, mut complaint) = (Retry::new("the feed", INTERVAL), String::new());
     let (delivered, is_paying) =
         (&service.delivered, || service.core.inspect(|it| it.standing() == Standing::Current));
@@ -58,9 +66,9 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             sleep(INTERVAL).await;
             continue;
         }
-        let Some(feed) = reading.check(Feed::of(service, name).await).await else { continue };
+        let Some(feed) = reading.check(Feed::of(service, name, part).await).await else { continue };
         let listed = feed.sources.iter().map(|it| it.0).chain(feed.left_out.iter().copied());
-        let known = listed.filter_map(|it| Some((it, delivered.place(it)?)));
+        let known = listed.filter_map(|it| Some((it, delivered.place((it, part))?)));
         let mut places = Places::new(Cursor::default(), known);
         feed.meet(&mut places);
         let page = feed.read(&mut places, MAX_LIMIT, FEED_WAIT).await;
@@ -81,7 +89,7 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             let account = (name, service.accounts[name].address);
             post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
                 .await?;
-            delivered.advance(&feed.sources, kept);
+            delivered.advance(&feed.sources, part, kept);
             continue;
         }
         let Some(page) = reading.check(page).await else { continue };
@@ -99,12 +107,12 @@ async fn deliver(service: &ServiceState, name: &str) -> Option<()> {
             continue;
         }
         for payment in page.payments {
-            if Some(payment.at) >= delivered.place(payment.address) {
+            if Some(payment.at) >= delivered.place((payment.address.account(), part)) {
                 post(service, &payment).await?;
             }
-            delivered.advance(&feed.sources, payment.at.after());
+            delivered.advance(&feed.sources, part, payment.at.after());
         }
-        delivered.advance(&feed.sources, page.next);
+        delivered.advance(&feed.sources, part, page.next);
     }
 }
 
@@ -116,7 +124,12 @@ async fn post(service: &ServiceState, payment: &Incoming) -> Option<()> {
 }
 
 impl Webhook {
-    pub fn new(url: &str, secret_file: &Path, ca_file: Option<&Path>) -> Result<Self> {
+    pub fn new(
+        url: &ServiceUrl,
+        secret_file: &Path,
+        ca_file: Option<&Path>,
+        has_sub_accounts: bool,
+    ) -> Result<Self> {
         let text = read_secret(secret_file)?;
         // `openssl` and `base64` break long lines.
         let text: String = text.split_whitespace().collect();
@@ -127,7 +140,7 @@ impl Webhook {
             secret_file.display()
         );
         let http = client_builder(url, ca_file)?.timeout(TIMEOUT).build()?;
-        Ok(Self { http, url: url.into(), signer: Hmac::new_from_slice(&secret)? })
+        Ok(Self { http, url: url.into(), signer: Hmac::new_from_slice(&secret)?, has_sub_accounts })
     }
 
     async fn post(&self, payment: &Incoming, delivered: &Delivered) -> Result<()> {
@@ -135,20 +148,24 @@ impl Webhook {
         let body = json!({ "type": payment.event(), "data": payment }).to_string();
         let signature =
             self.signer.clone().chain_update(format!("{id}.{seconds}.{body}")).finalize();
-        let request = (self.http.post(&self.url).header(CONTENT_TYPE, "application/json"))
-            .header("webhook-id", id)
-            .header("webhook-timestamp", seconds)
-            .header(
-                "webhook-signature",
-                format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
-            );
+        let request =
+            (self.url.request(&self.http, Method::POST).header(CONTENT_TYPE, "application/json"))
+                .header("webhook-id", id)
+                .header("webhook-timestamp", seconds)
+                .header(
+                    "webhook-signature",
+                    format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
+                );
         // The URL may hold a secret, and errors are logged.
-        let status = request
-            .body(body)
-            .send()
-            .await
-            .map(|it| it.status())
-            .map_err(reqwest::Error::without_url);
+        let status = match request.body(body).send().await {
+            Ok(reply) => {
+                let status = reply.status();
+                // A connection is used again only once its reply has been read.
+                let _ = read_reply(reply, MAX_REPLY_BYTES).await;
+                Ok(status)
+            }
+            Err(error) => Err(error.without_url()),
+        };
         let is_taken = status.as_ref().is_ok_and(|status| status.is_success());
         if is_taken { &delivered.posted } else { &delivered.failures }.fetch_add(1, Relaxed);
         let status = status?;
@@ -170,7 +187,11 @@ mod tests {
         let [whole, broken, windows] = ["", "\n", "\r\n"].map(|end| {
             let lines = format!("{}{end}{}{end}", &text[..64], &text[64..]);
             replace(&file, lines, Readers::OwnerOnly).unwrap();
-            Webhook::new("http://127.0.0.1:1", &file, None).unwrap().signer.finalize().into_bytes()
+            Webhook::new(&"http://127.0.0.1:1".into(), &file, None, false)
+                .unwrap()
+                .signer
+                .finalize()
+                .into_bytes()
         });
         assert_eq!([broken, windows], [whole; 2]);
     }

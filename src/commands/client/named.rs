@@ -1,4 +1,4 @@
-//! Payments with an id, which the head's history keeps from being made twice.
+//! Payments with an id, which the account's book keeps from being made twice.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use headwater_client::Journal;
 use headwater_client::api::{TransferAnswer, explain};
-use headwater_format::{self as format, Answer, Transfer};
+use headwater_format::{self as format, Answer, Rejection};
 use headwater_wallet::engine::*;
 use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
 use tokio::time::Instant;
@@ -25,7 +25,10 @@ impl PayerArgs {
     }
 
     pub fn request(&self, id: &str, action: Action) -> Request {
-        Request { id: id.into(), action, created_at_ms: self.created_at.map(|time| time.0) }
+        Request {
+            created_at_ms: self.created_at.map(|time| time.0),
+            ..Request::new(id.into(), action)
+        }
     }
 }
 
@@ -37,18 +40,18 @@ pub async fn pay_once(
     patience: Duration,
     out: Output,
 ) -> Result<Payment> {
-    let last = Arc::new(Mutex::new(None::<Transfer>));
+    let last = Arc::new(Mutex::new(Vec::<Unsigned>::new()));
     let latest = last.clone();
-    let signed = move |transfer: &Transfer| {
-        *latest.lock().expect("nothing panics under the lock") = Some(transfer.clone());
+    let signed = move |link: &Unsigned| {
+        latest.lock().expect("nothing panics under the lock").push(link.clone());
     };
     let (id, action) = (request.id.clone(), request.action.clone());
     let mut order = action.order().expect("a command only pays").clone();
     let outcome = command.run(vec![request], patience, signed).await;
-    let last = last.lock().expect("nothing panics under the lock").take();
+    let links = std::mem::take(&mut *last.lock().expect("nothing panics under the lock"));
     let reply = outcome.map_err(|cause| anyhow!("{cause:#}. {RUN_AGAIN}"))?.remove(0);
     if let Some((saved, snapshot)) = saved_by(&reply) {
-        let transfer = last.filter(|transfer| transfer.id() == saved);
+        let transfer = links.iter().find(|link| link.id == saved).map(Unsigned::signed);
         if let Some(Err(error)) = transfer.as_ref().map(|it| journal.record_saved(it, snapshot)) {
             out.progress(format_args!("{error:#}"));
         }
@@ -59,7 +62,7 @@ pub async fn pay_once(
         return Ok(Payment { answer, resumed: transfer.is_none(), transfer, order });
     }
     if let (Ok(Report { state: State::Pending(Delay::Head { answer, .. }), .. }), Some(transfer)) =
-        (&reply, last)
+        (&reply, links.last().map(Unsigned::signed))
     {
         let answer = TransferAnswer::new(Some(transfer.id()), answer.unwrap_or(Answer::Unknown));
         return Err(give_up(
@@ -86,8 +89,8 @@ pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {
 
 pub fn why_unpaid(id: &str, reply: &Reply) -> String {
     match reply.as_ref().map(|report| report.state) {
-        Ok(State::Ended { ending: Ending::Rejected(why), .. }) => {
-            format!("nothing was paid: {}", explain(Answer::Rejected(why)))
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
+            format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))
         }
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. }) => STOPPED.into(),
         Ok(State::Ended { .. }) => {
@@ -95,29 +98,24 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
                 "nothing was paid: a wallet service has ended the id {id} unpaid, so choose another"
             )
         }
+        Ok(State::Pending(Delay::Barred(bar))) => {
+            format!(
+                "there is no outcome yet: {}. {RUN_AGAIN}",
+                explain_refusal(id, &Refusal::Barred(bar))
+            )
+        }
         Ok(State::Pending(_)) | Err(Refusal::CatchingUp | Refusal::Busy) => format!(
             "there is no outcome yet: the head is not saving, or the history of this account or of a \
              former one cannot be read. {RUN_AGAIN}"
-        ),
-        Err(Refusal::HistoryGone { until_ms }) if *until_ms >= Time::now().0 => format!(
-            "nothing was paid: this member has under an hour of history, too little to show whether \
-             a wallet service has paid {id}. Use a member that keeps more, or a wallet service. \
-             If it keeps all from now on, a payment that is first tried after {} can say so with \
-             --created-at",
-            Time(*until_ms)
         ),
         Err(Refusal::HistoryGone { until_ms }) => format!(
             "history is gone that could show whether {id} was paid by {}. If this payment \
              was first tried after that, say when with --created-at, and keep that for every try",
             Time(*until_ms)
         ),
-        Err(
-            refusal @ (Refusal::Moved(_)
-            | Refusal::Served
-            | Refusal::Elsewhere(_)
-            | Refusal::Unlisted(_)
-            | Refusal::Crowded(_)),
-        ) => explain_refusal(id, refusal).to_string(),
+        Err(refusal @ (Refusal::Barred(_) | Refusal::Elsewhere(_))) => {
+            explain_refusal(id, refusal).to_string()
+        }
         Err(refusal @ (Refusal::NeedsLedger | Refusal::LongRead)) => {
             format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_refusal(id, refusal))
         }

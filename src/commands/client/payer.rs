@@ -15,8 +15,9 @@ use headwater_format::{
     TransferId,
 };
 use headwater_http::retry::Backoff;
+use headwater_wallet::engine::old::Memo;
 use headwater_wallet::engine::{Action, Order, Scope, Signer};
-use headwater_wallet::{Formers, Time, Verifier};
+use headwater_wallet::{Time, Verifier, keep_formers};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -36,18 +37,12 @@ pub struct PayerArgs {
     /// The secret key that signs.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE", required = true)]
     key: Option<PathBuf>,
-    /// The address to spend from [default: the key's own]. Needed with an account key.
+    /// The address to spend from [default: the key's own]. Needed with an account key, and for a sub-account.
     #[arg(long, value_name = "ADDRESS")]
     from: Option<HeadAddress>,
-    /// An address that --from replaces, whose ids it keeps. Give it once for each.
+    /// An earlier address of the same account, whose ids it keeps. Give it once for each.
     #[arg(long, value_name = "ADDRESS")]
     former: Vec<HeadAddress>,
-    /// Somebody else's address that was swept to --from, whose ids mean nothing here.
-    #[arg(long, value_name = "ADDRESS")]
-    not_former: Vec<HeadAddress>,
-    /// Every address that was swept to --from, and is not given as --former, is somebody else's.
-    #[arg(long)]
-    no_other_former: bool,
     /// Your name for this payment. It is then made once, however often you run the command.
     #[arg(long, value_parser = id)]
     pub(super) id: Option<String>,
@@ -123,9 +118,16 @@ impl PayerArgs {
         self.key.as_deref().context("this needs a key: set --key or HEADWATER_KEY_FILE")
     }
 
-    pub fn signer(&self) -> Result<(SecretKey, Address)> {
+    /// In a head, only the account's record says whether the key can spend.
+    pub fn key_and_address(&self) -> Result<(SecretKey, Address)> {
         let key = read_key(self.key_file()?)?;
         let address = self.from.map_or(Address::owner_only(key.public()), HeadAddress::plain);
+        Ok((key, address))
+    }
+
+    /// For the main ledger, where an address has only the keys that it names.
+    pub fn signer(&self) -> Result<(SecretKey, Address)> {
+        let (key, address) = self.key_and_address()?;
         if !address.is_spendable_by(&key.public()) {
             let name = self.key_file()?.display();
             bail!("{name} is neither the owner key nor the account key of --from");
@@ -135,7 +137,7 @@ impl PayerArgs {
 
     /// The address that pays. With --from it needs no key.
     pub fn address(&self) -> Result<Address> {
-        self.from.map_or_else(|| Ok(self.signer()?.1), |from| Ok(from.plain()))
+        self.from.map_or_else(|| Ok(self.key_and_address()?.1), |from| Ok(from.plain()))
     }
 
     /// `done` says what the payment did. With no id, the user may have meant another.
@@ -172,32 +174,18 @@ impl PayerArgs {
         }
     }
 
-    /// Notes what this run says of former addresses, and gives all that the journal has been told.
-    fn keep_formers(&self, head: HeadId) -> Result<Formers> {
-        let in_head = |all: &[HeadAddress]| -> Result<_, _> {
-            all.iter().map(|it| it.in_head(head)).collect()
-        };
-        let given = Formers {
-            listed: in_head(&self.former).context("--former")?,
-            strangers: in_head(&self.not_former).context("--not-former")?,
-            has_no_other: self.no_other_former,
-        };
-        ensure!(
-            given.listed.is_disjoint(&given.strangers),
-            "one address is both --former and --not-former"
-        );
-        given.keep(&self.journal_folder(head)?, Scope { head, account: self.address()? })
-    }
-
+    /// Notes those that this run lists, and gives all that the journal has been told.
     pub fn formers(&self, head: HeadId) -> Result<Vec<Address>> {
-        Ok(Vec::from_iter(self.keep_formers(head)?.listed))
+        let given: Result<Vec<_>, _> = self.former.iter().map(|it| it.in_head(head)).collect();
+        let scope = Scope { head, account: self.address()?.account() };
+        keep_formers(&self.journal_folder(head)?, scope, &given.context("--former")?)
     }
 
     pub(super) fn account(&self, head: HeadId) -> Result<Signer> {
-        let ((key, address), since, former_since) = (self.signer()?, self.since, self.former_since);
-        let mut signer = Signer { since, former_since, ..Signer::new(key, address) };
-        self.keep_formers(head)?.tell(&mut signer);
-        Ok(signer)
+        let ((key, address), since, former_since) =
+            (self.key_and_address()?, self.since, self.former_since);
+        let formers = self.formers(head)?;
+        Ok(Signer { formers, since, former_since, ..Signer::new(key, address.account()) })
     }
 
     /// For a run that may never reach the member.
@@ -334,17 +322,22 @@ impl PayerArgs {
         out: Output,
     ) -> Result<(Payment, Option<Journal>)> {
         let Member { client, verifier, .. } = member;
-        let ((key, from), deadline) = (self.signer()?, Instant::now() + self.head_patience());
+        let ((key, from), deadline) =
+            (self.key_and_address()?, Instant::now() + self.head_patience());
         let (journal, order) = self.journal_of(verifier.head(), &action)?;
-        let wallet = Wallet::new(client.clone(), key, from)?;
         // Release 0.4.0 left no memo in history, so only its journal knows what it paid.
-        let mut earlier = journal.recall()?;
+        // A transfer with a memo is now refused, and the book adopts it if it was saved.
+        let has_memo = |it: &Signed| {
+            it.transfer.body.outputs.iter().any(|it| Memo::in_reference(&it.reference).is_some())
+        };
+        let mut earlier =
+            journal.recall()?.filter(|it| !self.has_id() || it.saved_in.is_some() || !has_memo(it));
         loop {
             let resumed = earlier.is_some();
             let signed = match (earlier.take(), &self.id) {
                 (Some(recalled), _) => {
                     out.progress("an earlier run signed this payment: asking about that one");
-                    recalled
+                    if order.from == from { recalled.witnessed_by(&key) } else { recalled }
                 }
                 (None, Some(id)) => {
                     let command = self.engine(member, deadline, out).await?;
@@ -353,7 +346,7 @@ impl PayerArgs {
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
-                    let preparing = prepare(&wallet, &order.output, deadline, out);
+                    let preparing = prepare((client, &key, from), &order.output, deadline, out);
                     let prepared = within(self.head_patience(), preparing).await;
                     let (split, transfer) = prepared.context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
@@ -385,14 +378,18 @@ impl PayerArgs {
 
 /// Reading the payer's entries needs the head too, so a stall is waited out here as well.
 async fn prepare(
-    wallet: &Wallet,
+    (client, key, from): (&Client, &SecretKey, Address),
     output: &format::Output,
     deadline: Instant,
     out: Output,
 ) -> Result<(Transfer, Transfer), WalletError> {
     let (mut backoff, mut told) = (Backoff::new(Duration::from_secs(1)), None);
     loop {
-        match wallet.prepare_with_split(output.clone(), deadline).await {
+        let preparing = async {
+            let wallet = Wallet::open(client.clone(), key.clone(), from).await?;
+            wallet.prepare_with_split(output.clone(), deadline).await
+        };
+        match preparing.await {
             Err(WalletError::Client(Error::Api(error)))
                 if error.code == ErrorCode::Stalled && Instant::now() < deadline =>
             {

@@ -86,7 +86,7 @@ pub struct Batch<'a> {
 impl<'a> Batch<'a> {
     pub fn new(rows: &'a [Row], payer: &'a PayerArgs, member: &'a Member) -> Result<Self> {
         let head = member.verifier.head();
-        let (folder, from) = (payer.journal_folder(head)?, payer.signer()?.1);
+        let (folder, from) = (payer.journal_folder(head)?, payer.address()?);
         let (mut journaled, mut fresh) = (Vec::new(), Vec::new());
         for row in rows {
             let to = row
@@ -120,7 +120,9 @@ impl<'a> Batch<'a> {
         open.sort_by_key(|(row, _)| row.line);
         let (rows, requests): (Vec<_>, Vec<_>) = open.into_iter().unzip();
         let (command, ids) = (self.engine(out).await?, self.rows.iter().map(|row| &*row.id));
-        let survey = command.survey(&requests, ids, self.payer.head_patience()).await;
+        let survey = command
+            .survey((self.payer.address()?, &requests), ids, self.payer.head_patience())
+            .await;
         let due = survey.and_then(|it| {
             let repeats = if allows_repeats { &[] } else { &it.repeats[..] };
             review(&rows, &it.replies, repeats, it.available)

@@ -1,37 +1,18 @@
-//! `sweep`, and what is prepared online, signed offline and sent online.
+//! What is prepared online, signed offline and sent online.
 
 use std::fs;
 use std::path::Path;
 
-use headwater_files::{read_json, read_key};
+use headwater_files::read_json;
 use headwater_format::{Address, Entry, Output};
 use serde_json::Value;
 
-use super::{Shell, spend};
+use super::Shell;
 use crate::support::*;
-
-/// More than a page, and more than move alone.
-const ENTRIES: u64 = 1200;
-const TOTAL: u64 = ENTRIES * (ENTRIES + 1) / 2;
 
 fn account(net: &Net, name: &str) -> Address {
     let key = run(&net.folder(member(0)), &format!("keygen {name}.key"));
     Address { account: Some(text(&key["public_key"]).parse().unwrap()), ..net.address(member(0)) }
-}
-
-/// An account with one entry of each amount from 1 to [`ENTRIES`].
-async fn filled_account(net: &Net) -> Address {
-    let (old, client) = (account(net, "old"), net.client(member(0)).unwrap());
-    let key = super::funds_key(net, 0).clone();
-    let wallet =
-        headwater_client::wallet::Wallet::new(client, key, net.address(member(0))).unwrap();
-    let outputs: Vec<_> = (1..=ENTRIES).map(|amount| Output::new(amount, old)).collect();
-    for outputs in outputs.chunks(150) {
-        let transfer =
-            wallet.prepare_with_change(outputs.into(), tokio::time::Instant::now()).await.unwrap();
-        net.save(member(0), &transfer).await.unwrap();
-    }
-    old
 }
 
 async fn balance(net: &Net, address: Address) -> u64 {
@@ -44,69 +25,44 @@ fn sign(folder: &Path, file: &str) -> String {
 }
 
 #[tokio::test]
-async fn a_sweep_takes_all_that_a_racing_spender_does_not() {
+async fn a_change_of_key_is_signed_offline_in_advance_and_takes_effect_once() {
     let net = Net::funded(spec(2)).await;
     let Shell { folder, node, .. } = Shell::at(&net, 0);
-    let (old, new, other) = (filled_account(&net).await, account(&net, "new"), account(&net, "x"));
-    let sweep = |to| format!("sweep --from {old} --to {to} --key old.key {node}");
-    assert_fails(&folder, &sweep(old), "the old key can spend from --to too");
-    assert_fails(&folder, &sweep(new).replace("old.key", "new.key"), "cannot spend");
-
-    std::thread::scope(|scope| {
-        let rival = scope.spawn(|| run(&folder, &sweep(other)));
-        assert_eq!(run(&folder, &sweep(new))["left"], "0");
-        rival.join().unwrap();
-    });
-    let swept = balance(&net, new).await;
-    assert_eq!((swept + balance(&net, other).await, balance(&net, old).await), (TOTAL, 0));
-
-    assert_eq!(run(&folder, &sweep(new))["amount"], "0");
-    net.pay(member(1), Output::new(7, old)).await.unwrap();
-    assert_eq!(run(&folder, &sweep(new))["amount"], "7");
-    assert_eq!(balance(&net, new).await, swept + 7);
-}
-
-#[tokio::test]
-async fn a_sweep_is_signed_offline_and_outlasts_entries_that_are_spent_meanwhile() {
-    let net = Net::funded(spec(2)).await;
-    let Shell { folder, node, .. } = Shell::at(&net, 0);
-    let (old, new) = (filled_account(&net).await, account(&net, "new"));
-    let prepare = |file| format!("sweep --from {old} --to {new} --prepare {file} {node}");
-    let send = |file| format!("send {file} {node}");
-    run(&folder, &prepare("1.json"));
-    assert_fails(&folder, &send("1.json"), "not signed yet");
-    assert_fails(&folder, "sign 1.json --key new.key --yes", "cannot spend");
-    assert_fails(&folder, "sign 1.json --key funds.key", &format!("move {TOTAL} (entries: 1200)"));
+    let (desk, [new, newer]) =
+        (account(&net, "old"), ["new", "newer"].map(|it| account(&net, it).account.unwrap()));
+    net.pay(member(0), Output::new(100, desk)).await.unwrap();
+    let pay =
+        |key| format!("pay {} 1 --key {key}.key --from {desk} {node}", net.address(member(1)));
+    let send = format!("send 1.json {node}");
+    run(&folder, &format!("rekey {desk} --new-key {new} --prepare 1.json {node}"));
+    assert_fails(&folder, &send, "not signed yet");
+    assert_fails(&folder, "sign 1.json --key old.key --yes", "not the account's owner key");
+    assert_fails(&folder, "sign 1.json --key funds.key", &format!("{new} (ANOTHER key"));
     assert_fails(&folder, "sign funds.key --key funds.key", "not a file that --prepare wrote");
 
+    // The head that the signer is shown must be the one that is signed for.
     let mut changed: Value = read_json(&folder.join("1.json")).unwrap();
-    changed["transfers"][5]["body"]["outputs"][0]["address"] = old.to_string().into();
+    changed["head"] = "11".repeat(32).into();
     fs::write(folder.join("changed.json"), changed.to_string()).unwrap();
-    assert_fails(&folder, "sign changed.json --key funds.key --yes", "a sweep to one address");
-    let shown = sign(&folder, "1.json");
-    assert!(shown.contains(&format!("{} (this key)", new.owner)), "{shown}");
-    assert!(shown.contains(&format!("{} (ANOTHER key", new.account.unwrap())), "{shown}");
+    assert_fails(&folder, "sign changed.json --key funds.key --yes", "prepare it again");
+    sign(&folder, "1.json");
+    run(&folder, &pay("old"));
 
-    // The smallest entry shares its transfer, and the largest does not.
-    let (client, key) =
-        (net.client(member(0)).unwrap(), read_key(&folder.join("old.key")).unwrap());
-    let file: Value = read_json(&folder.join("1.json")).unwrap();
-    let largest = text(&file["transfers"][0]["body"]["inputs"][0]).parse().unwrap();
-    let smallest = client.entries(&old, Default::default()).await.unwrap().entries[0];
-    assert_eq!(smallest.amount, 1);
-    for (entry, amount) in [(largest, ENTRIES), (smallest.id, 1)] {
-        net.save(member(0), &spend(entry, amount, net.address(member(1)), &key)).await.unwrap();
-    }
-    let held_up: u64 = (2..=(ENTRIES - 128) % 128).sum();
     for _ in 0..2 {
-        assert_fails(&folder, &send("1.json"), &format!("{held_up} is still at the old address"));
+        assert_eq!(run(&folder, &send)["rekeys"], 1);
     }
-    assert_fails(&folder, &prepare("1.json"), "exists already");
-    run(&folder, &prepare("2.json"));
-    sign(&folder, "2.json");
-    assert_eq!(run(&folder, &send("2.json"))["amount"], *held_up.to_string());
-    assert_eq!(balance(&net, new).await, TOTAL - ENTRIES - 1);
-    assert_fails(&folder, &prepare("3.json"), "nothing to move");
+    assert_fails(&folder, &pay("old"), "nothing was paid");
+    run(&folder, &pay("new"));
+    let rekey =
+        |account: Address, rest: &str| format!("rekey {account} {rest} --key funds.key {node}");
+    for _ in 0..2 {
+        assert_eq!(run(&folder, &rekey(desk, &format!("--new-key {newer}")))["rekeys"], 2);
+    }
+    assert_fails(&folder, &send, "changed in another way");
+    assert_fails(&folder, &rekey(desk.sub_account(1), "--no-key"), "give the account's address");
+    assert!(run(&folder, &rekey(desk, "--no-key"))["key"].is_null());
+    assert_fails(&folder, &pay("newer"), "nothing was paid");
+    assert_eq!(balance(&net, desk).await, 98);
 }
 
 #[tokio::test]

@@ -180,19 +180,18 @@ async fn only_one_of_like_deposits_of_a_whole_balance_succeeds_even_if_an_offer_
 async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
     let net = Net::funded(spec(2)).await;
     let Shell { folder, payer, .. } = Shell::at(&net, 0);
-    let (client, key) = (net.client(member(1)).unwrap(), funds_key(&net, 1).clone());
-    let wallet = Wallet::new(client, key, net.address(member(1))).unwrap();
     // Over six pages, which take 2 s each.
-    for _ in 0..25 {
-        let outputs = vec![Output::new(1, net.address(member(0))); 250];
-        let deadline = Instant::now() + Duration::from_secs(60);
-        let transfer = wallet.prepare_with_change(outputs, deadline).await.unwrap();
-        net.save(member(1), &transfer).await.unwrap();
+    for number in 0..7 {
+        let pay = format!("pay {} 1 --id {number} --journal old", net.address(member(1)));
+        run(&folder, &format!("{pay} {payer} {}", net.naming()));
+        for _ in 0..5 {
+            net.send(1, 1, 1).await;
+        }
     }
     let url = net.plan().member(member(0)).api_url();
     let slow = proxy(&url, |request| {
-        let is_feed = String::from_utf8_lossy(request).contains("/payments");
-        Some(Duration::from_secs(if is_feed { 2 } else { 0 }))
+        let is_page = String::from_utf8_lossy(request).contains("/v1/rounds");
+        Some(Duration::from_secs(if is_page { 2 } else { 0 }))
     });
     let payer = format!("{} {} --own-member", payer.replace(&url, &slow.await), net.naming());
     let pay = format!("--json pay {} 7 --id first --timeout 10 {payer}", net.address(member(1)));
@@ -200,7 +199,7 @@ async fn a_first_run_shows_its_way_through_history_and_outlasts_its_time_out() {
     let output = command.current_dir(folder).args(pay.split(' ')).env_clear().output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && said.contains("reading this account's history"), "{said}");
-    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT + 25 * 250 - 7);
+    assert_eq!(net.balance(member(0)).await.unwrap(), DEPOSIT - 7 - 7);
 }
 
 async fn ledger_that_loses_offers(net: &Net) -> String {

@@ -17,6 +17,8 @@ use crate::support::{Net, background, member, spec, text, try_run, wait_for_log}
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/upgrade");
 pub const FIRMS: [&str; 3] = ["acme", "bolt", "crux"];
+/// A copy of the wallet's journal, which no test changes.
+pub const SPARE_JOURNAL: &str = "spare-journal";
 pub const BOLT: usize = 1;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -111,10 +113,13 @@ impl Files {
         Self::unpack_file("f09cd06-pruned.tar.gz")
     }
 
-    fn unpack_file(name: &str) -> Result<Self> {
+    pub fn unpack_file(name: &str) -> Result<Self> {
         let (folder, packed) = (tempfile::tempdir()?, format!("{FOLDER}/{name}"));
         let tar = Command::new("tar").args(["-xf", &packed]).current_dir(folder.path()).status()?;
         ensure!(tar.success(), "tar cannot unpack {packed}");
+        let mut copy = Command::new("cp");
+        copy.args(["-a", "journal", SPARE_JOURNAL]).current_dir(folder.path().join("wallet"));
+        ensure!(copy.status()?.success(), "cp cannot copy the wallet's journal");
         Ok(Self { facts: read_json(&folder.path().join("facts.json"))?, folder })
     }
 

@@ -10,11 +10,12 @@ use headwater_format::{
 };
 
 use super::fixture::Release;
-use super::open::{end, trade_past_a_checkpoint, upgrade};
+use super::open::{end, finish_the_wallets_order, trade_past_a_checkpoint, upgrade};
 use crate::support::member;
 
 async fn an_old_account_takes_a_new_key_that_outlasts_a_lost_disk(release: Release) -> Result<()> {
     let old = upgrade(release).await?;
+    finish_the_wallets_order(&old).await?;
     let (net, account) = (&old.net, old.facts().addresses["desk"]);
     let client = net.client(member(1))?;
     let submit =

@@ -2,22 +2,34 @@
 
 use anyhow::Result;
 use headwater_files::read_json;
-use headwater_format::{Rejection, TransferId};
+use headwater_format::{Rejection, decode, encode};
 use headwater_wallet::Store;
-use headwater_wallet::engine::{Cache, Ending, IdHash, Record, Unpaid};
+use headwater_wallet::engine::{IdHash, Rows};
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::fixture::{Release, Upgraded};
 use super::open::{Wallet, upgrade};
 use crate::support::{member, text};
 
-const MADE_UP: Ending = Ending::Saved(TransferId([7; 32]));
+/// As that release encoded them.
+const CANCELLED: &[u8] = &[1, 0];
+const MADE_UP: &[u8] = &{
+    let mut saved = [7; 33];
+    saved[0] = 0;
+    saved
+};
 
-fn add_to_cache(folder: &std::path::Path, id: &str, ending: Ending, snapshot: u64) -> Result<()> {
-    let mut cache = Cache::open(Store::open(&folder.join("cache"), "cache")?)?;
-    let record = Record { id: Some(id.into()), ..Record::new(ending, Some(snapshot)) };
-    assert_eq!(cache.add(IdHash::of(id), record)?.0.ending, ending);
-    Ok(cache.write(true)?)
+/// Writes the record's row, and adds it to the sum of all rows.
+fn add_to_cache(folder: &std::path::Path, id: &str, ending: &[u8], snapshot: u64) -> Result<()> {
+    let mut rows = Store::open(&folder.join("cache"), "cache")?;
+    let key = encode(&(b'r', IdHash::of(id)));
+    let record =
+        [&encode(&(Some(id), None::<()>)), ending, &encode(&(Some(snapshot), None::<()>))].concat();
+    assert_eq!(rows.get(&key)?, None);
+    let sum: u128 = decode(&rows.get(b"s")?.unwrap())?;
+    let sum = sum.wrapping_add(xxh3_128_with_seed(&record, xxh3_64(&key)));
+    Ok(rows.write([(key, record), (b"s".into(), encode(&sum))].into(), true)?)
 }
 
 async fn assert_is_saved(old: &Upgraded, transfer: &Value) -> Result<()> {
@@ -33,9 +45,9 @@ async fn a_service_takes_back_each_ending_that_history_contradicts() -> Result<(
     let later = saved.next_back().unwrap();
     let paid = later.order.as_ref().unwrap();
     let lies = [
-        (text(&paid["id"]), Ending::Unpaid(Unpaid::Cancelled)),
+        (text(&paid["id"]), CANCELLED),
         ("never-sent", MADE_UP),
-        ("not-settled", Ending::Rejected(Rejection::Settled)),
+        ("not-settled", &encode(&(2u8, Rejection::Settled))),
     ];
     for (id, ending) in lies {
         add_to_cache(&old.files.path("wallet/old-journal"), id, ending, 2)?;

@@ -36,6 +36,7 @@ mod fixture;
 mod forged;
 mod format_2;
 mod format_3;
+mod former_keys;
 mod lied_to;
 mod open;
 mod pruned;

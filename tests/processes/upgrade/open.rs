@@ -7,7 +7,7 @@ use headwater_files::{read_json, read_secret};
 use serde_json::{Value, json};
 
 use super::books::lines;
-use super::fixture::{FIRMS, Release, Upgraded};
+use super::fixture::{FIRMS, Release, SPARE_JOURNAL, Upgraded};
 use crate::support::{background, member, run, text, wait_for_log};
 
 /// A snapshot that has every payment of the old version.
@@ -27,7 +27,15 @@ pub async fn upgrade(release: Release) -> Result<Upgraded> {
     Ok(old)
 }
 
+/// The old wallet's last transfer is in no round, and has a memo. So only the new wallet can pay that order.
+pub async fn finish_the_wallets_order(old: &Upgraded) -> Result<()> {
+    let wallet = Wallet::start(old, SPARE_JOURNAL).await?;
+    wallet.get("/v1/payments/invoice-6", |it| it["status"] == "saved").await?;
+    wallet.process.stop().await
+}
+
 pub async fn end(old: &Upgraded) -> Result<()> {
+    finish_the_wallets_order(old).await?;
     for (id, _) in old.net.members() {
         old.net.client(id)?.end(old.net.plan().manifests[0].head_id()).await?;
     }
@@ -72,6 +80,7 @@ async fn a_head_killed_in_mid_round_upgrades_trades_and_exits(release: Release) 
     trade_past_a_checkpoint(&old).await?;
     check_books(&old).await?;
 
+    finish_the_wallets_order(&old).await?;
     let saved = net.client(member(2))?.barrier().await?;
     net.client(member(2))?.close(header.head).await?;
     old.settle_on_at_least(saved).await?;
@@ -124,10 +133,23 @@ impl Wallet {
         config["members"][0]["token_file"] = token_file.display().to_string().into();
         std::fs::write(&path, config.to_string())?;
         let arguments = ["--json", "wallet", "serve", "--config", path.to_str().unwrap()];
-        let process = background(&arguments, &old.files.path("wallet.log"));
+        let log = old.files.path("wallet.log");
+        let _ = std::fs::remove_file(&log);
+        let process = background(&arguments, &log);
         let started: Value = serde_json::from_str(&wait_for_log(&process, "\"url\"").await)?;
         let token = read_secret(&old.files.path("wallet/gateway.token"))?;
         Ok(Self { url: text(&started["url"]).into(), token, process })
+    }
+
+    pub async fn get(&self, path: &str, is_it: impl Fn(&Value) -> bool) -> Result<Value> {
+        let http = headwater_http::client_builder(&self.url, None)?.build()?;
+        let attempt = || async {
+            let request = http.get(format!("{}{path}", self.url)).bearer_auth(&self.token);
+            let reply: Value = request.send().await?.json().await?;
+            ensure!(is_it(&reply), "the wallet says {reply}");
+            Ok(reply)
+        };
+        wait_for(Some(&self.process), attempt).await
     }
 
     /// Sends the order until its status is final, as a gateway does, or history is gone.

@@ -12,7 +12,7 @@ use super::firm::{FUNDS, Firm};
 use crate::api::openapi::Checker;
 use crate::support::*;
 
-const OPENAPI: &str = include_str!("../../../docs/wallet-openapi.yaml");
+pub const OPENAPI: &str = include_str!("../../../docs/wallet-openapi.yaml");
 
 #[tokio::test]
 async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
@@ -59,7 +59,11 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
         (&both["payments"][0], text(&both["payments"][1]["error"]["code"])),
         (&paid, "conflict")
     );
-    assert_eq!(checker.spec["paths"].as_object().unwrap().len(), 10, "every path is tried");
+    assert_eq!(
+        checker.spec["paths"].as_object().unwrap().len(),
+        15,
+        "every path is tried, here or for sub-accounts"
+    );
 
     let (bad, conflict) = ((400, "bad_request"), (409, "conflict"));
     for (field, value, expected) in [

@@ -119,3 +119,61 @@ async fn a_file_of_ten_thousand_is_paid_once_although_its_command_is_killed() {
     assert_fails(&folder, &pay, "2 payments of 1000005 in all are still to pay");
     assert_eq!(paid().await, 21_500);
 }
+
+#[tokio::test]
+async fn a_whole_batch_takes_all_of_its_ids_or_none() {
+    let firm = Firm::start(100).await;
+    firm.pay("paid", 10).await;
+    let batch = |orders: &[(&str, u64)]| json!({ "whole": true, "payments": Vec::from_iter(orders.iter().map(|it| firm.order(it.0, it.1))) });
+    for (orders, code, cause) in [
+        (&[("a", 50), ("b", 41)], "insufficient_funds", "only 90"),
+        (&[("a", 50), ("paid", 11)], "conflict", "the id paid"),
+    ] {
+        let error = &firm.call(Method::POST, "/v1/batches", &batch(orders)).await["error"];
+        assert!(error["code"] == code && text(&error["message"]).contains(cause), "{error}");
+        let look = firm.call(Method::GET, "/v1/payments/a", &Value::Null).await;
+        assert_eq!(look["error"]["code"], "not_found");
+    }
+    let covered = batch(&[("paid", 10), ("a", 50), ("b", 40)]);
+    assert_eq!(items(&firm.call(Method::POST, "/v1/batches?wait_ms=0", &covered).await).len(), 3);
+    assert_eq!(firm.pay("rival", 1).await["code"], "insufficient_funds");
+    firm.crash().await;
+    let is_paid = |it: &Value| {
+        it["payments"].as_array().is_some_and(|all| all.iter().all(|it| it["status"] == "saved"))
+    };
+    firm.until(Method::POST, "/v1/batches", &covered, is_paid).await;
+    assert_eq!(firm.received().await.len(), 3);
+}
+
+#[tokio::test]
+async fn an_order_is_paid_only_until_its_height() {
+    let firm = Firm::start(FUNDS).await;
+    let status =
+        firm.status_when(|it| it["role"] == "paying" && it["ledger_height"].is_u64()).await;
+    let height = status["ledger_height"].as_u64().unwrap();
+    let order = |id, valid_until: u64| {
+        let mut order = firm.order(id, 5);
+        order["valid_until"] = json!(valid_until);
+        order
+    };
+    let end = async |order| {
+        firm.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await
+    };
+    assert_eq!(end(order("timely", height + 10_000)).await["status"], "saved");
+
+    firm.net.members().for_each(|(_, process)| process.kill());
+    let height = firm.net.ledger_client().info().await.unwrap().tip().height;
+    let taken = firm.call(Method::POST, "/v1/payments?wait_ms=0", &order("late", height + 5)).await;
+    assert_eq!(taken["status"], "pending");
+    firm.process.stop().await.unwrap();
+    firm.net.ledger_admin().unwrap().mine(30).await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    firm.net
+        .wait_for_status(member(0), |it| {
+            it.ledger.as_ref().is_some_and(|it| it.final_height > height + 5)
+        })
+        .await;
+    firm.crash().await;
+    assert_eq!(end(order("late", height + 10_000)).await["code"], "expired");
+    assert_eq!(firm.received().await.len(), 1);
+}

@@ -44,10 +44,8 @@ impl<'a> Desk<'a> {
         std::fs::write(self.folder.join("wages.csv"), format!("id,to,amount\n{rows}")).unwrap();
     }
 
-    /// A sweep takes no manifest.
     fn line(&self, command: &str) -> String {
-        let line = format!("{command} {}", self.node);
-        if command.starts_with("sweep") { line.replace(&self.net.naming(), "") } else { line }
+        format!("{command} {}", self.node)
     }
 
     pub fn run(&self, command: &str) -> Result<Value, String> {

@@ -152,7 +152,7 @@ pub fn init(folder: &Path) {
     for serve in ["wallet serve", "wallet serve --check"] {
         assert_fails(folder, serve, "there is no journal");
     }
-    assert!(run(folder, "wallet init")["accounts"]["desk"].is_string());
+    assert!(run(folder, "wallet init --first")["accounts"]["desk"].is_string());
 }
 
 impl Service {
@@ -164,6 +164,11 @@ impl Service {
 
     pub async fn crash(&self) {
         self.crash_and(|_| {}).await;
+    }
+
+    pub async fn restart_with(&self, config: &Value) {
+        let text = toml::to_string(config).unwrap();
+        self.crash_and(|home| std::fs::write(home.join("wallet.toml"), text).unwrap()).await;
     }
 
     /// `meanwhile` gets the wallet's folder.

@@ -72,7 +72,7 @@ async fn retries_pay_nothing_again_after_the_journal_is_restored_lost_or_damaged
 }
 
 #[tokio::test]
-async fn a_frozen_wallet_that_wakes_after_its_copy_has_paid_gives_way() {
+async fn a_frozen_wallet_that_wakes_after_its_copy_has_paid_pays_nothing_again() {
     let firm = Firm::start(FUNDS).await;
     assert_eq!(firm.pay("first", 1).await["status"], "saved");
     firm.net.members().for_each(|(_, process)| process.kill());
@@ -86,12 +86,13 @@ async fn a_frozen_wallet_that_wakes_after_its_copy_has_paid_gives_way() {
     assert_eq!(copy.pay("more", 5).await["status"], "saved");
 
     firm.process.resume();
-    firm.status_when(|it| it["role"] == "replaced").await;
     assert_eq!(firm.pay("invoice", 250).await, paid);
     assert_eq!(firm.pay("more", 5).await["status"], "saved");
-    assert!(text(&firm.submit("new", 5).await["error"]["message"]).contains("stands by"));
-    assert_eq!(copy.pay("new", 5).await["status"], "saved");
-    assert_eq!(firm.received().await.len(), 4);
+    for id in (0..20).map(|number| format!("new-{number}")) {
+        let (here, there) = tokio::join!(firm.pay(&id, 5), copy.pay(&id, 5));
+        assert!(here["status"] == "saved" && here == there, "{here} and {there}");
+    }
+    assert_eq!(firm.received().await.len(), 23);
 }
 
 #[tokio::test]
@@ -109,7 +110,7 @@ async fn history_that_is_gone_stops_only_old_orders_and_only_at_an_outdated_jour
     lose_history(&firm.net).await;
     firm.crash().await;
     let next = order("next", None).await;
-    assert_eq!(next["status"], "saved", "its entries show that it missed nothing");
+    assert_eq!(next["status"], "saved", "its book's record shows that it missed nothing");
 
     firm.process.pause();
     lose_history(&firm.net).await;
@@ -206,8 +207,7 @@ async fn a_command_pays_an_id_once_with_any_journal() {
     let again = run(&folder, &format!("withdraw 30 --id out {payer}"));
     assert_eq!((&again["id"], &again["final"]), (&leaving["id"], &json!(true)));
     assert_fails(&folder, &pay("10 --id rent --journal f"), "--created-at");
-    // A service whose sweep is gone could still be paying.
     let water = pay(&format!("7 --id water --journal f --created-at {}", Time::now()));
-    assert_fails(&folder, &water, "under an hour of history");
-    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 10);
+    run(&folder, &water);
+    assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 17);
 }

@@ -1,289 +1,282 @@
-//! What was ordered before a change of key, and what the old key can still do.
+//! An account gets a new key. Its address, money, feed and ids stay, and the old key can do nothing.
 
-use headwater_client::api::Condition;
-use headwater_files::read_key;
-use headwater_format::{Address, Body, Output};
-use headwater_wallet::engine::{IdHash, Memo};
+use headwater_files::{read_key, write_key};
+use headwater_format::{Address, Answer, Body, Output, PublicKey, SecretKey, encode};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
-use super::feeds::{listed, names, pay_in};
-use super::firm::{Firm, Service, init};
+use super::feeds::{Shop, listed, names, pay_in};
+use super::firm::{FUNDS, Firm, init};
 use super::liar::{Liar, Lie};
+use super::partners::fixed_url;
 use crate::support::*;
 
-/// The account is its key's own, and `old` has 1,000.
-pub async fn firm_with_keys() -> (Firm, [Address; 2]) {
-    let mut firm = Firm::prepare(0).await;
-    let desk = Desk::new(&firm.net, firm.folder.path());
-    let keys = [desk.account("old", 1000).await, desk.account("new", 0).await];
-    firm.config["accounts"]["desk"] = json!({ "key": "../old.key" });
-    (firm, keys)
-}
-
-/// Sweeps, and returns the configuration with the new key.
-pub fn change_key(firm: &Firm, [old, new]: [Address; 2]) -> Value {
-    let desk = Desk::new(&firm.net, firm.folder.path());
-    desk.run(&format!("sweep --from {old} --to {new} --key old.key")).unwrap();
-    let mut config = firm.config.clone();
-    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
-    config
-}
-
-#[tokio::test]
-async fn no_withdrawal_goes_to_a_replaced_owner_and_one_that_did_is_still_the_same_order() {
-    let (firm, keys @ [old, new]) = firm_with_keys().await;
-    let firm = firm.started().await;
-    let order = |id: &str| json!({ "id": id, "amount": "100" });
-    let has_ended = |it: &Value| it["status"] != "pending" && it["error"]["code"] != "not_ready";
-    let paid =
-        firm.until(Method::POST, "/v1/withdrawals?wait_ms=100", &order("a"), has_ended).await;
-    firm.net.members().for_each(|(_, process)| process.kill());
-    let open = firm.call(Method::POST, "/v1/withdrawals?wait_ms=0", &order("b")).await;
-    assert_eq!(open["status"], "pending");
-    firm.process.stop().await.unwrap();
-    firm.net.members().for_each(|(_, process)| process.start().unwrap());
-    firm.net.wait_until_all_saving().await.unwrap();
-
-    let config = toml::to_string(&change_key(&firm, keys)).unwrap();
-    firm.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
-    let path = "/v1/withdrawals?wait_ms=100";
-    assert_eq!(firm.until(Method::POST, path, &order("b"), has_ended).await["status"], "cancelled");
-    let again = firm.until(Method::POST, path, &order("a"), has_ended).await;
-    assert_eq!((&again["transfer"], &again["to"]), (&paid["transfer"], &json!(old)));
-    assert_eq!(firm.until(Method::POST, path, &order("c"), has_ended).await["to"], json!(new));
-    let named = json!({ "id": "a", "amount": "100", "to": new });
-    assert_eq!(firm.call(Method::POST, path, &named).await["error"]["code"], "conflict");
-}
-
-#[tokio::test]
-async fn a_stolen_key_cannot_change_an_ending() {
-    let (firm, keys @ [old, _]) = firm_with_keys().await;
-    let config = change_key(&firm, keys);
-    let wallet = firm.serve("first", &config, init).await;
-    assert_eq!(wallet.pay("wage", 5000).await["status"], "failed");
-
-    firm.net.pay(member(0), Output::new(2, old)).await.unwrap();
-    let coins =
-        firm.net.client(member(0)).unwrap().entries(&old, Default::default()).await.unwrap();
-    let reference = Memo::Paid(IdHash::of("wage")).reference([0; 7]);
-    let outputs = vec![Output::new(1, wallet.payee), Output { reference, ..Output::new(1, old) }];
-    let stolen = read_key(&firm.folder.path().join("old.key")).unwrap();
-    let forgery = Body::new(vec![coins.entries[0].id], outputs).sign([&stolen]);
-    firm.net.save(member(0), &forgery).await.unwrap();
-
-    for wallet in [wallet, firm.serve("second", &config, init).await] {
-        wallet.until(Method::GET, "/v1/payments", &Value::Null, |it| it["caught_up"] == true).await;
-        assert_eq!(wallet.pay("wage", 5000).await["status"], "failed");
-    }
-}
-
-#[tokio::test]
-async fn a_command_reports_what_it_paid_and_withdrew_under_the_old_key() {
-    let (firm, keys @ [old, _]) = firm_with_keys().await;
-    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
-    let orders =
-        [format!("pay {payee} 5 --id a"), "withdraw 7 --id b --no-wait --timeout 20".into()];
-    let run = |order: &str, rest: &str| desk.run(&format!("{order} {rest}")).unwrap();
-    let paid = orders.each_ref().map(|order| run(order, "--key old.key --journal j"));
-    change_key(&firm, keys);
-
-    desk.fails(&format!("{} --key new.key --journal j", orders[0]), "add --former");
-    for journal in ["j", "empty"] {
-        for (order, first) in orders.iter().zip(&paid) {
-            let again = run(order, &format!("--key new.key --former {old} --journal {journal}"));
-            assert_eq!(again["id"], first["id"]);
-            assert_eq!(again["withdrawal"]["number"], first["withdrawal"]["number"]);
-        }
-    }
-    desk.sheet(&[("a", 5), ("c", 1)]);
-    assert_eq!(run("pay --csv wages.csv", "--key new.key --journal j")["paid"], 2);
-    assert_eq!(desk.paid().await, 6);
-}
-
-#[tokio::test]
-async fn a_used_address_is_swept_to_only_on_purpose_and_then_keeps_its_former() {
-    let (firm, [old, new]) = firm_with_keys().await;
-    let (at, payee) = (firm.folder.path(), firm.net.address(member(1)));
-    let desk = Desk::new(&firm.net, at);
-    let node = desk.node.replace(&firm.net.naming(), "");
-    desk.sheet(&[("wage", 100)]);
-    desk.run("pay --csv wages.csv --key old.key").unwrap();
-    desk.run(&format!("sweep --from {old} --to {new} --prepare sweep.json")).unwrap();
-    run(at, "sign sweep.json --key old.key --yes");
-    firm.net.pay(member(0), Output::new(10, new)).await.unwrap();
-    desk.run(&format!("pay {payee} 1 --key new.key")).unwrap();
-    assert_fails(at, &format!("send sweep.json {node}"), "has spent before");
-    run(at, &format!("send sweep.json --to-used {node}"));
-
-    // The first of these reads no history, and the second journal's cache is lost.
-    desk.run(&format!("pay {payee} 1 --key new.key --former {old} --journal a")).unwrap();
-    desk.run(&format!("pay --csv wages.csv --key new.key --former {old} --journal b")).unwrap();
-    let scope = at.join("b").read_dir().unwrap().next().unwrap().unwrap().path();
-    // As release 0.6.0 left it, only the cache knows. The next run notes it again.
-    let _ = std::fs::remove_file(scope.join("formers"));
-    desk.run("pay --csv wages.csv --key new.key --journal b").unwrap();
-    std::fs::write(scope.join("cache/damage"), "a flipped bit").unwrap();
-    for journal in ["a", "b"] {
-        desk.run(&format!("pay --csv wages.csv --key new.key --journal {journal}")).unwrap();
-    }
-    assert_eq!(desk.paid().await, 102);
-}
-
-#[tokio::test]
-async fn only_a_listed_address_ends_ids_and_no_id_that_another_has_ended_is_paid() {
-    let (firm, keys @ [old, _]) = firm_with_keys().await;
-    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
-    let paid = desk.run(&format!("pay {payee} 5 --id a --reference a --key old.key")).unwrap();
-    let other = desk.account("other", 0).await;
-    desk.run(&format!("pay {other} 1 --id b --key old.key")).unwrap();
-    let mut config = change_key(&firm, keys);
-    config["accounts"]["desk"] = json!({ "key": "../new.key" });
-    let wallet = firm.serve("first", &config, init).await;
-    assert_eq!(wallet.pay("c", 5).await["status"], "saved");
-    let look = wallet.call(Method::GET, "/v1/payments/a", &Value::Null).await;
-    for reply in [look, wallet.submit("a", 5).await, wallet.cancel("b").await] {
-        assert_eq!(reply["error"]["code"], "not_ready");
-        assert!(text(&reply["error"]["message"]).contains("`former`"), "{reply}");
+impl Firm {
+    pub fn new_key(&self, name: &str) -> PublicKey {
+        let key = SecretKey::generate();
+        write_key(&self.folder.path().join(format!("{name}.key")), &key).unwrap();
+        key.public()
     }
 
-    let restart = async |setting: &str| {
-        let mut config = config.clone();
-        config["accounts"]["desk"][setting] = json!([old]);
-        let config = toml::to_string(&config).unwrap();
-        wallet.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
-    };
-    restart("not_former").await;
-    assert_eq!(wallet.pay("b", 5).await["status"], "saved");
-    restart("former").await;
-    assert_eq!(wallet.pay("a", 5).await["transfer"], paid["id"]);
-    assert_eq!(wallet.pay("b", 5).await["status"], "saved");
-    assert_eq!(firm.received().await.len(), 3);
-}
+    /// Runs `rekey` with the owner's key.
+    pub fn as_owner(&self, arguments: &str) -> Result<Value, String> {
+        let owner = self.net.folder(member(0)).join("funds.key");
+        Desk::new(&self.net, self.folder.path())
+            .run(&format!("rekey {arguments} --key {}", owner.display()))
+    }
 
-#[tokio::test]
-async fn ids_that_an_ended_head_never_paid_are_free_also_if_the_old_key_had_taken_them() {
-    let ((firm, keys @ [old, new]), next) = (firm_with_keys().await, Net::funded(spec(2)).await);
-    let (desk, later) =
-        (Desk::new(&firm.net, firm.folder.path()), Desk::new(&next, firm.folder.path()));
-    let pay = format!("pay {} 5 --id wage --journal j", firm.net.address(member(1)));
-    let liar = Liar::start(&firm.net).await;
-    liar.tell(Lie::DropsPayments);
-    let url = firm.net.plan().member(member(0)).api_url();
-    let (at, line) = (
-        firm.folder.path().to_owned(),
-        format!("{pay} --key old.key --timeout 5 {}", desk.node.replace(&url, &liar.url)),
-    );
-    tokio::task::spawn_blocking(move || try_run(&at, &line)).await.unwrap().unwrap_err();
-    change_key(&firm, keys);
-    firm.end().await;
-    firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
-    desk.fails(&format!("{pay} --key new.key --former {old}"), "nothing was paid");
-
-    next.pay(member(0), Output::new(10, new)).await.unwrap();
-    later.run(&format!("{pay} --key new.key")).unwrap();
-}
-
-#[tokio::test]
-async fn a_sweep_does_not_take_an_address_for_new_that_it_cannot_see() {
-    let (firm, [old, new]) = firm_with_keys().await;
-    let (liar, at) = (Liar::start(&firm.net).await, firm.folder.path().to_owned());
-    liar.tell(Lie::ForbidsFeeds);
-    let token = firm.net.folder(member(0)).join("token");
-    let sweep = format!(
-        "sweep --from {old} --to {new} --key old.key --url {} --token-file {}",
-        liar.url,
-        token.display()
-    );
-    let both = move || {
-        assert_fails(&at, &sweep, "does not show whether");
-        run(&at, &format!("{sweep} --to-used"))
-    };
-    assert_eq!(tokio::task::spawn_blocking(both).await.unwrap()["amount"], "1000");
+    /// Gives the account the key `new.key`, and returns the configuration with that.
+    pub fn change_key(&self) -> Value {
+        self.as_owner(&format!("{} --new-key {}", self.account, self.new_key("new"))).unwrap();
+        let mut config = self.config.clone();
+        config["accounts"]["desk"] = json!({ "key": "../new.key", "address": self.account });
+        config
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_sweep_does_not_take_an_address_for_new_whose_history_is_gone() {
-    let (firm, [old, new]) = firm_with_keys().await;
-    let (mut desk, liar) = (Desk::new(&firm.net, firm.folder.path()), Liar::start(&firm.net).await);
-    firm.net.pay(member(0), Output::new(5, new)).await.unwrap();
-    desk.run(&format!("pay {old} 5 --id long-ago --key new.key")).unwrap();
-    liar.tell(Lie::Pruned(firm.net.send(0, 0, 1).await));
-    desk.node = desk.node.replace(&firm.net.plan().member(member(0)).api_url(), &liar.url);
-    let sweep = format!("sweep --from {old} --to {new} --key old.key");
-    block_in_place(|| {
-        desk.fails(&sweep, "history is gone that could show");
-        assert_eq!(desk.run(&format!("{sweep} --to-used")).unwrap()["amount"], "1005");
-    });
+async fn a_running_wallet_takes_up_a_new_key_and_keeps_its_address_ids_and_feed() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (shop, mut cursor) = (Shop::of(&mut firm).await, "0".into());
+    let firm = firm.started().await;
+    let paid = firm.pay("before", 5).await;
+    pay_in(&firm, firm.account, "early").await;
+    assert_eq!(names(&listed(&firm, &mut cursor).await), ["received", "early"]);
+
+    let key = firm.new_key("new");
+    firm.as_owner(&format!("{} --new-key {key}", firm.account)).unwrap();
+    firm.status_when(|it| it["role"] == "replaced").await;
+    assert!(text(&firm.submit("after", 5).await["error"]["message"]).contains("another key"));
+    pay_in(&firm, firm.account, "between").await;
+    // The file is all that the operator changes.
+    std::fs::rename(firm.folder.path().join("new.key"), firm.folder.path().join("desk.key"))
+        .unwrap();
+    assert_eq!(firm.pay("after", 5).await["from"], paid["from"]);
+    assert_eq!(firm.status_when(|_| true).await["accounts"]["desk"]["key"], json!(key));
+
+    firm.crash().await;
+    assert_eq!(firm.pay("before", 5).await, paid);
+    assert_eq!(firm.pay("later", 5).await["from"], paid["from"]);
+    pay_in(&firm, firm.account, "late").await;
+    assert_eq!(names(&listed(&firm, &mut cursor).await), ["between", "late"]);
+    let posts = shop.until("late").await;
+    let mut posted = names(posts.iter().map(|it| &it["data"]));
+    posted.sort();
+    posted.dedup();
+    assert_eq!(posted, ["between", "early", "late", "received"]);
+    assert_eq!(firm.received().await.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_key_with_a_new_journal_pays_nothing_again_and_loses_no_post() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let shop = Shop::of(&mut firm).await;
+    let firm = firm.started().await;
+    let (paid, failed) = (firm.pay("invoice", 5).await, firm.pay("wage", 2 * FUNDS).await);
+    firm.process.stop().await.unwrap();
+    pay_in(&firm, firm.account, "unposted").await;
+    let config = firm.change_key();
+    firm.net.pay(member(1), Output::new(FUNDS + 5, firm.account)).await.unwrap();
+
+    let mut forgetful = config.clone();
+    forgetful["accounts"]["desk"] = json!({ "key": "../new.key", "owner": firm.account.owner });
+    let wallet = firm
+        .serve("second", &config, |home| {
+            let file = home.join("forgetful.toml");
+            std::fs::write(file, toml::to_string(&forgetful).unwrap()).unwrap();
+            assert_fails(
+                home,
+                "wallet init --config forgetful.toml",
+                "give that account's `address`",
+            );
+            run(home, "wallet init");
+        })
+        .await;
+    assert_eq!(wallet.pay("invoice", 5).await, paid);
+    assert_eq!(wallet.pay("wage", 2 * FUNDS).await["code"], failed["code"]);
+    assert!(shop.until("unposted").await.iter().all(|it| it["type"] == "payment.incoming"));
+    assert_eq!(firm.received().await.len(), 1);
 }
 
 #[tokio::test]
-async fn a_sweep_that_finds_nothing_succeeds_only_if_an_earlier_one_has_retired_the_address() {
-    let (firm, [_, new]) = firm_with_keys().await;
-    let desk = Desk::new(&firm.net, firm.folder.path());
-    let robbed = desk.account("robbed", 0).await;
-    let sweep = format!("sweep --from {robbed} --to {new} --key robbed.key");
-    desk.fails(&sweep, "could pay ids again");
-    firm.net.pay(member(0), Output::new(1, robbed)).await.unwrap();
-    assert_eq!([(); 2].map(|()| desk.run(&sweep).unwrap()["amount"].clone()), ["1", "0"]);
+async fn a_stolen_key_can_spend_nothing_and_end_no_id() {
+    let firm = Firm::start(FUNDS).await;
+    let (desk, from) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    firm.pay("first", 5).await;
+    firm.process.stop().await.unwrap();
+    let config = firm.change_key();
+    pay_in(&firm, from, "after").await;
+
+    let (client, stolen) = (
+        firm.net.client(member(0)).unwrap(),
+        read_key(&firm.folder.path().join("desk.key")).unwrap(),
+    );
+    let coin = *client.entries(&from, Default::default()).await.unwrap().entries.last().unwrap();
+    let theft =
+        Body::new(vec![coin.id], vec![Output::new(coin.amount, firm.payee)]).sign([&stolen]);
+    let answer = client.submit(&encode(&theft), std::time::Duration::from_secs(30)).await.unwrap();
+    assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+    let pay = format!("pay {} 1 --key desk.key --from {from}", firm.payee);
+    desk.fails(&pay, "nothing was paid");
+    desk.fails(&format!("{pay} --id wage"), "another key");
+    desk.fails(&format!("rekey {from} --new-key {} --key desk.key", stolen.public()), "owner key");
+
+    assert_eq!(firm.serve("second", &config, init).await.pay("wage", 9).await["status"], "saved");
+    assert_eq!(firm.received().await.into_keys().collect::<Vec<_>>(), ["first", "wage"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_with_the_old_key_pays_nothing_again_although_history_is_gone() {
+    let (firm, (url, _nobody)) = (Firm::prepare(FUNDS).await, fixed_url().await);
+    let mut stale = firm.config.clone();
+    let forgetful = Liar::start(&firm.net).await;
+    stale["members"] =
+        json!([{ "url": forgetful.url, "token_file": stale["members"][0]["token_file"] }]);
+    stale["partner"] = json!({ "url": url, "token_file": "../token" });
+    let standby = firm.serve("standby", &stale, init).await;
+    standby.pay("first", 1).await;
+    standby.process.stop().await.unwrap();
+
+    let wallet = firm.serve("second", &firm.change_key(), init).await;
+    let mut order = wallet.order("wage", 20);
+    order["created_at"] = json!(headwater_wallet::Time::now());
+    wallet.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
+    wallet.process.kill();
+    forgetful.tell(Lie::Pruned(pay_in(&firm, firm.account, "customer").await));
+    standby.crash().await;
+    standby.status_when(|it| it["role"] == "replaced").await;
+    assert_eq!(
+        standby.call(Method::POST, "/v1/payments", &order).await["error"]["code"],
+        "not_ready"
+    );
+    assert_eq!(firm.received().await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_takes_over_after_a_change_of_key_posts_the_rest_and_pays_nothing_again() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let shop = Shop::of(&mut firm).await;
+    let firm = firm.started().await;
+    let (paid, mut config) = (firm.pay("invoice", 5).await, firm.config.clone());
+    config["partner"] =
+        json!({ "url": firm.url.lock().unwrap().clone(), "token_file": "../token" });
+    let standby = firm.serve("second", &config, init).await;
+    standby.status_when(|it| it["accounts"]["desk"]["webhook_cursor"].is_string()).await;
+    firm.process.kill();
+    firm.change_key();
+    pay_in(&firm, firm.account, "after").await;
+    std::fs::rename(firm.folder.path().join("new.key"), firm.folder.path().join("desk.key"))
+        .unwrap();
+    assert_eq!(standby.pay("invoice", 5).await, paid);
+    assert_eq!(standby.pay("water", 5).await["status"], "saved");
+    assert_eq!(
+        names(shop.until("after").await.iter().map(|it| &it["data"])),
+        ["received", "after"]
+    );
 }
 
 #[tokio::test]
-async fn a_reader_of_ended_ids_is_sent_back_only_for_an_address_that_ended_some_behind_it() {
-    let (firm, keys @ [old, _]) = firm_with_keys().await;
+async fn commands_report_what_they_paid_and_withdrew_under_the_old_key() {
+    let firm = Firm::prepare(FUNDS).await;
     let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
-    let paid = desk.run(&format!("pay {payee} 5 --id a --key old.key")).unwrap();
-    let whole = change_key(&firm, keys);
-    let mut config = whole.clone();
-    config["accounts"]["desk"] = json!({ "key": "../new.key" });
-    let wallet = firm.serve("first", &config, init).await;
-    let read = async |wallet: &Service, from: &str| {
-        let has_read = |it: &Value| it["caught_up"] == true || it["error"]["code"] == "conflict";
-        wallet
-            .until(Method::GET, &format!("/v1/payments?from={from}"), &Value::Null, has_read)
-            .await
+    let orders =
+        [format!("pay {payee} 5 --id a"), "withdraw 7 --id b --no-wait --timeout 20".into()];
+    let run = |order: &str, rest: &str| {
+        desk.run(&format!("{order} --from {} {rest}", firm.account)).unwrap()
     };
-    let restart = async |config: &Value| {
-        let config = toml::to_string(config).unwrap();
-        wallet.crash_and(|home| std::fs::write(home.join("wallet.toml"), config).unwrap()).await;
-    };
-    wallet.pay("b", 5).await;
-    let first = read(&wallet, "0").await;
-    assert_eq!(first["payments"].as_array().unwrap().len(), 1);
+    let paid = orders.each_ref().map(|order| run(order, "--key desk.key --journal j"));
+    desk.sheet(&[("a", 5), ("c", 100)]);
+    run("pay --csv wages.csv", "--key desk.key --journal j");
+    firm.change_key();
 
-    // An account that has ended nothing yet brings in no id.
-    desk.account("till", 0).await;
-    config["accounts"]["till"] = json!({ "key": "../till.key" });
-    restart(&config).await;
-    let idle = read(&wallet, text(&first["next"])).await;
-    assert_eq!(idle["payments"], json!([]));
-
-    config["accounts"]["desk"]["former"] = json!([old]);
-    restart(&config).await;
-    for wallet in [&wallet, &firm.serve("second", &whole, init).await] {
-        let refusal = read(wallet, text(&idle["next"])).await;
-        assert_eq!(refusal["error"]["code"], "conflict", "{refusal}");
-        let from = text(&refusal["error"]["message"]).split(['=', ',']).nth(1).unwrap();
-        let again = read(wallet, from).await;
-        assert_eq!(again["payments"][0]["transfer"], paid["id"]);
-        assert_eq!(read(wallet, text(&again["next"])).await["payments"], json!([]));
+    desk.sheet(&[("a", 5), ("c", 100), ("d", 1)]);
+    for journal in ["j", "empty"] {
+        let payer = format!("--key new.key --journal {journal}");
+        for (order, first) in orders.iter().zip(&paid) {
+            let again = run(order, &payer);
+            assert_eq!(again["id"], first["id"]);
+            assert_eq!(again["withdrawal"]["number"], first["withdrawal"]["number"]);
+        }
+        assert_eq!(run("pay --csv wages.csv", &payer)["paid"], 3);
     }
+    for scope in firm.folder.path().join("j").read_dir().unwrap() {
+        let _ = std::fs::write(scope.unwrap().path().join("cache/damage"), "a flipped bit");
+    }
+    assert_eq!(run("pay --csv wages.csv", "--key new.key --journal j")["paid"], 3);
+    assert_eq!(desk.paid().await, 106);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_unfinished_payment_with_no_id_is_finished_under_the_new_key() {
+    let firm = Firm::prepare(FUNDS).await;
+    let (net, desk) = (&firm.net, Desk::new(&firm.net, firm.folder.path()));
+    let pay = format!("pay {} 10 --from {} --journal j", net.address(member(1)), firm.account);
+    let (slow, mut earlier) = (Liar::start(net).await, Desk::new(net, firm.folder.path()));
+    slow.tell(Lie::Answers(Answer::Pending));
+    earlier.node = earlier.node.replace(&net.plan().member(member(0)).api_url(), &slow.url);
+    block_in_place(|| {
+        earlier.fails(&format!("{pay} --key desk.key --timeout 1"), "run the same command again")
+    });
+    firm.change_key();
+    assert_eq!(desk.run(&format!("{pay} --key new.key --resume")).unwrap()["resumed"], true);
+    assert_eq!(desk.paid().await, 10);
 }
 
 #[tokio::test]
-async fn the_feed_has_what_a_reused_address_hands_over_after_another_was_swept_first() {
-    let (firm, keys @ [old, new]) = firm_with_keys().await;
-    let (mut config, desk) = (change_key(&firm, keys), Desk::new(&firm.net, firm.folder.path()));
-    desk.run(&format!("sweep --from {new} --to {old} --to-used --key new.key")).unwrap();
-    let third = desk.account("third", 0).await;
-    pay_in(&firm, new, "stray").await;
-    desk.run(&format!("sweep --from {new} --to {third} --key new.key")).unwrap();
-    pay_in(&firm, old, "between").await;
-    desk.run(&format!("sweep --from {old} --to {third} --to-used --key old.key")).unwrap();
-    pay_in(&firm, old, "thief").await;
-    config["accounts"]["desk"] = json!({ "key": "../third.key", "former": [old, new] });
-    let feed = listed(&firm.serve("first", &config, init).await, &mut "0".into()).await;
-    assert!(names(&feed).contains(&"between") && !names(&feed).contains(&"thief"), "{feed:?}");
+async fn accounts_with_a_new_owner_take_over_the_old_book_once_it_is_closed() {
+    let firm = Firm::start(FUNDS).await;
+    let (desk, old) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let paid = firm.pay("invoice", 5).await;
+    let (path, order) =
+        ("/v1/withdrawals?wait_ms=100", |id: &str| json!({ "id": id, "amount": "7" }));
+    let has_ended = |it: &Value| it["status"].as_str().is_some_and(|it| it != "pending");
+    let withdrawn = firm.until(Method::POST, path, &order("a"), has_ended).await;
+    firm.process.stop().await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.kill());
+    firm.crash().await;
+    assert_eq!(firm.call(Method::POST, path, &order("b")).await["status"], "pending");
+    firm.process.stop().await.unwrap();
+    firm.net.members().for_each(|(_, process)| process.start().unwrap());
+    firm.net.wait_until_all_saving().await.unwrap();
+    let new: Address = desk.account("new", 100).await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [old] });
+    let wallet = firm
+        .serve("second", &config, |home| _ = run(home, "wallet init --after ../first/journal"))
+        .await;
+    wallet.status_when(|it| it["role"] == "replaced").await;
+    assert!(text(&wallet.submit("water", 5).await["error"]["message"]).contains("rekey --book"));
+
+    firm.as_owner(&format!("{old} --no-key --book {new}")).unwrap();
+    assert_eq!(wallet.pay("water", 5).await["from"], json!(new));
+    assert_eq!(wallet.pay("invoice", 5).await, paid);
+    // No withdrawal goes to the replaced owner, and one that did is still the same order.
+    assert_eq!(
+        wallet.until(Method::POST, path, &order("b"), has_ended).await["status"],
+        "cancelled"
+    );
+    assert_eq!(
+        wallet.until(Method::POST, path, &order("a"), has_ended).await["transfer"],
+        withdrawn["transfer"]
+    );
+    assert_eq!(wallet.until(Method::POST, path, &order("c"), has_ended).await["to"], json!(new));
+    // The book now says all that the file and the old journal did.
+    config["accounts"]["desk"] = json!({ "key": "../new.key" });
+    let third = firm.serve("third", &config, |home| _ = run(home, "wallet init")).await;
+    assert_eq!(third.pay("invoice", 5).await, paid);
+    assert_eq!(desk.paid().await, 10);
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_take_a_new_accounts_ids() {
+    let firm = Firm::prepare(FUNDS).await;
+    let (desk, own) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
+    let stranger = desk.account("stranger", 10).await;
+    desk.run(&format!("pay {own} 9 --id invoice --key stranger.key")).unwrap();
+    desk.run(&format!("rekey {stranger} --book {own} --key stranger.key")).unwrap();
+    let firm = firm.started().await;
+    assert_eq!(firm.pay("invoice", 100).await["from"], json!(own));
+    assert_eq!(firm.received().await.len(), 1);
 }

@@ -12,7 +12,6 @@ use axum::{Router, routing::get};
 use headwater_client::Client;
 use headwater_client::api::*;
 use headwater_format::{Answer, Transfer, encode};
-use headwater_wallet::engine::Memo;
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -24,13 +23,11 @@ pub enum Lie {
     /// It passes no transfer on, and says that each is saved.
     SavesNothing,
     DropsTransfers,
-    /// It passes on only a wallet's sweeps.
+    /// It passes on only transfers that pay nothing.
     DropsPayments,
-    /// As for a token that is limited to other addresses.
-    ForbidsFeeds,
     /// Over HTTP, and passes nothing on.
     Answers(Answer),
-    /// Its feeds lack these snapshots.
+    /// Its feeds and books lack these snapshots.
     Hides(Range<u64>),
     /// Its feeds start with this.
     Invents(Box<Payment>),
@@ -116,7 +113,7 @@ impl Liar {
                     let answer = match self.lie() {
                         Lie::SavesNothing => Answer::Saved { snapshot: self.member.barrier().await? },
                         Lie::DropsTransfers | Lie::IsCutOff => Answer::Pending,
-                        Lie::DropsPayments if !transfers.iter().all(|it| is_sweep(&it.1)) => Answer::Pending,
+                        Lie::DropsPayments if !transfers.iter().all(|it| pays_nothing(&it.1)) => Answer::Pending,
                         _ => {
                             sender.submit(&transfers).await?;
                             continue;
@@ -183,6 +180,21 @@ impl Liar {
             {
                 return pruned(first);
             }
+            if route == "links" {
+                let mut page: Links = headwater_format::decode(&body).unwrap();
+                let Query(asked) = Query::<LinksQuery>::try_from_uri(&uri).unwrap();
+                match liar.lie() {
+                    Lie::Hides(hidden) => page.links.retain(|it| !hidden.contains(&it.snapshot)),
+                    Lie::Pruned(first)
+                        if asked.from.is_none()
+                            && page.links.iter().any(|it| it.snapshot < first) =>
+                    {
+                        return pruned(first);
+                    }
+                    _ => {}
+                }
+                body = encode(&page);
+            }
             if let (Lie::HasNoRounds, "rounds") = (liar.lie(), route) {
                 body = encode(&Vec::<headwater_format::AppliedRound>::new());
             }
@@ -208,10 +220,6 @@ impl Liar {
                 said["payments"].as_array_mut().unwrap().insert(0, json!(item));
             }
             (Lie::Pruned(first), "payments") if first_asked() < first => return pruned(first),
-            (Lie::ForbidsFeeds, "payments") => {
-                let error = ErrorBody { error: ApiError::new(ErrorCode::Forbidden, "not yours") };
-                return (StatusCode::FORBIDDEN, serde_json::to_vec(&error).unwrap());
-            }
             (Lie::StandsAt(last), "barrier") => said["snapshot"] = json!(last),
             (Lie::StandsAt(last), "payments") => {
                 said =
@@ -224,7 +232,7 @@ impl Liar {
                 entries.for_each(|entry| entry["amount"] = json!(u64::MAX.to_string()));
             }
             (Lie::PaysAtOnce, "withdrawals") => said["final"] = json!(true),
-            (Lie::HasNoHolds, "receipt") => said["holds"] = json!([]),
+            (Lie::HasNoHolds, "receipt" | "account") => said["holds"] = json!([]),
             _ => {}
         }
         (status, serde_json::to_vec(&said).unwrap())
@@ -236,7 +244,6 @@ fn pruned(first: u64) -> (StatusCode, Vec<u8>) {
     (StatusCode::GONE, serde_json::to_vec(&error).unwrap())
 }
 
-fn is_sweep(transfer: &[u8]) -> bool {
-    let Transfer { body, .. } = headwater_format::decode(transfer).unwrap();
-    matches!(Memo::in_reference(&body.outputs[0].reference), Some(Memo::Sweep { .. }))
+fn pays_nothing(transfer: &[u8]) -> bool {
+    headwater_format::decode::<Transfer>(transfer).unwrap().body.outputs.is_empty()
 }

@@ -2,23 +2,23 @@
 
 mod api;
 mod batches;
+mod deposits;
 mod desk;
-mod feeds;
+pub mod feeds;
 mod firm;
-mod formers;
 mod hand_overs;
 mod incoming;
 mod journals;
 mod keys;
-mod known_issues;
-mod late_keys;
 mod liar;
 mod lies;
+mod limits;
+mod next_heads;
 mod partners;
-mod places;
 mod records;
 mod scopes;
 mod stops;
+mod sub_accounts;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -145,12 +145,11 @@ async fn the_wallet_finds_new_money_merges_it_and_notices_another_spender() {
 }
 
 #[tokio::test]
-async fn an_empty_wallet_takes_no_order_until_money_comes() {
+async fn an_empty_wallet_ends_ids_at_once_and_pays_when_money_comes() {
     let firm = Firm::start(0).await;
-    firm.status_when(|it| it["role"] == "paying").await;
-    for refused in [firm.submit("a", 5).await, firm.cancel("a").await] {
-        assert_eq!(refused["error"]["code"], "not_ready", "{refused}");
-    }
+    assert_eq!(firm.pay("early", 5).await["code"], "insufficient_funds");
+    firm.cancel("regretted").await;
+    assert_eq!(firm.pay("regretted", 5).await["status"], "cancelled");
     for id in ["a", "b"] {
         firm.net.pay(member(0), Output::new(5, firm.account)).await.unwrap();
         assert_eq!(firm.pay(id, 5).await["status"], "saved");

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use super::firm::{FUNDS, Firm, Service, init};
-use crate::support::{assert_fails, wait_for_log};
+use crate::support::wait_for_log;
 
 /// A URL that is known before the wallet behind it has chosen its port.
 pub async fn fixed_url() -> (String, watch::Sender<String>) {
@@ -74,6 +74,7 @@ async fn a_standby_takes_over_by_itself_and_is_handed_what_its_partner_had_taken
     assert_eq!(second.pay("during", 5).await["status"], "saved");
 
     first.process.resume();
+    first.status_when(|it| it["role"] == "standby").await;
     assert_eq!(ended(second, "orphan").await["status"], "saved");
     assert_eq!(ended(first, "regretted").await["status"], "cancelled");
     second.process.kill();
@@ -82,23 +83,18 @@ async fn a_standby_takes_over_by_itself_and_is_handed_what_its_partner_had_taken
 }
 
 #[tokio::test]
-async fn a_wallet_that_lacks_an_account_neither_takes_over_nor_uses_a_journal_that_knows_it() {
-    let firm = Firm::prepare(FUNDS).await;
+async fn a_standby_takes_over_only_if_it_has_its_partners_book() {
+    let firm = Firm::start(FUNDS).await;
     write_key(&firm.folder.path().join("side.key"), &SecretKey::generate()).unwrap();
-    let (mut wide, mut narrow) = (firm.config.clone(), firm.config.clone());
-    wide["accounts"]["side"] = json!({ "key": "../side.key" });
-    let first = firm.serve("first", &wide, init).await;
-    first.status_when(|it| it["role"] == "paying").await;
-    let url = first.url.lock().unwrap().clone();
-    narrow["partner"] = json!({ "url": url, "token_file": "../token" });
-    let second = firm.serve("second", &narrow, init).await;
+    firm.pay("invoice", 5).await;
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] = json!({ "key": "../side.key" });
+    config["partner"] =
+        json!({ "url": firm.url.lock().unwrap().clone(), "token_file": "../token" });
+    let second = firm.serve("second", &config, init).await;
     wait_for_log(&second.process, "will not take over").await;
-    first.process.stop().await.unwrap();
+    firm.process.stop().await.unwrap();
     // Twice as long as a standby waits.
     tokio::time::sleep(Duration::from_secs(6)).await;
     assert_eq!(second.submit("invoice", 5).await["error"]["code"], "not_ready");
-
-    let home = firm.folder.path().join("first");
-    std::fs::write(home.join("wallet.toml"), toml::to_string(&firm.config).unwrap()).unwrap();
-    assert_fails(&home, "wallet serve", "whose ids could be paid again");
 }

@@ -1,14 +1,15 @@
-//! Ids that leave their head, their account or their key, and what a payment shows its payee.
+//! Ids that leave their head or their account, and what a payment shows its payee.
 
 use std::time::{Duration, SystemTime};
 
+use headwater_client::api::Condition;
 use headwater_format::Output;
 use headwater_http::Token;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
 use super::desk::Desk;
-use super::firm::{FUNDS, Firm, init};
+use super::firm::{FUNDS, Firm};
 use super::liar::{Liar, Lie};
 use crate::support::*;
 
@@ -58,76 +59,6 @@ async fn an_id_needs_its_head_named() {
 }
 
 #[tokio::test]
-async fn a_file_is_paid_once_across_changes_of_key() {
-    let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
-    let (desk, payee) = (Desk::new(&net, folder.path()), net.address(member(1)));
-    let old = desk.account("old", 1000).await;
-    let (new, newest) = (desk.account("new", 0).await, desk.account("newest", 0).await);
-    desk.sheet(&[("march-a", 100)]);
-    desk.run("pay --csv wages.csv --key old.key --journal j").unwrap();
-    desk.run(&format!("sweep --from {old} --to {new} --key old.key")).unwrap();
-
-    desk.sheet(&[("march-a", 100), ("march-b", 101)]);
-    desk.fails("pay --csv wages.csv --key new.key", &format!("{old} was swept to this account"));
-    let again = desk.run(&format!("pay --csv wages.csv --key new.key --former {old}"));
-    assert_eq!(again.unwrap()["paid"], 2);
-    assert_eq!(desk.paid().await, 201);
-    let listed = format!("pay --csv wages.csv --key new.key --journal j --former {old}");
-    assert_eq!(desk.run(&listed).unwrap()["paid"], 2);
-    desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
-    let newer = format!("pay --csv wages.csv --key newest.key --former {new}");
-    desk.fails(&newer, &format!("{old} was swept to this account"));
-    assert_eq!(desk.run(&format!("{newer} --former {old}")).unwrap()["paid"], 2);
-    desk.fails(&format!("pay {payee} 99 --id march-a --key newest.key"), "a payment of 100");
-
-    net.pay(member(0), Output::new(1000, old)).await.unwrap();
-    desk.fails(&format!("pay {payee} 101 --id march-b --key old.key"), "was swept to");
-    assert_eq!(desk.paid().await, 201);
-
-    // An account that is in use takes no ids from whoever sweeps money into it.
-    desk.run(&format!("pay {payee} 3 --id first --key newest.key")).unwrap();
-    let stranger = desk.account("stranger", 10).await;
-    desk.run(&format!("pay {stranger} 1 --id april --key stranger.key")).unwrap();
-    let sweep = format!("sweep --from {stranger} --to {newest} --key stranger.key");
-    desk.fails(&sweep, "could pay them again");
-    desk.run(&format!("{sweep} --to-used")).unwrap();
-    desk.run(&format!("pay {payee} 7 --id april --key newest.key")).unwrap();
-
-    // What still reaches the old address can follow at any time.
-    net.pay(member(0), Output::new(3, new)).await.unwrap();
-    let again = desk.run(&format!("sweep --from {new} --to {newest} --key new.key")).unwrap();
-    assert_eq!(again["amount"], "3");
-}
-
-#[tokio::test]
-async fn a_wallet_with_a_new_key_and_a_new_journal_pays_nothing_again() {
-    let firm = Firm::start(FUNDS).await;
-    let (desk, old) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
-    let paid = firm.pay("invoice", 5).await;
-    firm.process.stop().await.unwrap();
-    let new = desk.account("new", 0).await;
-    desk.run(&format!("sweep --from {old} --to {new} --key desk.key")).unwrap();
-    // After a thief has taken all, there is no sweep to show the change.
-    desk.account("refilled", 100).await;
-    for (name, account) in [
-        ("swept", json!({ "key": "../new.key", "former": [old] })),
-        ("listed", json!({ "key": "../refilled.key", "former": [old] })),
-    ] {
-        let mut config = firm.config.clone();
-        config["accounts"]["desk"] = account;
-        let wallet = firm.serve(name, &config, init).await;
-        assert_eq!(wallet.pay("invoice", 5).await, paid);
-        assert_eq!(wallet.pay(name, 5).await["status"], "saved");
-    }
-
-    firm.net.pay(member(0), Output::new(100, old)).await.unwrap();
-    firm.crash().await;
-    firm.status_when(|it| it["role"] == "replaced").await;
-    assert!(text(&firm.submit("swept", 5).await["error"]["message"]).contains("was swept to"));
-    assert_eq!(firm.received().await.len(), 3);
-}
-
-#[tokio::test]
 async fn a_command_leaves_a_service_its_accounts() {
     let mut firm = Firm::prepare(FUNDS).await;
     Desk::new(&firm.net, firm.folder.path()).account("side", 100).await;
@@ -138,8 +69,12 @@ async fn a_command_leaves_a_service_its_accounts() {
     firm.until(reqwest::Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
 
     let desk = Desk::new(&firm.net, firm.folder.path());
-    desk.fails(&format!("pay {} 5 --id invoice --key side.key", firm.payee), "through the service");
-    desk.sheet(&[("invoice", 5)]);
+    desk.fails(
+        &format!("pay {} 5 --id invoice --key side.key", firm.payee),
+        "belongs to a payment",
+    );
+    desk.fails(&format!("pay {} 5 --id new --key side.key", firm.payee), "through the service");
+    desk.sheet(&[("new", 5)]);
     desk.fails("pay --csv wages.csv --key side.key", "through the service");
     assert_eq!((desk.paid().await, &firm.status_when(|_| true).await["conflicts"]), (5, &json!(0)));
 }
@@ -156,7 +91,7 @@ async fn a_command_leaves_a_service_an_account_that_was_always_empty() {
     for (account, count) in [("desk", 1), ("side", 0)] {
         let path = format!("/v1/incoming?account={account}");
         let page = firm.call(reqwest::Method::GET, &path, &Value::Null).await;
-        assert_eq!(page["payments"].as_array().unwrap().len(), count, "a loan is no new money");
+        assert_eq!(page["payments"].as_array().unwrap().len(), count, "binding it moves no money");
     }
     firm.process.stop().await.unwrap();
     firm.net.pay(member(0), Output::new(100, side)).await.unwrap();
@@ -167,9 +102,55 @@ async fn a_command_leaves_a_service_an_account_that_was_always_empty() {
     desk.sheet(&[("invoice", 5)]);
     let pay = format!("pay {} 5 --id invoice", firm.payee);
     for command in [&pay, "withdraw 5 --id invoice", "pay --csv wages.csv"] {
-        desk.fails(&format!("{command} --key side.key"), "through the service");
+        desk.fails(&format!("{command} --key side.key"), "belongs to a payment");
     }
     assert_eq!(desk.paid().await, FUNDS, "it has paid all that it had, once");
+}
+
+#[tokio::test]
+async fn a_command_shares_the_ids_of_a_service_whose_book_is_its_account() {
+    let firm = Firm::start(FUNDS).await;
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    let pay = |id| {
+        let payer = format!("--key desk.key --from {}", firm.account);
+        desk.run(&format!("pay {} 5 --id {id} --reference {id} {payer}", firm.payee)).unwrap()
+    };
+    assert_eq!(firm.pay("a", 5).await["transfer"], pay("a")["id"]);
+    assert_eq!(pay("b")["id"], firm.pay("b", 5).await["transfer"]);
+    assert_eq!(firm.received().await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_id_that_an_ended_head_never_paid_is_free_in_the_next() {
+    let (firm, next) = (Firm::prepare(FUNDS).await, Net::funded(spec(2)).await);
+    let [desk, later, mut cut_off] =
+        [&firm.net, &next, &firm.net].map(|it| Desk::new(it, firm.folder.path()));
+    let pay = format!(
+        "pay {} 5 --id wage --journal j --from {}",
+        firm.net.address(member(1)),
+        firm.account
+    );
+    let liar = Liar::start(&firm.net).await;
+    liar.tell(Lie::DropsPayments);
+    cut_off.node = desk.node.replace(&firm.net.plan().member(member(0)).api_url(), &liar.url);
+    block_in_place(|| {
+        cut_off.fails(&format!("{pay} --key desk.key --timeout 5"), "same command again")
+    });
+    next.pay(member(0), Output::new(10, firm.account)).await.unwrap();
+    // The book lacks the id, but the member could still pass that link on.
+    desk.sheet(&[("wage", 5)]);
+    desk.run(&format!(
+        "pay --csv wages.csv --check --journal j --key desk.key --from {}",
+        firm.account
+    ))
+    .unwrap();
+    later.fails(&format!("{pay} --key desk.key"), "belongs to");
+
+    firm.change_key();
+    firm.end().await;
+    firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+    desk.fails(&format!("{pay} --key new.key"), "nothing was paid");
+    later.run(&format!("{pay} --key desk.key")).unwrap();
 }
 
 #[tokio::test]
@@ -238,10 +219,10 @@ async fn a_command_stays_in_its_head_when_a_url_goes_to_another() {
     let url = |net: &Net| net.plan().member(member(0)).api_url();
     let token = Token::read(&next.folder(member(0)).join("token")).unwrap().secret().into();
     moved.tell(Lie::MovesTo { url: url(&next), token });
-    let (pay, new) = (format!("pay {payee} 10"), desk.account("new", 0).await);
+    let pay = format!("pay {payee} 10");
     desk.node = desk.node.replace(&url(&net), &moved.url);
-    let sweep = format!("sweep --from {own} --to {new}");
-    for command in [&pay, "withdraw 10 --no-wait", "withdraw --follow 0", &sweep] {
+    let rekey = format!("rekey {own} --new-key {}", payee.owner);
+    for command in [&pay, "withdraw 10 --no-wait", "withdraw --follow 0", &rekey] {
         block_in_place(|| desk.fails(&format!("{command} --key own.key"), "is for head"));
     }
 

@@ -114,7 +114,7 @@ async fn a_commands_time_out_covers_its_first_request() {
     let desk = Desk::new(&firm.net, firm.folder.path());
     let own = desk.account("own", 10).await;
     firm.net.member(member(0)).pause();
-    for command in ["withdraw 1".into(), format!("sweep --from {own} --to {}", firm.account)] {
+    for command in ["withdraw 1".into(), format!("rekey {own} --no-key")] {
         desk.fails(&format!("{command} --key own.key --timeout 2"), "not answered for 2 s");
     }
 }

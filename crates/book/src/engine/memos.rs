@@ -110,6 +110,9 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn on_spends(&mut self, page: Spends) -> io::Result<()> {
         let Some(source @ Source::Memos(of)) = self.end_question() else { return Ok(()) };
+        if page.ends_memos && of.head == self.head() {
+            self.note_links_from(page.through + 1);
+        }
         if self.frame().is_retry {
             if page.gone_until_ms >= self.sources[source].gone_until_ms {
                 self.frame().is_done = true;
@@ -130,9 +133,6 @@ impl<R: Rows> Engine<R> {
         }
         if let Some(until_ms) = page.gone_until_ms.filter(|_| page.through > before) {
             self.skip_memos(of, page.through, until_ms);
-            if page.ends_memos && of.head == self.head() {
-                self.note_links_from(page.through + 1);
-            }
         }
         for spend in page.spends.iter().filter(|it| it.snapshot > before) {
             let progress = self.sources.edit(source);

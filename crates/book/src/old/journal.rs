@@ -142,6 +142,21 @@ pub fn head_of(rows: &impl Rows) -> io::Result<Option<HeadId>> {
     Ok(row::<OldMemory>(rows, MEMORY_KEY)?.map(|it| it.head))
 }
 
+/// The addresses that an old cache has read, and the ids that it takes for paid.
+pub fn paid_in(rows: &impl Rows) -> io::Result<(Vec<Scope>, BTreeSet<IdHash>)> {
+    check_rows(rows, |_, _| {})?;
+    let (old, mut paid) = (row::<OldMemory>(rows, MEMORY_KEY)?, BTreeSet::new());
+    for_each_record(rows, &[], |page: Vec<(IdHash, OldRecord)>| {
+        let saved = page.into_iter().filter(|it| matches!(it.1.ending, OldEnding::Saved(_)));
+        paid.extend(saved.map(|it| it.0));
+        Ok(())
+    })?;
+    let scopes = |OldMemory { head, bookmarks, .. }| {
+        bookmarks.into_keys().map(move |account| Scope { head, account })
+    };
+    Ok((old.into_iter().flat_map(scopes).collect(), paid))
+}
+
 /// Fills an empty cache. Until [`Self::finish`], that has no head.
 pub struct Import<R> {
     cache: Cache<R>,
@@ -216,6 +231,17 @@ impl<R: Rows> Import<R> {
             for former in lineage.formers.iter().filter(|it| is_listed(it)) {
                 self.progress(*former).listed_heir = Some(*heir);
             }
+        }
+        Ok(())
+    }
+
+    /// A command of 0.5.0 vouches for no history that is gone. It looked for no service and no change
+    /// of key, and stepped over what 0.4.0 had pruned without a note.
+    pub fn cache_of_command(&mut self, rows: &impl Rows) -> io::Result<()> {
+        self.cache(rows)?;
+        for address in if self.is_whole { Vec::new() } else { self.addresses() } {
+            let memos = &mut self.progress(address).memos;
+            (memos.known_through, memos.held) = (0, None);
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use headwater_format::{decode, encode};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Durable on return.
-pub fn write(path: &Path, content: &impl BorshSerialize) -> Result<()> {
+pub fn write<T: BorshSerialize>(path: &Path, content: &T) -> Result<()> {
     let body = encode(content);
     let copy = [&xxh3_64(&body).to_le_bytes()[..], &body].concat();
     replace(path, copy.repeat(2), Readers::OwnerOnly)

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use headwater_wallet_engine::{IdHash, Scope};
+use headwater_book::{IdHash, Scope};
 
 use super::{damaged, doubled};
 

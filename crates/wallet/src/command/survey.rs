@@ -1,15 +1,16 @@
-//! What history and the account say of some orders, before any of them is paid.
+//! What the book and the account say of some orders, before any of them is paid.
 
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_format::{Output, TransferId, encode};
-use headwater_wallet_engine::*;
+use headwater_book::*;
+use headwater_format::{Address, Output, TransferId, encode};
 use tokio::time::sleep;
 
-use super::{Command, PAUSE, Progress, release, say_corrections};
+use super::{Command, PAUSE, Progress, config, release, say_corrections};
+use crate::Node;
 use crate::config::Remotes;
 use crate::core::{Core, Handle};
 use crate::journal::Store;
@@ -26,12 +27,12 @@ pub struct Survey {
 }
 
 impl Command {
-    /// Pays nobody. It does sweep, as only that decides what an earlier run left under way.
+    /// Pays nobody.
     ///
     /// What was paid under `own_ids` belongs with these orders, so none of them repeats it.
     pub async fn survey(
-        mut self,
-        orders: &[Request],
+        self,
+        (from, orders): (Address, &[Request]),
         own_ids: impl Iterator<Item = &str>,
         patience: Duration,
     ) -> Result<Survey> {
@@ -58,17 +59,17 @@ impl Command {
                 free.filter_map(|(index, it)| Some((index, output_of(it)?.clone()))).collect();
             let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;
             let repeats = repeats.context("the wallet stopped")??;
-            let available = core.inspect(|it| it.summary().accounts[0].available).await;
-            Ok(Survey { replies, repeats, available: available.context("the wallet stopped")? })
+            let ask = |it: Node| async move { Ok(it.client.balance(&from).await?) };
+            Ok(Survey { replies, repeats, available: core.members.ask(ask).await?.amount.into() })
         };
         let say = self.say.clone();
         let keeper = Box::new(move |_: &mut _, effects: &Effects| {
             say_corrections(&say, effects);
             Ok(())
         });
-        let core = Core::new(Role::Command, vec![self.signer], contents, keeper)?;
+        let core = Core::new(config(self.signer), contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;
-        release(&self.claims, &keys, &survey.replies, |_| false)?;
+        release(&self.claims, &keys, &survey.replies, |_, _| false)?;
         Ok(survey)
     }
 }

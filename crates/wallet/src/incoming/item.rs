@@ -1,8 +1,10 @@
 //! One item of an account's feed, as callers see it.
 
+use std::num::NonZeroU32;
+
+use headwater_book::old::Memo;
 use headwater_format::{Address, EntryId, HeadId, TransferId, hash_of, reference_text};
 use headwater_store::{Cursor, Movement, MovementKind};
-use headwater_wallet_engine::Memo;
 use serde::Serialize;
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 
@@ -25,6 +27,8 @@ pub struct Incoming {
     /// No other has the same.
     pub entry: EntryId,
     account: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sub: Option<NonZeroU32>,
     kind: Kind,
     #[serde_as(as = "DisplayFromStr")]
     amount: u64,
@@ -61,6 +65,7 @@ impl Incoming {
         Some(Self {
             entry,
             account: account.into(),
+            sub: NonZeroU32::new(address.number),
             kind,
             amount,
             from,
@@ -86,6 +91,7 @@ impl Incoming {
         Self {
             entry: EntryId(name),
             account: account.into(),
+            sub: None,
             kind: Kind::Gap,
             amount: 0,
             from: Vec::new(),

@@ -7,12 +7,14 @@ use std::fmt::Write;
 use headwater_client::api::ApiError;
 use headwater_format::{Address, HeadId};
 use headwater_store::Cursor;
-use headwater_wallet_engine::MAX_FORMERS;
 
 use crate::cursors::{read_incoming, tag, unreadable, write_incoming};
 
 /// Each address in the feed, with its last snapshot there.
 pub type Sources = [(Address, u64)];
+
+/// A cursor keeps the places of this many addresses that are no longer listed.
+const MAX_FORMERS: usize = 64;
 
 /// In a cursor, before the tag of an address that is [`Place::is_stranger`].
 const STRANGER: char = 'x';

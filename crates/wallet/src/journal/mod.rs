@@ -1,50 +1,60 @@
-//! A wallet's folder: the file of pending orders, and the cache of what history has shown.
+//! A wallet's folder: the file of pending orders, and the cache of its book.
 //!
 //! Neither can make an id be paid twice, whatever it holds. Damage is named, and the wallet goes on.
 
+mod log;
 mod released;
 mod seal;
 mod store;
+mod tables;
 #[cfg(test)]
 mod tests;
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_files::{Readers, create_folder, replace};
+use headwater_book::order_log::Damage;
+use headwater_book::{Cache, Task};
+use headwater_files::{Readers, create_folder};
 use headwater_format::{Address, HeadId};
-use headwater_wallet_engine::order_log::{self, Damage};
-use headwater_wallet_engine::{Cache, Memory, Task};
 
+use crate::archives::{self, Archived};
+pub(crate) use log::Log;
+pub(crate) use released::OLD_TABLE;
 use seal::Seal;
 pub use store::Store;
 
 const ORDERS_FILE: &str = "orders";
 pub(crate) const CACHE_FOLDER: &str = "cache";
-/// An older release's cache, until the start after the one that has held it against history.
-const OLD_CACHE_FOLDER: &str = "old-cache";
-/// The file of orders is written afresh once it has grown by this much, and has doubled.
-const ORDERS_GROWTH_BYTES: usize = 16 << 20;
+const TABLE: &str = "book";
 
 pub struct Journal {
     folder: PathBuf,
     head: HeadId,
-    orders: File,
-    commits: u64,
-    /// What the file of orders may still take.
-    room: usize,
+    orders: Log,
     pub(crate) seal: Seal,
     _lock: File,
 }
 
+/// Whose folder it is.
+#[derive(Clone, Copy)]
+pub(crate) enum Kind<'a> {
+    /// With the addresses that its file lists.
+    Service(&'a [Address]),
+    /// It has no orders, and checks only the part of its cache that it needs.
+    Command(&'a dyn Fn(Store) -> io::Result<Cache<Store>>),
+}
+
 /// What a folder holds.
 pub(crate) struct Contents {
+    pub head: HeadId,
     pub cache: Cache<Store>,
-    pub old_cache: Option<Cache<Store>>,
-    pub memory: Memory,
     pub tasks: Vec<Task>,
+    pub archives: Vec<Archived>,
+    /// Those that an older release's journal had read, if it has just been carried over.
+    pub old_addresses: Vec<Address>,
     /// The cache may have lost endings that callers were told.
     pub may_have_forgotten: bool,
     /// What was wrong with it, for the operator.
@@ -52,15 +62,31 @@ pub(crate) struct Contents {
 }
 
 impl Journal {
-    /// Makes an empty journal in a folder that is new or empty.
-    pub fn create(folder: &Path, head: HeadId) -> Result<()> {
-        create_folder(folder, Readers::OwnerOnly)?;
-        let is_empty = fs::read_dir(folder)?.next().is_none();
+    pub(crate) fn check_is_free(folder: &Path) -> Result<()> {
+        let is_empty = !folder.exists() || fs::read_dir(folder)?.next().is_none();
         ensure!(is_empty, "{} is not empty, and is left as it is", folder.display());
-        let Contents { mut cache, memory, .. } = Contents::of_cache(folder, head)?;
-        cache.set_memory(&memory)?;
+        Ok(())
+    }
+
+    /// Makes a journal in a folder that is new or empty, whole or not at all. `fill` gets the folder
+    /// that it is made in, gives the cache its head, and returns the first tasks.
+    pub(crate) fn create(
+        folder: &Path,
+        head: HeadId,
+        fill: impl FnOnce(&Path, &mut Cache<Store>) -> Result<Vec<Task>>,
+    ) -> Result<()> {
+        Self::check_is_free(folder)?;
+        create_folder(folder, Readers::OwnerOnly)?;
+        // A cache that lacks part of what it is to inherit must not pass for a journal.
+        let draft = folder.join("new-cache");
+        let mut cache = Cache::open(Store::open(&draft, TABLE)?)?;
+        let tasks = fill(folder, &mut cache)?;
         cache.write(true)?;
-        write_orders(folder, head, &[]).map(drop)
+        drop(cache);
+        let orders = folder.join("new-orders");
+        Log::write(&orders, head, &tasks)?;
+        move_folder(&draft, &folder.join(CACHE_FOLDER))?;
+        Ok(move_folder(&orders, &folder.join(ORDERS_FILE))?)
     }
 
     /// Fails if there is none. It opens nothing, so a wallet may be running.
@@ -75,6 +101,17 @@ impl Journal {
         Ok(())
     }
 
+    /// One that a new journal is to take the place of, in this head or the next.
+    pub(crate) fn read_earlier(folder: &Path, accounts: &[Address]) -> Result<Contents> {
+        let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
+        let contents = Contents::open(folder, None, Kind::Service(accounts))?;
+        contents
+            .damage
+            .iter()
+            .for_each(|what| tracing::warn!("the old journal was damaged: {what}"));
+        Ok(contents)
+    }
+
     pub(crate) fn open(
         folder: &Path,
         head: HeadId,
@@ -83,153 +120,115 @@ impl Journal {
         Self::check_exists(folder)?;
         create_folder(folder, Readers::OwnerOnly)?;
         let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
-        if released::is_in(folder) {
-            released::upgrade(folder, head, accounts)?;
-        }
-        let mut contents = Contents::of_cache(folder, head)?;
-        let is_empty = contents.old_cache.is_none() && contents.cache.memory()?.is_none();
-        if contents.damage.is_empty() && is_empty {
-            contents
-                .damage
-                .push("its cache was missing or empty, and is filled from history".into());
-        }
-        let seal = Seal::open(folder, contents.damage.is_empty().then(|| contents.cache.sum()))?;
+        let mut contents = Contents::open(folder, Some(head), Kind::Service(accounts))?;
+        let seal =
+            Seal::open(folder, (!contents.may_have_forgotten).then(|| contents.cache.sum()))?;
         contents.may_have_forgotten = seal.is_broken();
-        contents.read_orders(folder, head)?;
-        contents.drop_old_orders()?;
-        for Task { id, order, .. } in &contents.tasks {
-            if let Some(from) = order.as_ref().map(|it| it.from).filter(|it| !accounts.contains(it))
-                && contents.cache.record(headwater_wallet_engine::IdHash::of(id))?.is_none()
+        // A later task for an id replaces an earlier one.
+        let is_unpaid = |key| contents.tasks.iter().any(|it| it.key == key && it.verdict.is_some());
+        for Task { key, id, order, .. } in &contents.tasks {
+            if let Some(from) =
+                order.as_ref().map(|it| it.from.account()).filter(|it| !accounts.contains(it))
+                && contents.cache.record(*key)?.is_none()
+                && !is_unpaid(*key)
             {
                 bail!(
                     "payment {id} is pending from {from}: put that account back in `accounts`, \
-                     or list it as `former` if it has a new key"
+                     or list it as `former` of the one that replaces it"
                 );
             }
         }
-        // After a failed sync, only bytes that are written again are known to be on the disk.
-        let (orders, room) = write_orders(folder, head, &contents.tasks)?;
-        Ok((Self { folder: folder.into(), head, orders, commits: 1, room, seal, _lock }, contents))
+        let orders = Log::write(&folder.join(ORDERS_FILE), head, &contents.tasks)?;
+        Ok((Self { folder: folder.into(), head, orders, seal, _lock }, contents))
     }
 
     /// Durable on return.
     pub(crate) fn append(&mut self, tasks: &[Task]) -> Result<()> {
-        if !tasks.is_empty() {
-            let bytes = order_log::commit(self.head, self.commits, tasks);
-            self.orders.write_all(&bytes)?;
-            self.orders.sync_data()?;
-            (self.commits, self.room) = (self.commits + 1, self.room.saturating_sub(bytes.len()));
-        }
-        Ok(())
+        self.orders.append(tasks)
     }
 
     pub(crate) fn is_full(&self) -> bool {
-        self.room == 0
+        self.orders.is_full()
     }
 
     /// Forgets all other tasks.
     pub(crate) fn keep_only(&mut self, tasks: &[Task]) -> Result<()> {
-        (self.orders, self.room) = write_orders(&self.folder, self.head, tasks)?;
-        self.commits = 1;
+        self.orders = Log::write(&self.folder.join(ORDERS_FILE), self.head, tasks)?;
         Ok(())
     }
 }
 
 impl Contents {
-    /// A cache that is damaged is set aside, and one that is missing is made.
-    pub fn of_cache(folder: &Path, head: HeadId) -> Result<Self> {
-        Self::of_cache_with(folder, head, Cache::open)
-    }
-
-    pub fn of_cache_with(
-        folder: &Path,
-        head: HeadId,
-        check: impl Fn(Store) -> io::Result<Cache<Store>>,
-    ) -> Result<Self> {
-        let (path, old_path) = (folder.join(CACHE_FOLDER), folder.join(OLD_CACHE_FOLDER));
-        let mut damage = Vec::new();
-        let (mut cache, mut memory) = open_cache(&path, &check, &mut damage)?;
-        memory.iter().try_for_each(|it| check_head(folder, it.head, head))?;
-        if cache.is_old()? {
-            cache.write(true)?;
-            drop(cache);
-            move_folder(&path, &old_path)?;
-            (cache, memory) = open_cache(&path, &check, &mut damage)?;
+    /// A cache that is damaged is set aside, and one that is missing is made. With no `head`, it is
+    /// the folder's own.
+    pub fn open(folder: &Path, head: Option<HeadId>, kind: Kind) -> Result<Self> {
+        let (path, mut damage, mut old_addresses) =
+            (folder.join(CACHE_FOLDER), Vec::new(), Vec::new());
+        let mut opened = open_cache(&path, kind, &mut damage)?;
+        if opened.is_none() {
+            released::set_aside(folder)?;
         }
-        let mut old_cache = None;
-        if memory.as_ref().map_or(old_path.exists(), Memory::awaits_old_cache) {
-            match open_cache(&old_path, Cache::open, &mut damage)? {
-                (old, Some(old_memory)) => {
-                    old_cache = Some(old);
-                    memory.get_or_insert(old_memory.for_recheck());
-                }
-                (_, None) => {
-                    memory.iter_mut().for_each(Memory::lose_old_cache);
-                    damage.push("an older release's cache is lost: history is read again".into());
-                }
+        if released::is_in(folder) {
+            if opened.as_ref().is_none_or(|it| it.1.is_none()) {
+                drop(opened);
+                old_addresses = released::import(folder, head, kind, &mut damage)?;
+                opened = open_cache(&path, kind, &mut damage)?;
             }
-        } else if old_path.exists() {
-            fs::remove_dir_all(&old_path)?;
+            released::remove(folder)?;
         }
-        let memory = memory.unwrap_or_else(|| Memory::new(head));
-        check_head(folder, memory.head, head)?;
-        Ok(Self { cache, old_cache, memory, tasks: Vec::new(), may_have_forgotten: false, damage })
-    }
-
-    /// A caller who was told a false ending may have paid another way, so its order is not taken up.
-    fn drop_old_orders(&mut self) -> io::Result<()> {
-        let Some(old) = &self.old_cache else { return Ok(()) };
-        for task in std::mem::take(&mut self.tasks) {
-            if old.record(task.key)?.is_none() {
-                self.tasks.push(task);
+        let (mut cache, found) = opened.context("the cache is still an older release's")?;
+        let may_have_forgotten = found.is_none() || !damage.is_empty();
+        let (mut tasks, mut heads) = (Vec::new(), Vec::from_iter(found));
+        if let Kind::Service(_) = kind {
+            if found.is_none() && damage.is_empty() {
+                damage.push("its cache was missing or empty, and is filled from history".into());
             }
+            let orders = Log::read(&folder.join(ORDERS_FILE))?;
+            damage.extend(orders.damage.map(explain_damage));
+            heads.extend(orders.head);
+            tasks = orders.tasks;
         }
-        Ok(())
-    }
-
-    fn read_orders(&mut self, folder: &Path, head: HeadId) -> Result<()> {
-        let path = folder.join(ORDERS_FILE);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let found = order_log::read(&bytes);
-        check_head(folder, found.head.unwrap_or(head), head)?;
-        self.tasks = found.tasks;
-        self.damage.extend(found.damage.map(|damage| {
-            match damage {
-                Damage::Mended => "its file of orders had a bad part, whose second copy was good",
-                Damage::TornEnd => {
-                    "its file of orders ends in a torn write, as after a crash. If there was none, \
-                     have callers send again what is not final"
-                }
-                Damage::Lost => {
-                    "pending orders are lost from it: have callers send again what is not final"
-                }
-            }
-            .into()
-        }));
-        Ok(())
+        let head = head
+            .or(heads.first().copied())
+            .context("the journal does not say which head it is for")?;
+        heads.into_iter().try_for_each(|found| check_head(folder, found, head))?;
+        if found.is_none() {
+            cache.begin(head)?;
+        }
+        let archives = archives::read(folder)?;
+        Ok(Self { head, cache, tasks, archives, old_addresses, may_have_forgotten, damage })
     }
 }
 
-/// Returns the file, ready for more, and its room.
-fn write_orders(folder: &Path, head: HeadId, tasks: &[Task]) -> Result<(File, usize)> {
-    let (path, bytes) = (folder.join(ORDERS_FILE), order_log::commit(head, 0, tasks));
-    replace(&path, &bytes, Readers::OwnerOnly)?;
-    Ok((File::options().append(true).open(path)?, ORDERS_GROWTH_BYTES.max(bytes.len())))
+fn explain_damage(damage: Damage) -> String {
+    match damage {
+        Damage::Mended => "its file of orders had a bad part, whose second copy was good",
+        Damage::TornEnd => {
+            "its file of orders ends in a torn write, as after a crash. If there was none, have \
+             callers send again what is not final"
+        }
+        Damage::Lost => {
+            "pending orders are lost from it: have callers send again what is not final"
+        }
+    }
+    .into()
 }
 
+/// With its head, unless it is empty. None if it is an older release's.
 fn open_cache(
     path: &Path,
-    check: impl Fn(Store) -> io::Result<Cache<Store>>,
+    kind: Kind,
     damage: &mut Vec<String>,
-) -> Result<(Cache<Store>, Option<Memory>)> {
+) -> Result<Option<(Cache<Store>, Option<HeadId>)>> {
     let open = || {
-        let cache = check(Store::open(path, CACHE_FOLDER)?)?;
-        cache.memory().map(|memory| (cache, memory))
+        let Some(rows) = Store::open_unless_only(path, TABLE, OLD_TABLE)? else { return Ok(None) };
+        let cache = match kind {
+            Kind::Service(_) => Cache::open(rows)?,
+            Kind::Command(check) => check(rows.with_short_log(TABLE)?)?,
+        };
+        cache.head().map(|head| Some((cache, head)))
     };
-    let opened = open().or_else(|error| {
+    let opened = open().or_else(|error: io::Error| {
         if error.kind() != ErrorKind::InvalidData {
             return Err(error);
         }
@@ -255,7 +254,10 @@ fn move_folder(from: &Path, to: &Path) -> io::Result<()> {
 
 fn check_head(folder: &Path, found: HeadId, head: HeadId) -> Result<()> {
     let name = folder.display();
-    ensure!(found == head, "the journal in {name} is for another head: give each head its own");
+    ensure!(
+        found == head,
+        "the journal in {name} is for another head: for this one, make a new journal with `headwater wallet init --after`"
+    );
     Ok(())
 }
 

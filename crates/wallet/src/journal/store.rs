@@ -10,7 +10,7 @@ use std::{error::Error, fs, panic};
 
 use fjall::config::{PartitioningPolicy, PinningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
-use headwater_wallet_engine::Rows;
+use headwater_book::Rows;
 use xxhash_rust::xxh3::xxh3_128;
 
 const CACHE_BYTES: u64 = 32 << 20;
@@ -62,6 +62,17 @@ pub struct Store {
 
 impl Store {
     pub fn open(folder: &Path, table: &str) -> io::Result<Self> {
+        Self::table_of(folder.into(), Self::database(folder)?, table)
+    }
+
+    /// None if the folder has only the `other` table.
+    pub fn open_unless_only(folder: &Path, table: &str, other: &str) -> io::Result<Option<Self>> {
+        let database = Self::database(folder)?;
+        let is_other = database.keyspace_exists(other) && !database.keyspace_exists(table);
+        (!is_other).then(|| Self::table_of(folder.into(), database, table)).transpose()
+    }
+
+    fn database(folder: &Path) -> io::Result<Database> {
         if let Ok(damage) = fs::read_to_string(folder.join(DAMAGE_FILE)) {
             return Err(io::Error::new(ErrorKind::InvalidData, damage));
         }
@@ -69,8 +80,7 @@ impl Store {
         check_manifests(&folder.join("keyspaces")).map_err(classified)?;
         let _opening = Opening::of(folder);
         let builder = Database::builder(folder).cache_size(CACHE_BYTES);
-        let database = builder.max_journaling_size(LOG_BYTES).worker_threads(2).open();
-        Self::table_of(folder.into(), database.map_err(classified)?, table)
+        builder.max_journaling_size(LOG_BYTES).worker_threads(2).open().map_err(classified)
     }
 
     /// The same store with an empty log, if that was long. Every open reads all of the log, and the
@@ -111,6 +121,7 @@ impl Store {
     }
 
     fn table_of(folder: PathBuf, database: Database, name: &str) -> io::Result<Self> {
+        let _opening = Opening::of(&folder);
         // Filters and indexes go through the cache, so that memory does not grow with the ids.
         let options = || {
             KeyspaceCreateOptions::default()

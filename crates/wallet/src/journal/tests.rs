@@ -1,41 +1,49 @@
 use std::os::unix::fs::FileExt;
 
+use headwater_book::{IdHash, Rows, Source};
 use headwater_format::TransferId;
-use headwater_wallet_engine::{Ending, IdHash, Record};
 
 use super::*;
 
 const HEAD: HeadId = HeadId([1; 32]);
-const IDS: [&str; 3] = ["a", "b", "c"];
 
 fn open(folder: &Path) -> Result<(Journal, Contents)> {
     Journal::open(folder, HEAD, &[])
 }
 
 fn task(id: &str) -> Task {
-    Task { key: IdHash::of(id), id: id.into(), order: None, created_at_ms: None, verdict: None }
+    Task {
+        key: IdHash::of(id),
+        id: id.into(),
+        order: None,
+        created_at_ms: None,
+        verdict: None,
+        valid_until: None,
+        is_funded: false,
+    }
 }
 
-/// Each id is paid in a commit of its own, which also moves the bookmark past it.
-fn paid_journal() -> tempfile::TempDir {
+fn create(folder: &Path) -> Result<()> {
+    Journal::create(folder, HEAD, |_, cache| Ok(cache.begin(HEAD).map(|()| Vec::new())?))
+}
+
+/// Its cache has had three commits. Gives the sum of its rows before them, and after each.
+fn used_journal() -> (tempfile::TempDir, Vec<u128>) {
     let folder = tempfile::tempdir().unwrap();
-    Journal::create(folder.path(), HEAD).unwrap();
-    let account = Address::owner_only(headwater_format::SecretKey::generate().public());
-    for (id, snapshot) in IDS.into_iter().zip(1..) {
-        let (mut journal, Contents { mut cache, mut memory, .. }) = open(folder.path()).unwrap();
-        let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(snapshot));
-        cache.add(IdHash::of(id), record).unwrap();
-        memory.bookmarks.entry(account).or_default().known_through = snapshot;
-        cache.set_memory(&memory).unwrap();
-        cache.write(true).unwrap();
+    create(folder.path()).unwrap();
+    let mut sums = vec![open(folder.path()).unwrap().1.cache.sum()];
+    for number in 0..3 {
+        let (mut journal, Contents { mut cache, .. }) = open(folder.path()).unwrap();
+        cache.list_source(Source::Unknown(TransferId([number; 32]))).unwrap();
         journal.seal.set(Some(cache.sum())).unwrap();
+        sums.push(cache.sum());
         drop(cache);
-        if id == IDS[0] {
-            Store::open(&folder.path().join(CACHE_FOLDER), CACHE_FOLDER).unwrap().flush();
+        if number == 0 {
+            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().flush();
         }
     }
     open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();
-    folder
+    (folder, sums)
 }
 
 fn files_in(folder: &Path) -> Vec<PathBuf> {
@@ -53,40 +61,34 @@ fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
-/// The cache may be out of date or empty, but must never claim more than it has.
-fn assert_survives(whole: &Path, file: &Path, damage: impl FnOnce(&Path)) {
+/// The cache may be out of date or empty, but only as it once was whole, and never in silence.
+fn assert_survives(whole: &Path, sums: &[u128], file: &Path, damage: impl FnOnce(&Path)) {
     let copy = tempfile::tempdir().unwrap();
     copy_folder(whole, copy.path());
     damage(&copy.path().join(file.strip_prefix(whole).unwrap()));
-    let use_it = || {
-        let (_, contents) = open(copy.path())?;
-        IDS.iter().try_for_each(|id| contents.cache.record(IdHash::of(id)).map(drop))?;
-        anyhow::Ok(contents)
-    };
     // Damage that shows only in a look-up stops the wallet once.
-    let Contents { cache, memory, tasks, may_have_forgotten, damage, .. } =
-        use_it().or_else(|_| use_it()).unwrap();
-    let has_all = IDS.iter().all(|id| cache.record(IdHash::of(id)).unwrap().is_some());
-    assert!(has_all || may_have_forgotten, "{file:?} would have an ended id called pending");
-    let claimed = memory.bookmarks.values().map(|it| it.known_through).max().unwrap_or(0);
-    for id in &IDS[..claimed as usize] {
-        assert!(cache.record(IdHash::of(id)).unwrap().is_some(), "{file:?} lost {id} in silence");
-    }
+    let Contents { cache, tasks, may_have_forgotten, damage, .. } =
+        open(copy.path()).or_else(|_| open(copy.path())).unwrap().1;
+    assert!(sums.contains(&cache.sum()), "{file:?} left a cache that never was");
+    assert!(
+        sums.last() == Some(&cache.sum()) || may_have_forgotten,
+        "{file:?} would have an ended id called pending"
+    );
     assert!(tasks == [task("pending")] || damage.iter().any(|it| it.contains("send again")));
-    assert!(cache.memory().unwrap().is_some() || !damage.is_empty());
+    assert!(cache.sum() != sums[0] || !damage.is_empty());
 }
 
 /// One bit in each `stride` of them, in every file.
 fn flip_bits(stride: usize) {
     // Opening a store mostly waits.
     const THREADS: usize = 8;
-    let whole = paid_journal();
+    let (whole, sums) = used_journal();
     for file in files_in(whole.path()) {
         let mut bytes = fs::read(&file).unwrap();
         bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1));
         println!("{file:?}: {} bytes", bytes.len());
         let flip = |bit: usize| {
-            assert_survives(whole.path(), &file, |path| {
+            assert_survives(whole.path(), &sums, &file, |path| {
                 let (file, byte) = (File::options().write(true).open(path).unwrap(), bit / 8);
                 file.write_all_at(&[bytes[byte] ^ (1 << (bit % 8))], byte as u64).unwrap();
             })
@@ -113,11 +115,11 @@ fn every_flipped_bit_is_survived_and_hides_no_payment() {
 
 #[test]
 fn a_file_that_is_lost_or_cut_short_is_survived_and_hides_no_payment() {
-    let whole = paid_journal();
+    let (whole, sums) = used_journal();
     for file in files_in(whole.path()) {
-        assert_survives(whole.path(), &file, |path| fs::remove_file(path).unwrap());
+        assert_survives(whole.path(), &sums, &file, |path| fs::remove_file(path).unwrap());
         for length in [0, 9, 300] {
-            assert_survives(whole.path(), &file, |path| {
+            assert_survives(whole.path(), &sums, &file, |path| {
                 File::options().write(true).open(path).unwrap().set_len(length).unwrap()
             });
         }
@@ -129,8 +131,8 @@ fn a_journal_that_is_missing_foreign_or_in_use_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let complaint = |head| Journal::open(folder.path(), head, &[]).err().unwrap().to_string();
     assert!(complaint(HEAD).contains("no journal"));
-    Journal::create(folder.path(), HEAD).unwrap();
-    assert!(Journal::create(folder.path(), HEAD).is_err());
+    create(folder.path()).unwrap();
+    assert!(create(folder.path()).is_err());
     assert!(complaint(HeadId([2; 32])).contains("another head"));
     let (_running, contents) = open(folder.path()).unwrap();
     assert_eq!(contents.damage, [""; 0]);
@@ -138,27 +140,8 @@ fn a_journal_that_is_missing_foreign_or_in_use_is_refused() {
 }
 
 #[test]
-fn an_old_cache_vouches_for_history_only_while_it_is_there() {
-    let folder = paid_journal();
-    let old = folder.path().join(OLD_CACHE_FOLDER);
-    open(folder.path()).unwrap().0.append(&[task(IDS[0])]).unwrap();
-    fs::rename(folder.path().join(CACHE_FOLDER), &old).unwrap();
-    let vouched = |memory: &Memory| memory.bookmarks.values().map(|it| it.known_through).max();
-
-    let (journal, mut contents) = open(folder.path()).unwrap();
-    assert_eq!((vouched(&contents.memory), &contents.tasks), (Some(3), &vec![task("pending")]));
-    contents.cache.set_memory(&contents.memory).unwrap();
-    contents.cache.write(true).unwrap();
-    drop((journal, contents));
-
-    fs::remove_dir_all(old).unwrap();
-    let (_, contents) = open(folder.path()).unwrap();
-    assert_eq!((vouched(&contents.memory), contents.damage.len()), (Some(0), 1));
-}
-
-#[test]
 fn orders_outlast_the_rewriting_of_their_file() {
-    let folder = paid_journal();
+    let (folder, _) = used_journal();
     let (mut journal, _) = open(folder.path()).unwrap();
     journal.keep_only(&[task("kept")]).unwrap();
     journal.append(&[task("later")]).unwrap();
@@ -172,17 +155,17 @@ fn orders_outlast_the_rewriting_of_their_file() {
 fn a_long_log_is_emptied_and_nothing_is_lost_before_or_after() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join(CACHE_FOLDER);
-    let open = || Store::open(&path, CACHE_FOLDER).unwrap().with_short_log(CACHE_FOLDER).unwrap();
-    let mut sum = 0;
-    for numbers in [0..20_000, 20_000..20_010, 20_010..40_000, 0..0] {
-        let mut cache = Cache::open(open()).unwrap();
-        assert_eq!(cache.sum(), sum);
-        for number in numbers {
-            let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(number));
-            cache.add(IdHash::of(&number.to_string()), record).unwrap();
-        }
-        cache.write(true).unwrap();
-        sum = cache.sum();
+    let open = || Store::open(&path, TABLE).unwrap().with_short_log(TABLE).unwrap();
+    for numbers in [0..20_000, 20_000..20_010, 20_010..40_000, 40_000..40_000u32] {
+        let (mut rows, mut count) = (open(), 0);
+        rows.scan(&[], |_, _| {
+            count += 1;
+            true
+        })
+        .unwrap();
+        assert_eq!(count, numbers.start);
+        let row = |number: u32| (number.to_be_bytes().into(), rand::random::<[u8; 128]>().into());
+        rows.write(numbers.map(row).collect(), true).unwrap();
     }
     let logs =
         files_in(&path).into_iter().filter(|it| it.extension().is_some_and(|it| it == "jnl"));

@@ -6,7 +6,6 @@ use headwater_http::retry::jittered;
 use tokio::time::Instant;
 
 pub const PATIENCE: Duration = Duration::from_secs(3);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(300);
 
 /// What a standby has just seen of its partner.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,7 +17,6 @@ pub enum Partner {
 }
 
 pub struct Turn {
-    patience: Duration,
     due: Instant,
     last_seen: Partner,
 }
@@ -26,12 +24,12 @@ pub struct Turn {
 impl Turn {
     pub fn new() -> Self {
         let due = Instant::now() + jittered(PATIENCE);
-        Self { patience: PATIENCE, due, last_seen: Partner::NotPaying }
+        Self { due, last_seen: Partner::NotPaying }
     }
 
     /// For as long as this wallet pays, or could not.
     pub fn put_off(&mut self) {
-        (self.due, self.last_seen) = (Instant::now() + jittered(self.patience), Partner::NotPaying);
+        *self = Self::new();
     }
 
     /// If so, the caller takes over.
@@ -40,13 +38,8 @@ impl Turn {
         match partner {
             Partner::Paying => *self = Self::new(),
             // Only once, as something may keep the partner from ever taking over.
-            Partner::GoesFirst if is_news => self.due = Instant::now() + PATIENCE + self.patience,
-            _ if Instant::now() >= self.due => {
-                // Two that reach the head but not each other would take turns for ever.
-                self.patience = LONGEST_PATIENCE.min(self.patience * 2);
-                return true;
-            }
-            _ => {}
+            Partner::GoesFirst if is_news => self.due = Instant::now() + 2 * PATIENCE,
+            _ => return Instant::now() >= self.due,
         }
         false
     }

@@ -3,25 +3,25 @@
 use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_client::api::{ErrorCode, FROM_NOW};
+use headwater_book::Refusal;
+use headwater_client::api::{ApiError, ErrorCode, FROM_NOW};
 use headwater_format::{Address, HeadId};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use headwater_store::Cursor;
-use headwater_wallet_engine::Refusal;
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 use tokio::time::{Instant, sleep};
 
-use super::{Caller, Routes, Shared, unreadable};
+use super::{Caller, Routes, Shared, bad, unreadable};
 use crate::ended::Reader;
-use crate::incoming::{Feed, Incoming, Places, first_kept};
+use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
 use crate::state::ServiceState;
 use crate::{Node, explain_refusal};
 
-/// How long a list waits for the feeds to be read to their ends.
+/// How long a list waits for the book to be read to its end.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(5);
 
@@ -46,6 +46,7 @@ struct List {
 #[serde(deny_unknown_fields)]
 struct IncomingQuery {
     account: Option<String>,
+    sub: Option<String>,
     from: Option<String>,
     limit: Option<usize>,
     wait_ms: Option<u64>,
@@ -80,15 +81,10 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
     let mut reader = Reader::read(query.from.as_deref().unwrap_or("0"), head)?;
-    let is_read = read_feeds(&service).await?;
+    let is_read = read_book(&service).await?;
     let first = reader.place;
-    let look =
-        service.inspect(move |it| (it.list(first, limit), it.list_sources(first), it.moved_away()));
-    let (found, sources, moved) = look.await?;
-    // Its cursor would pass the ids that end at the new address.
-    if let Some(moved) = moved {
-        return Err(explain_refusal("", &Refusal::Moved(moved.into())).into());
-    }
+    let look = service.inspect(move |it| (it.list(first, limit), it.list_sources(first)));
+    let (found, sources) = look.await?;
     let found = found.map_err(unreadable)?;
     if let Some(sources) = sources {
         reader = reader.meet(&sources, head)?;
@@ -101,7 +97,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
 }
 
 /// Whether all that was saved before the call is now read.
-async fn read_feeds(service: &ServiceState) -> Result<bool> {
+async fn read_book(service: &ServiceState) -> Result<bool> {
     let (read, deadline) =
         (service.inspect(|it| it.want_all_read()).await?, Instant::now() + READ_PATIENCE);
     loop {
@@ -118,7 +114,19 @@ async fn list_incoming(
     Extension(grant): Caller,
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
-    let (name, _) = service.account(&grant, query.account.as_deref())?;
+    let (name, part) = match (query.account.as_deref(), query.sub.as_deref()) {
+        (name, Some("all")) => (service.whole_account(&grant, name)?.0, Part::All),
+        (name, sub) => {
+            let sub = sub.map(str::parse).transpose();
+            let sub = sub.map_err(|_| bad("`sub` is a sub-account's number, or `all`"))?;
+            let (name, address) = service.address(&grant, name, sub)?;
+            service.require_open(address)?;
+            (
+                name,
+                if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own },
+            )
+        }
+    };
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
     let mut places = match query.from.as_deref() {
@@ -130,7 +138,7 @@ async fn list_incoming(
         }
         Some(cursor) => Places::read(cursor, members.head)?,
     };
-    let feed = Feed::of(&service, name).await.map_err(no_feed)?;
+    let feed = Feed::of(&service, name, part).await.map_err(no_feed)?;
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,
@@ -138,12 +146,12 @@ async fn list_incoming(
     };
     if page.payments.iter().any(|it| places.may_have_had(&it.address, it.at)) {
         places.accept_strangers();
+        let again = places.write(&feed.sources, members.head);
         let message = format!(
             "that cursor went past payments to a former address that was not in the feed then: to get \
-             them, go on with from={}, and credit each `entry` only once",
-            places.write(&feed.sources, members.head)
+             them, go on with from={again}, and credit each `entry` only once"
         );
-        return Err(Problem::new(ErrorCode::Conflict, message));
+        return Err(ApiError::new(ErrorCode::Conflict, message).resuming_from(again).into());
     }
     places.advance(&feed.sources, page.next);
     let next = places.write(&feed.sources, members.head);
@@ -163,16 +171,16 @@ fn offer_what_is_kept(
         return no_feed(error);
     };
     places.advance(&feed.sources, kept);
+    let again = places.write(&feed.sources, head);
     gone.message = format!(
         "an address that this cursor has not kept up with may have been paid before snapshot {}, and \
-         that history is gone: set `since` if its key is newer, or go on with from={}, without those",
-        kept.snapshot,
-        places.write(&feed.sources, head)
+         that history is gone: go on with from={again}, without those",
+        kept.snapshot
     );
-    gone.into()
+    gone.resuming_from(again).into()
 }
 
-fn no_feed(error: anyhow::Error) -> Problem {
+pub(super) fn no_feed(error: anyhow::Error) -> Problem {
     match api_error(&error) {
         Some(error) if matches!(error.code, ErrorCode::Conflict | ErrorCode::Pruned) => {
             error.clone().into()

@@ -19,14 +19,14 @@ pub fn routes() -> Routes {
 }
 
 async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
-    let status = service.status().await?;
+    let status = service.status(true).await?;
     let head = [("head".into(), status.head.to_string().into())];
     let mut registry = Registry::with_prefix_and_labels("headwater_wallet", head.into_iter());
     for (name, help, is_true) in [
         ("paying", "Whether this wallet is the one that pays", status.role == "paying"),
         (
             "replaced",
-            "Whether another wallet has taken its accounts over",
+            "Whether the head has another key or book for its accounts",
             status.role == "replaced",
         ),
         (
@@ -52,7 +52,11 @@ async fn metrics(State(service): Shared) -> Result<impl IntoResponse> {
         ("saved", "Payments and withdrawals saved", status.saved),
         ("cancelled", "Ids cancelled", status.cancelled),
         ("failed", "Ids failed", status.failed),
-        ("conflicts", "Times that another spender took entries", status.conflicts),
+        (
+            "conflicts",
+            "Times that another holder of its keys took entries, or wrote into its book",
+            status.conflicts,
+        ),
         ("merges", "Transfers that only moved entries within an account", status.merges),
         (
             "webhook_posts",

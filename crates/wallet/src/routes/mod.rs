@@ -3,8 +3,11 @@
 mod lists;
 mod metrics;
 mod orders;
+mod statement;
 mod status;
+mod sub_accounts;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
@@ -24,13 +27,18 @@ type Caller = Extension<Arc<Grant>>;
 type Routes = Router<Arc<ServiceState>>;
 
 pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
+    let issuer = service.clone();
+    let access = access.with_issued(move |token| issuer.sub_accounts.grant(token));
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let in_head = map_request_with_state(service.clone(), require_head);
     let reads = orders::reads().merge(lists::incoming_routes());
-    let [whole, orders, reads] =
-        [whole, orders::routes(), reads].map(|it| it.layer(in_head.clone()));
+    let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
+    let orders = orders::routes().merge(sub_accounts::routes());
+    let [whole, orders, reads, partners] =
+        [whole, orders, reads, sub_accounts::changes()].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()
         .merge(access.guard(Scope::Read, whole))
+        .merge(access.guard(Scope::Pay, partners))
         .merge(access.guard_by_account(Scope::Read, reads))
         .merge(access.guard_by_account(Scope::Pay, orders));
     problem::with_fallbacks(all).with_state(service)
@@ -48,17 +56,45 @@ async fn require_head(State(service): Shared, request: Request) -> Result<Reques
 }
 
 impl ServiceState {
-    /// If the token may use only one, it needs no name.
-    fn account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
+    /// An account's name, and its address or a sub-account's. If the token may use only one, it needs
+    /// to name neither.
+    fn address(
+        &self,
+        grant: &Grant,
+        name: Option<&str>,
+        sub: Option<NonZeroU32>,
+    ) -> Result<(&str, Address)> {
+        let within = |account| {
+            grant.accounts().into_iter().flatten().filter(move |it| it.account() == account)
+        };
         let all = self.accounts.iter().map(|(name, account)| (name.as_str(), account.address));
-        let own = all.filter(|(_, address)| grant.require_account(address).is_ok());
+        let own = all
+            .filter(|(_, address)| grant.accounts().is_none() || within(*address).next().is_some());
         let account = match name {
             Some(name) => own.clone().find(|(known, _)| *known == name),
             None => own.clone().next().filter(|_| own.clone().count() == 1),
         };
-        account.ok_or_else(|| {
+        let (name, account) = account.ok_or_else(|| {
             bad(format!("`account` must be one of {:?}", own.map(|it| it.0).collect::<Vec<_>>()))
-        })
+        })?;
+        let only = within(account).next().filter(|_| within(account).count() == 1);
+        let address = sub.map_or(*only.unwrap_or(&account), |sub| account.sub_account(sub.get()));
+        grant.require_account(&address).map(|()| (name, address))
+    }
+
+    /// For what a sub-account's token may not do.
+    fn whole_account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
+        let (name, address) = self.address(grant, name, None)?;
+        grant.require_account(&address.account()).map(|()| (name, address.account()))
+    }
+
+    fn require_open(&self, address: Address) -> Result<()> {
+        if address.is_sub_account() && self.sub_accounts.get(address).is_none() {
+            let message =
+                format!("`sub`: sub-account {} is not open in this wallet", address.number);
+            return Err(Problem::new(ErrorCode::NotFound, message));
+        }
+        Ok(())
     }
 
     async fn inspect<T: Send + 'static>(

@@ -2,21 +2,21 @@
 //! mistaken for a failed payment.
 
 use std::collections::HashSet;
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
+use headwater_book::{Action, Order, Refusal, Reply, Request};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
 use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{Address, HeadAddress, Output};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_wallet_engine::{Action, Order, Refusal, Reply, Request};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
 use crate::core::{Ticket, Wallet};
@@ -27,6 +27,8 @@ const MAX_BATCH: usize = 10_000;
 /// Holds that many orders with the longest fields.
 const MAX_BATCH_BYTES: usize = 8 << 20;
 const DEFAULT_WAIT_MS: u64 = 10_000;
+/// A whole batch needs a list of its accounts' entries, however soon its caller wants a reply.
+const WHOLE_PATIENCE: Duration = Duration::from_secs(10);
 /// Between looks at what the engine gives no notice of.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -36,11 +38,13 @@ const PAUSE: Duration = Duration::from_millis(100);
 struct OrderBody {
     id: PaymentId,
     account: Option<String>,
+    sub: Option<NonZeroU32>,
     to: Option<HeadAddress>,
     #[serde_as(as = "DisplayFromStr")]
     amount: NonZeroU64,
     #[serde(default)]
     reference: String,
+    valid_until: Option<u64>,
     created_at: Option<Time>,
 }
 
@@ -55,6 +59,8 @@ struct IdQuery {
 #[serde(deny_unknown_fields)]
 struct BatchBody {
     payments: Vec<OrderBody>,
+    #[serde(default)]
+    whole: bool,
 }
 
 #[derive(Serialize)]
@@ -103,9 +109,7 @@ async fn cancel(
             service.show(&grant, &look, reply[0].clone())?;
         }
     }
-    let own =
-        grant.accounts().and_then(|own| own.iter().find(|it| service.name_of(**it).is_some()));
-    service.take(&grant, query.request(id, Action::Cancel(own.copied())), query.wait_ms).await
+    service.take(&grant, query.request(id, Action::Cancel), query.wait_ms).await
 }
 
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.
@@ -116,7 +120,7 @@ async fn batch(
     request: axum::extract::Request,
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    let BatchBody { payments } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
+    let BatchBody { payments, whole } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
     if payments.len() > MAX_BATCH {
         return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
     }
@@ -130,6 +134,14 @@ async fn batch(
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     let is_admitted = service.admit(&grant, &requests).await?;
+    if whole {
+        if is_admitted.contains(&false) {
+            let message = "a whole batch takes all of its new ids at once, so it must fit into one \
+                           second of this token's `transfers_per_s`: send it again later, or raise that";
+            return Err(Problem::new(ErrorCode::RateLimited, message));
+        }
+        service.take_whole(&grant, &requests, Instant::now() + wait).await?;
+    }
     let admitted = requests.iter().zip(&is_admitted).filter(|it| *it.1).map(|it| it.0.clone());
     let admitted: Vec<_> = admitted.collect();
     let replies = service.settle(&grant, &admitted, Instant::now() + wait).await?;
@@ -163,13 +175,13 @@ pub fn reads() -> Routes {
 
 impl IdQuery {
     fn request(&self, PaymentId(id): PaymentId, action: Action) -> Request {
-        Request { id, action, created_at_ms: self.created_at.map(|time| time.0) }
+        Request { created_at_ms: self.created_at.map(|time| time.0), ..Request::new(id, action) }
     }
 }
 
 impl ServiceState {
     fn order(&self, grant: &Grant, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
-        let (_, from) = self.account(grant, body.account.as_deref())?;
+        let (_, from) = self.address(grant, body.account.as_deref(), body.sub)?;
         if self.named_payees && !to_main_ledger && body.to.is_some_and(|it| it == it.plain().into())
         {
             return Err(bad(
@@ -183,6 +195,9 @@ impl ServiceState {
             .map_err(|why| bad(format!("`to`: {why}")))?
             .or(to_main_ledger.then_some(Address::owner_only(from.owner)));
         let address = to.ok_or_else(|| bad("a payment needs `to`, the payee's address"))?;
+        if to_main_ledger && address.is_sub_account() {
+            return Err(bad("`to` is a sub-account, and the main ledger has none"));
+        }
         if body.reference.len() > MAX_REFERENCE_BYTES {
             return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
         }
@@ -193,7 +208,7 @@ impl ServiceState {
         };
         let created_at_ms = body.created_at.map(|time| time.0);
         let action = if body.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
-        Ok(Request { id: body.id.0, action, created_at_ms })
+        Ok(Request { id: body.id.0, action, created_at_ms, valid_until: body.valid_until })
     }
 
     /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
@@ -214,6 +229,55 @@ impl ServiceState {
             orders.iter().map(admits).collect::<std::io::Result<_>>()
         };
         self.inspect(admit).await?.map_err(unreadable)
+    }
+
+    /// Fails unless the wallet now has every id, and then it has taken none.
+    async fn take_whole(&self, grant: &Grant, orders: &[Request], deadline: Instant) -> Result<()> {
+        let (creatable, others): (Vec<_>, Vec<_>) =
+            orders.iter().cloned().partition(|it| self.may_create(grant, it));
+        for (order, reply) in others.iter().zip(self.settle(grant, &others, Instant::now()).await?)
+        {
+            self.show(grant, order, reply)?;
+        }
+        let deadline = deadline.max(Instant::now() + WHOLE_PATIENCE);
+        let refusal = loop {
+            match timeout_at(deadline, self.core.request_whole(creatable.clone())).await {
+                Ok(None) => return Err(stopping()),
+                Ok(Some(Ok(()))) => return Ok(()),
+                Ok(Some(Err(Refusal::CatchingUp))) if Instant::now() < deadline => {
+                    sleep(PAUSE).await
+                }
+                Ok(Some(Err(refusal))) => break refusal,
+                Err(_) => {
+                    let message = "the head does not show yet whether the batch is covered, and the \
+                                   wallet may still take it: send it again";
+                    return Err(Problem::new(ErrorCode::NotReady, message));
+                }
+            }
+        };
+        if let Refusal::TooLittle { has } = refusal {
+            let message =
+                format!("no id was taken, as an account has only {has} for its part of the batch");
+            return Err(Problem::new(ErrorCode::InsufficientFunds, message));
+        }
+        if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
+            // Finds the order to blame.
+            let looks = creatable.iter().map(|it| Request { action: Action::Look, ..it.clone() });
+            let found = self.core.request(looks.collect()).await.ok_or_else(stopping)?;
+            for (order, Ticket { reply, .. }) in creatable.iter().zip(found) {
+                if reply != Err(Refusal::NotFound) {
+                    self.show(grant, order, order.action.checked(reply))?;
+                }
+            }
+        }
+        Err(explain_refusal("an id of the batch", &refusal).into())
+    }
+
+    /// An order that fails this is still answered if the wallet has its id.
+    fn may_create(&self, grant: &Grant, request: &Request) -> bool {
+        let may =
+            |order: &Order| grant.may_create(&request.id) && self.require_open(order.from).is_ok();
+        request.action.order().is_none_or(may)
     }
 
     /// For an order or a cancellation. Either makes a transfer, if its id is new.
@@ -243,6 +307,9 @@ impl ServiceState {
     /// Tells a token that is limited to some accounts nothing of the others' orders.
     fn show(&self, grant: &Grant, request: &Request, reply: Reply) -> Result<PaymentJson> {
         let id = &request.id;
+        if let (Err(Refusal::NotFound), Some(order)) = (&reply, request.action.order()) {
+            self.require_open(order.from)?;
+        }
         let report = reply.map_err(|refusal| match refusal {
             Refusal::Conflict(first) if grant.require_account(&first.from).is_err() => {
                 Problem::new(
@@ -274,12 +341,9 @@ impl ServiceState {
     ) -> Result<Vec<Reply>> {
         let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
         let mut open: Vec<_> = (0..requests.len()).collect();
-        // An order that the token could not create is still answered if the wallet has it.
-        let allowed = |request: &Request| match request.action.order() {
-            Some(_) if !grant.may_create(&request.id) => {
-                Request { action: Action::Look, ..request.clone() }
-            }
-            _ => request.clone(),
+        let allowed = |request: &Request| match self.may_create(grant, request) {
+            true => request.clone(),
+            false => Request { action: Action::Look, ..request.clone() },
         };
         loop {
             let is_last = Instant::now() >= deadline;
@@ -295,7 +359,7 @@ impl ServiceState {
             }
             open.retain(|index| match &replies[*index] {
                 Ok(report) => !report.state.is_final(),
-                Err(refusal) => matches!(refusal, Refusal::CatchingUp | Refusal::NoMoney),
+                Err(refusal) => *refusal == Refusal::CatchingUp,
             });
             if open.is_empty() || is_last {
                 return Ok(replies);

@@ -1,23 +1,42 @@
 //! How the wallet stands.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use axum::{Json, extract::State, routing::get};
+use futures_util::{StreamExt, stream};
+use headwater_book::{Counts, Funds, Refusal, Standing, Summary};
 use headwater_client::api::{Condition, ErrorCode};
-use headwater_format::{Address, HeadAddress, HeadId};
+use headwater_format::{Address, HeadAddress, HeadId, PublicKey, TransferId};
+use headwater_http::extract::Query;
 use headwater_http::problem::{Problem, Result};
-use headwater_wallet_engine::{AccountSummary, Counts, Refusal, Standing, Summary};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Routes, ServiceState, Shared};
-use crate::{Time, explain_refusal, incoming};
+use crate::core::Wallet;
+use crate::incoming::Part;
+use crate::{Node, Time, explain_refusal};
+
+/// In a stall no member gives a balance, and the status is wanted all the more.
+pub const BALANCE_PATIENCE: Duration = Duration::from_millis(500);
+const BALANCES_AT_ONCE: usize = 32;
+
+#[derive(Deserialize)]
+struct StatusQuery {
+    balances: Option<bool>,
+}
 
 #[derive(Serialize)]
 pub struct Status {
     pub head: HeadId,
     pub role: &'static str,
     pub instance: String,
+    pub term: u64,
+    pub book: Option<Address>,
+    pub ledger_height: Option<u64>,
     pub member: Option<String>,
     pub condition: Option<Condition>,
     pub pending: usize,
@@ -27,6 +46,7 @@ pub struct Status {
     pub conflicts: u64,
     pub merges: u64,
     pub history_gone_until: Option<Time>,
+    pub unread_adoptions: Vec<TransferId>,
     pub journal_damage: Vec<String>,
     pub accounts: BTreeMap<String, Account>,
 }
@@ -38,10 +58,13 @@ pub struct Account {
     pub head_address: HeadAddress,
     #[serde_as(as = "DisplayFromStr")]
     pub available: u128,
+    pub key: Option<PublicKey>,
+    pub sub_accounts: usize,
     pub free_entries: usize,
     pub queued: usize,
     pub journal: &'static str,
     pub webhook_cursor: Option<String>,
+    pub sub_accounts_cursor: Option<String>,
     pub former_cursors: BTreeMap<String, String>,
 }
 
@@ -51,13 +74,16 @@ pub fn open_routes() -> Routes {
 }
 
 pub fn routes() -> Routes {
-    Routes::new()
-        .route("/v1/status", get(async |State(service): Shared| service.status().await.map(Json)))
+    let status = async |State(service): Shared, Query(query): Query<StatusQuery>| {
+        service.status(query.balances != Some(false)).await.map(Json)
+    };
+    Routes::new().route("/v1/status", get(status))
 }
 
 async fn ready(State(service): Shared) -> Result<&'static str> {
     let refusal = match service.inspect(|wallet| wallet.standing()).await? {
-        Standing::StandingBy { .. } => Refusal::StandingBy,
+        Standing::StandingBy => Refusal::StandingBy,
+        Standing::Barred(bar) => Refusal::Barred(bar),
         _ if service.core.members.link.borrow().condition != Some(Condition::Saving) => {
             let message = "no member is saving: payments are kept, and wait";
             return Err(Problem::new(ErrorCode::NotReady, message));
@@ -69,9 +95,50 @@ async fn ready(State(service): Shared) -> Result<&'static str> {
 }
 
 impl ServiceState {
-    pub(super) async fn status(&self) -> Result<Status> {
-        let Summary { standing, pending, counts, gone_until_ms, accounts, .. } =
-            self.inspect(|wallet| wallet.summary()).await?;
+    /// While orders are pending, the engine knows best what an address that it pays from has left.
+    /// Otherwise a member does. Nothing is decided by these.
+    pub(super) async fn funds(
+        &self,
+        addresses: &[Address],
+        patience: Duration,
+    ) -> Result<Vec<Funds>> {
+        let (wanted, deadline) = (addresses.to_vec(), Instant::now() + patience);
+        let look = move |it: &mut Wallet| {
+            (
+                it.summary().pending > 0,
+                Vec::from_iter(wanted.into_iter().map(|of| (of, it.funds(of)))),
+            )
+        };
+        let (is_busy, known) = self.inspect(look).await?;
+        let complete = |(address, funds): (Address, Funds)| async move {
+            if patience.is_zero() || (is_busy && funds.available.is_some()) {
+                return funds;
+            }
+            let ask = |it: Node| async move { Ok(it.client.balance(&address).await?) };
+            let said =
+                timeout_at(deadline, self.core.members.ask(ask)).await.ok().and_then(|it| it.ok());
+            said.map_or(funds, |it| Funds {
+                available: Some(it.amount.into()),
+                free_entries: it.entries as usize,
+                ..funds
+            })
+        };
+        Ok(stream::iter(known).map(complete).buffered(BALANCES_AT_ONCE).collect().await)
+    }
+
+    pub(super) async fn status(&self, asks_balances: bool) -> Result<Status> {
+        let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
+        let funds = self.funds(&addresses, BALANCE_PATIENCE * u32::from(asks_balances)).await?;
+        let look = move |it: &mut Wallet| {
+            let of =
+                |address| (address, it.record(address), it.formers(address).unwrap_or_default());
+            (it.summary(), it.unread_adoptions(), Vec::from_iter(addresses.into_iter().map(of)))
+        };
+        let (
+            Summary { standing, book, pending, counts, gone_until_ms, .. },
+            unread_adoptions,
+            accounts,
+        ) = self.inspect(look).await?;
         let Counts { saved, cancelled, failed, conflicts, merges, corrected, .. } = counts;
         let corrections = (corrected > 0).then(|| {
             format!(
@@ -80,36 +147,38 @@ impl ServiceState {
         });
         let (members, link) = (&self.core.members, self.core.members.link.borrow().clone());
         let journal = if standing == Standing::Current { "current" } else { "catching_up" };
-        let account = |((name, account), summary): ((&String, &incoming::Account), _)| {
-            let (address, formers) = (account.address, account.formers.iter());
-            let former_cursors =
-                formers.filter_map(|it| Some((it.to_string(), self.delivered.get(*it)?))).collect();
-            let (head_address, webhook_cursor) =
-                (address.named(members.head), self.delivered.get(address));
-            let AccountSummary { available, free_entries, queued } = summary;
-            (
-                name.clone(),
+        let mut balances = self.balances.lock().expect("nothing panics under the lock");
+        let accounts =
+            accounts.into_iter().zip(funds).map(|((address, record, formers), funds)| {
+                let cursor = |address, part| self.delivered.get((address, part));
+                let former = |(it, _): (Address, _)| Some((it.to_string(), cursor(it, Part::Own)?));
+                balances.extend(funds.available.map(|it| (address, it)));
                 Account {
                     address,
-                    head_address,
-                    available,
-                    free_entries,
-                    queued,
+                    head_address: address.named(members.head),
+                    available: balances.get(&address).copied().unwrap_or(0),
+                    key: record.map_or(address.account, |it| it.key),
+                    sub_accounts: self.sub_accounts.count(address),
+                    free_entries: funds.free_entries,
+                    queued: funds.queued,
                     journal,
-                    webhook_cursor,
-                    former_cursors,
-                },
-            )
-        };
+                    webhook_cursor: cursor(address, Part::Own),
+                    sub_accounts_cursor: cursor(address, Part::SubAccounts),
+                    former_cursors: formers.into_iter().filter_map(former).collect(),
+                }
+            });
         Ok(Status {
             head: members.head,
             role: match standing {
                 Standing::CatchingUp => "catching_up",
                 Standing::Current => "paying",
-                Standing::StandingBy { was_replaced: false } => "standby",
-                Standing::StandingBy { was_replaced: true } => "replaced",
+                Standing::StandingBy => "standby",
+                Standing::Barred(_) => "replaced",
             },
             instance: self.instance.clone(),
+            term: self.term.load(Relaxed),
+            book,
+            ledger_height: link.ledger_height,
             member: link.member.map(|index| members.client(index).url()),
             condition: link.condition,
             pending,
@@ -119,8 +188,9 @@ impl ServiceState {
             conflicts,
             merges,
             history_gone_until: gone_until_ms.map(Time),
+            unread_adoptions,
             journal_damage: self.damage.iter().cloned().chain(corrections).collect(),
-            accounts: self.accounts.iter().zip(accounts).map(account).collect(),
+            accounts: self.accounts.keys().cloned().zip(accounts).collect(),
         })
     }
 }

@@ -44,7 +44,7 @@ impl Verifier {
         let is_settled = is_said && self.has_settled(client).await?;
         let newest = self.latest_header(client).await?;
         let is_over = body.valid_until.is_some_and(|last| last < newest.ledger_height)
-            || (is_settled && Some(&newest.number) >= self.settled.get());
+            || (is_settled && Some(newest.number) >= self.settled());
         let mut next = status.history_from.max(1);
         let mut has_read_all = next == 1;
         while next <= newest.number {

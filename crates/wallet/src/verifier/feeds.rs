@@ -12,20 +12,28 @@ use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
 use headwater_format::Address;
 use headwater_store::{Cursor, Movement, Party, movements};
-use headwater_wallet_engine::{Basis, Depth, read_through};
 use tokio::time::sleep;
 
 use super::recent::Round;
 use super::{Verifier, lie, stretches};
 use crate::Node;
+use crate::cursors::read_through;
 
 const PARALLEL_READS: usize = 4;
 /// A page of a feed ends after this long, so that its reader sees progress.
-const PAGE_TIME: Duration = Duration::from_secs(1);
+pub const PAGE_TIME: Duration = Duration::from_secs(1);
 /// Past this and the way to the member, the head is stalled.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_READ: Duration = Duration::from_secs(300);
-const LONGEST_UNLISTED_READ: Duration = Duration::from_secs(30);
+
+/// A member could leave rounds out of those that it names. This says where that does no harm.
+#[derive(Clone, Copy)]
+pub struct Depth {
+    /// Through this snapshot the address had no key, so there is nothing to hide.
+    pub since: u64,
+    /// The reader would notice.
+    pub can_check: bool,
+}
 
 /// All that an address did in some rounds.
 pub struct Feed {
@@ -33,8 +41,7 @@ pub struct Feed {
     pub through: u64,
     /// The member's newest snapshot, if the page is the last.
     pub end: Option<u64>,
-    pub basis: Basis,
-    /// See [`headwater_wallet_engine::Page::is_far_behind`].
+    /// See [`headwater_book::Spends::is_far_behind`].
     pub is_far_behind: bool,
 }
 
@@ -42,34 +49,23 @@ impl Verifier {
     pub(crate) async fn feed(
         &self,
         Node { client, is_own, .. }: &Node,
-        address: Address,
+        party: Party,
         from: Cursor,
         depth: Depth,
     ) -> Result<Feed> {
         let (start, is_own) = (from.snapshot.max(1), *is_own && !self.reads_all);
-        let is_early = start <= depth.since;
         // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
-        let newest = match (is_early && !is_own) || depth.is_unlisted {
-            true => self.newest_header(client).await?.number,
-            false => u64::MAX,
-        };
-        let is_long = self.takes_over(LONGEST_UNLISTED_READ, newest.saturating_sub(start));
-        let mut feed = match depth.basis(is_own, is_long) {
-            // A `since` that the head has not reached is some other head's.
-            _ if is_early && !is_own && depth.since <= newest => {
-                let early = self.named_rounds(client, address, start..=depth.since).await?;
-                Feed { basis: Basis::EveryRound, ..early }
-            }
-            Basis::EveryRound => {
-                let whole = self.every_round(client, address, start).await?;
-                let may_be_long = is_own || depth.is_unlisted;
-                Feed { is_far_behind: whole.is_far_behind && !may_be_long, ..whole }
-            }
-            basis => Feed { basis, ..self.named_rounds(client, address, start..=newest).await? },
+        let is_early = async || anyhow::Ok(depth.since <= self.newest_header(client).await?.number);
+        let mut feed = if is_own || (depth.can_check && !self.reads_all) {
+            self.named_rounds(client, party, start..=u64::MAX).await?
+        } else if start <= depth.since && is_early().await? {
+            self.named_rounds(client, party, start..=depth.since).await?
+        } else {
+            self.every_round(client, party, start).await?
         };
         feed.movements.retain(|it| it.cursor >= from);
         self.require_all_saved(client, &feed.movements).await?;
-        feed.end = feed.end.filter(|end| Some(end) >= self.settled.get());
+        feed.end = feed.end.filter(|end| Some(*end) >= self.settled());
         Ok(feed)
     }
 
@@ -77,11 +73,11 @@ impl Verifier {
         !self.reads_all && self.pace.time_for(rounds) > limit
     }
 
-    async fn every_round(&self, client: &Client, address: Address, start: u64) -> Result<Feed> {
+    async fn every_round(&self, client: &Client, party: Party, start: u64) -> Result<Feed> {
         let (end, is_all) = end_of(client).await?;
         let (began, mut found, mut next) = (Instant::now(), Vec::new(), start);
         while next <= end && began.elapsed() <= PAGE_TIME {
-            match self.scans.read(address, next, || self.rounds(client, next..=end)).await {
+            match self.scans.read(party, next, || self.rounds(client, next..=end)).await {
                 Ok((more, last)) => (_, next) = (found.extend(more), last + 1),
                 // The next page gets that error, and what is read so far is not lost with it.
                 Err(error) if next > start && !error.is::<super::Lie>() => break,
@@ -94,25 +90,26 @@ impl Verifier {
                 self.newest_header(client).await?.number.saturating_sub(next),
             );
         let (through, end) = (next - 1, (is_all && next > end).then_some(end));
-        Ok(Feed { movements: found, through, end, basis: Basis::EveryRound, is_far_behind })
+        Ok(Feed { movements: found, through, end, is_far_behind })
     }
 
     async fn named_rounds(
         &self,
         client: &Client,
-        address: Address,
+        party: Party,
         wanted: RangeInclusive<u64>,
     ) -> Result<Feed> {
         let (began, start, last) = (Instant::now(), *wanted.start(), *wanted.end());
         let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
-            rounds.iter().flat_map(|it| movements(&it.applied, Party::Address(address))).collect()
+            rounds.iter().flat_map(|it| movements(&it.applied, party)).collect()
         };
         // A busy wallet has these already, from proving its answers.
         let at_hand = self.recent.run(wanted);
         let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
-        let page =
-            client.payments(&address, &PaymentsQuery { from, limit, ..Default::default() }).await?;
+        let sub_accounts = matches!(party, Party::Account(_));
+        let query = PaymentsQuery { from, limit, wait_ms: None, sub_accounts };
+        let page = client.payments(&address_of(party), &query).await?;
         let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
@@ -139,13 +136,15 @@ impl Verifier {
                 break;
             }
         }
-        Ok(Feed {
-            movements: found,
-            through,
-            end,
-            basis: Basis::AnyMembersWord,
-            is_far_behind: false,
-        })
+        Ok(Feed { movements: found, through, end, is_far_behind: false })
+    }
+}
+
+/// A wallet reads only addresses and accounts.
+pub fn address_of(party: Party) -> Address {
+    match party {
+        Party::Address(address) | Party::Account(address) => address,
+        Party::Owner(_) | Party::Everyone => unreachable!("a wallet has no such feed"),
     }
 }
 

@@ -1,4 +1,4 @@
-//! What every address of the wallet did in runs of rounds, so that one read serves all their feeds.
+//! What every account of the wallet did in runs of rounds, so that one read serves all their feeds.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -39,24 +39,28 @@ struct Kept {
 }
 
 impl Scans {
-    /// What the address did from the snapshot `first` on, and through which. `fetch` gives some rounds
+    /// What the party did from the snapshot `first` on, and through which. `fetch` gives some rounds
     /// from there, if nobody has read or is reading those.
     pub async fn read<Fetching: Future<Output = Result<Vec<Arc<Round>>>>>(
         &self,
-        address: Address,
+        party: Party,
         first: u64,
         fetch: impl Fn() -> Fetching,
     ) -> Result<(Vec<Movement>, u64)> {
+        let address = super::address_of(party).account();
+        let is_wanted = |it: &&Movement| {
+            let payers =
+                if let MovementKind::Withdrawal { from, .. } = &it.kind { &from[..] } else { &[] };
+            it.cursor.snapshot >= first
+                && payers.iter().chain([&it.address]).any(|it| party.includes(it))
+        };
         loop {
             let slot = self.slot(address, first);
             let scan = || async { anyhow::Ok(self.keep(first, &fetch().await?)) };
             let run = slot.get_or_try_init(scan).await?;
             if run.watched.contains(&address) {
                 let all = run.found.get(&address).into_iter().flatten();
-                return Ok((
-                    all.filter(|it| it.cursor.snapshot >= first).cloned().collect(),
-                    run.last,
-                ));
+                return Ok((all.filter(is_wanted).cloned().collect(), run.last));
             }
         }
     }
@@ -82,9 +86,10 @@ impl Scans {
     fn keep(&self, first: u64, rounds: &[Arc<Round>]) -> Run {
         let (watched, mut found) = (self.lock().watched.clone(), HashMap::<_, Vec<_>>::new());
         for round in rounds {
-            let touched: HashSet<_> = named_in(round).filter(|it| watched.contains(it)).collect();
+            let touched: HashSet<_> =
+                named_in(round).map(|it| it.account()).filter(|it| watched.contains(it)).collect();
             for address in touched {
-                let own = movements(&round.applied, Party::Address(address));
+                let own = movements(&round.applied, Party::Account(address));
                 found.entry(address).or_default().extend(own);
             }
         }

@@ -11,16 +11,21 @@ use headwater_files::{Readers, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
 use headwater_store::Cursor;
-use headwater_wallet_engine::read_through;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::{INTERVAL, LONGEST_PAUSE};
+use crate::cursors::read_through;
+use crate::incoming::Part;
 
 const FILE: &str = "webhook.json";
+const SUB_ACCOUNTS: &str = "/sub-accounts";
 
-/// By address, as an account's name can pass to a new key.
+/// An address's own payments, or its sub-accounts'.
+type Stream = (Address, Part);
+
+/// By address, as an account's name can pass to another.
 type Cursors = BTreeMap<String, String>;
 
 pub struct Delivered {
@@ -49,15 +54,16 @@ impl Delivered {
     }
 
     /// Release 0.5.0 kept cursors by name, and not which address had the name. So the addresses that
-    /// the journal has `known` go on from the earliest. Call it before the journal learns of new ones.
+    /// its journal has `known` go on from the earliest.
     pub fn upgrade(
         &self,
         accounts: &BTreeMap<String, Address>,
         known: impl Iterator<Item = Address>,
     ) -> Result<()> {
         let mut cursors = self.all();
-        let by_name: Cursors =
-            cursors.extract_if(.., |key, _| key.parse::<Address>().is_err()).collect();
+        let by_name: Cursors = cursors
+            .extract_if(.., |key, _| key.trim_end_matches(SUB_ACCOUNTS).parse::<Address>().is_err())
+            .collect();
         let Some(through) = by_name.values().map(|it| read_through(it).unwrap_or(0)).min() else {
             return Ok(());
         };
@@ -69,37 +75,26 @@ impl Delivered {
         write(&self.path, &cursors)
     }
 
-    /// Release 0.6.0 forgot a former address's cursor once it was done with it. Each pair is a former
-    /// address that its journal knew, and the present one.
-    pub fn upgrade_formers(&self, pairs: impl Iterator<Item = (Address, Address)>) -> Result<()> {
-        let before = self.all().clone();
-        for (former, present) in pairs.filter(|it| self.get(it.0).is_none()) {
-            self.get(present).into_iter().for_each(|cursor| self.set(former, cursor));
-        }
-        let cursors = self.all();
-        if *cursors == before { Ok(()) } else { write(&self.path, &cursors) }
+    pub fn get(&self, stream: Stream) -> Option<String> {
+        self.all().get(&key(stream)).cloned()
     }
 
-    pub fn get(&self, address: Address) -> Option<String> {
-        self.all().get(&address.to_string()).cloned()
+    pub fn set(&self, stream: Stream, cursor: String) {
+        self.all().insert(key(stream), cursor);
     }
 
-    pub fn set(&self, address: Address, cursor: String) {
-        self.all().insert(address.to_string(), cursor);
-    }
-
-    /// Where posts go on for that address.
-    pub(super) fn place(&self, address: Address) -> Option<Cursor> {
+    /// Where its posts go on.
+    pub(super) fn place(&self, stream: Stream) -> Option<Cursor> {
         // Release 0.6.0 kept what its node gave it.
-        HeadMark::take_off_cursor(&self.get(address)?).1.parse().ok()
+        HeadMark::take_off_cursor(&self.get(stream)?).1.parse().ok()
     }
 
-    /// No address goes past its last snapshot in the feed, which a later sweep may move.
-    pub(super) fn advance(&self, sources: &[(Address, u64)], to: Cursor) {
+    /// No address goes past its last snapshot in the feed.
+    pub(super) fn advance(&self, sources: &[(Address, u64)], part: Part, to: Cursor) {
         for &(address, last) in sources {
             let to = to.min(Cursor::start_of(last.saturating_add(1)));
-            if self.place(address).unwrap_or_default() < to {
-                self.set(address, to.to_string());
+            if self.place((address, part)).unwrap_or_default() < to {
+                self.set((address, part), to.to_string());
             }
         }
     }
@@ -121,6 +116,10 @@ impl Delivered {
     }
 }
 
+fn key((address, part): Stream) -> String {
+    format!("{address}{}", if part == Part::SubAccounts { SUB_ACCOUNTS } else { "" })
+}
+
 fn write(path: &Path, cursors: &Cursors) -> Result<()> {
     replace(path, json!((cursors, checksum(cursors))).to_string(), Readers::OwnerOnly)
 }
@@ -136,19 +135,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn what_the_last_release_had_posted_is_neither_skipped_nor_posted_again() {
+    fn an_address_goes_on_from_no_other_place_than_its_own() {
         let journal = tempfile::tempdir().unwrap();
         let [old, new] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
         let position = HeadMark::of(headwater_format::HeadId([1; 32])).put_on(3000);
         write(&journal.path().join(FILE), &[(new.to_string(), format!("90.{position}"))].into())
             .unwrap();
-        Delivered::read(journal.path(), &mut Vec::new())
-            .upgrade_formers([(old, new)].into_iter())
-            .unwrap();
         let delivered = Delivered::read(journal.path(), &mut Vec::new());
         assert_eq!(
-            [old, new].map(|it| delivered.place(it)),
-            [Some(Cursor { snapshot: 90, position: 3000 }); 2]
+            [old, new].map(|it| delivered.place((it, Part::Own))),
+            [None, Some(Cursor { snapshot: 90, position: 3000 })]
         );
     }
 
@@ -166,7 +162,10 @@ mod tests {
             let delivered = Delivered::read(journal.path(), &mut Vec::new());
             delivered.upgrade(&accounts, known.iter().copied()).unwrap();
             let earliest = || Some("70".to_owned());
-            assert_eq!(all.map(|it| delivered.get(it)), [earliest(), None, earliest(), None]);
+            assert_eq!(
+                all.map(|it| delivered.get((it, Part::Own))),
+                [earliest(), None, earliest(), None]
+            );
         }
     }
 }

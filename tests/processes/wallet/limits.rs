@@ -1,5 +1,4 @@
-//! What no wallet can know. `journal/what-a-payer-cannot-know.md` and
-//! `journal/strangers-and-unlisted-formers.md` show why.
+//! What no wallet can know, as `docs/promises.md` says. `journal/what-a-payer-cannot-know.md` shows why.
 
 use headwater_wallet::Time;
 use reqwest::Method;
@@ -11,19 +10,19 @@ use super::liar::{Liar, Lie};
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an id is paid again by an unlinked key")]
-async fn an_id_is_paid_once_by_keys_that_nothing_links() {
+#[should_panic(expected = "a limit: an id is paid again by a book that adopted nothing")]
+async fn an_id_is_paid_once_by_books_that_nothing_links() {
     let (net, folder) = (Net::funded(spec(2)).await, tempfile::tempdir().unwrap());
     let desk = Desk::new(&net, folder.path());
     for name in ["first", "second"] {
         desk.account(name, 10).await;
         let _ = desk.run(&format!("pay {} 5 --id rent --key {name}.key", net.address(member(1))));
     }
-    assert!(desk.paid().await <= 5, "known issue: an id is paid again by an unlinked key");
+    assert!(desk.paid().await <= 5, "a limit: an id is paid again by a book that adopted nothing");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: a resend with a new date is paid again")]
+#[should_panic(expected = "a limit: a resend with a new date is paid again")]
 async fn an_id_whose_history_is_gone_is_not_paid_again_under_a_new_date() {
     let firm = Firm::start(FUNDS).await;
     assert_eq!(firm.pay("rent", 5).await["status"], "saved");
@@ -40,20 +39,5 @@ async fn an_id_whose_history_is_gone_is_not_paid_again_under_a_new_date() {
     let is_decided = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
     wallet.until(Method::POST, "/v1/payments", &order, is_decided).await;
     let paid = firm.net.balance(member(1)).await.unwrap() - DEPOSIT;
-    assert!(paid == 5, "known issue: a resend with a new date is paid again");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a stranger's service stops a new account's commands")]
-async fn a_command_pays_although_a_strangers_service_has_swept_to_its_new_account() {
-    let firm = Firm::start(FUNDS).await;
-    firm.status_when(|it| it["role"] == "paying").await;
-    firm.process.stop().await.unwrap();
-    let (desk, stranger) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
-    let own = desk.account("own", 10).await;
-    desk.run(&format!("sweep --from {stranger} --to {own} --key desk.key")).unwrap();
-    assert!(
-        desk.run(&format!("pay {} 1 --key own.key --id a", firm.payee)).is_ok(),
-        "known issue: a stranger's service stops a new account's commands"
-    );
+    assert!(paid == 5, "a limit: a resend with a new date is paid again");
 }

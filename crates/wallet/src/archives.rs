@@ -1,0 +1,103 @@
+//! Archives of earlier heads, whose ids a new journal is to adopt.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use headwater_book::{Event, Links, Proven, Scope, Spends};
+use headwater_files::{Readers, pretty_json, read_json, replace};
+use headwater_format::{Account, AppliedRound, HeadId, TransferId};
+use headwater_reconcile::{Archive, Chain};
+use headwater_store::{Party, movements};
+use serde::{Deserialize, Serialize};
+
+use crate::questions::spends_in;
+use crate::verifier::{links_in, place_after};
+
+const FILE: &str = "archives.json";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Archived {
+    pub head: HeadId,
+    pub folder: PathBuf,
+    /// The snapshot on which that head has settled. The archive reaches it.
+    pub settled: u64,
+}
+
+pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
+    replace(&journal.join(FILE), pretty_json(&archives), Readers::OwnerOnly)
+}
+
+pub fn read(journal: &Path) -> Result<Vec<Archived>> {
+    let path = journal.join(FILE);
+    Ok(path.exists().then(|| read_json(&path)).transpose()?.unwrap_or_default())
+}
+
+/// One archive, open for reading.
+pub struct Reader {
+    archive: Archive,
+    settled: u64,
+}
+
+impl Archived {
+    pub fn open(&self) -> Result<Reader> {
+        let archive = Archive::open(&self.folder)?;
+        let name = self.folder.display();
+        ensure!(archive.manifest().head_id() == self.head, "{name} is now another head's archive");
+        Ok(Reader { archive, settled: self.settled })
+    }
+}
+
+impl Reader {
+    /// The links that follow `after`, which is in `snapshot`.
+    pub fn links(&self, book: Scope, after: TransferId, snapshot: u64) -> Result<Event> {
+        let (mut next, mut page) = (snapshot.max(1).min(self.settled), Links::default());
+        while page.links.is_empty() && page.end.is_none() {
+            let rounds = self.rounds(next)?;
+            let (first, last) = (&rounds[0].header, &rounds[rounds.len() - 1].header);
+            if first.number > next {
+                page.gone_until_ms = Some(first.highest_time_ms());
+            }
+            page.links.extend(rounds.iter().flat_map(|round| links_in(round, book.account)));
+            page.links.drain(..place_after(&page.links, after));
+            if last.number == self.settled {
+                let last_link = page.links.last().map_or(after, |link| link.body.id());
+                let record = Account { last: last_link, ..Account::initial(&book.account) };
+                let time_ms = last.highest_time_ms();
+                page.end = Some(Proven { record, snapshot: self.settled, time_ms });
+            }
+            next = last.number + 1;
+        }
+        Ok(Event::Links(page))
+    }
+
+    pub fn spends(&self, of: Scope, first: u64) -> Result<Event> {
+        let next = first.max(1).min(self.settled);
+        let rounds = self.rounds(next)?;
+        let (kept, through) = (&rounds[0].header, rounds[rounds.len() - 1].header.number);
+        if kept.number > next {
+            let (gone_until_ms, through) = (Some(kept.highest_time_ms()), kept.number - 1);
+            let ends_memos = kept.accounts_root().is_some();
+            return Ok(Event::Spends(Spends {
+                gone_until_ms,
+                ends_memos,
+                through,
+                ..Spends::default()
+            }));
+        }
+        let wanted = rounds.iter().filter(|round| round.header.number >= first);
+        let spends = spends_in(wanted.flat_map(|it| movements(it, Party::Address(of.account))));
+        let is_last = through == self.settled;
+        Ok(Event::Spends(Spends { spends, through, is_last, ..Spends::default() }))
+    }
+
+    /// Checked, and never empty. They start at `first`, or where the archive does.
+    fn rounds(&self, first: u64) -> Result<Vec<AppliedRound>> {
+        let kept = self.archive.snapshots().context("the archive is empty")?;
+        let after = first.max(*kept.start()) - 1;
+        let mut rounds = self.archive.rounds_after(after)?;
+        Chain::new(self.archive.manifest(), after).extend(&rounds)?;
+        rounds.retain(|round| round.header.number <= self.settled);
+        ensure!(!rounds.is_empty(), "the archive lacks snapshot {}", after + 1);
+        Ok(rounds)
+    }
+}

@@ -1,0 +1,123 @@
+//! A new journal. Ids belong to a book, so one that starts a book must know what came before it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_book::{Scope, Source};
+use headwater_files::fingerprint;
+use headwater_format::HeadId;
+use headwater_reconcile::Archive;
+use tokio::sync::watch;
+use tracing::warn;
+
+use crate::archives::{self, Archived};
+use crate::journal::Contents;
+use crate::questions::Members;
+use crate::sub_accounts::SubAccounts;
+use crate::{Journal, Setup};
+
+/// Where the accounts' ids were used before.
+pub enum Past {
+    /// In the book that they have in this head.
+    Unsaid,
+    /// In no other head, and under no other accounts than those listed.
+    Nowhere,
+    /// A journal, archives, or both.
+    In(Vec<PathBuf>),
+}
+
+impl Setup {
+    pub async fn init(&self, past: Past) -> Result<()> {
+        Journal::check_is_free(&self.journal)?;
+        let folders = match past {
+            Past::Unsaid => self.require_book().await.map(|()| Vec::new())?,
+            Past::Nowhere => Vec::new(),
+            Past::In(folders) => folders,
+        };
+        let (mut earlier, mut archived) = (None, Vec::new());
+        for folder in &folders {
+            let name = || format!("--after {}", folder.display());
+            if Journal::check_exists(folder).is_err() {
+                archived.push(self.archived(folder).await.with_context(name)?);
+                continue;
+            }
+            ensure!(earlier.is_none(), "--after takes one journal: give the newest");
+            let contents = Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            let head = contents.head;
+            let settled = match head == self.head {
+                true => None,
+                false if self.verifier.ledger()?.head(head).await?.is_none() => {
+                    warn!(
+                        "the old journal's head is not on this ledger, so what the journal lacks of \
+                         it counts as gone: orders need a `created_at`. Run no wallet there again"
+                    );
+                    Some(u64::MAX)
+                }
+                false => Some(self.settlement_of(head).await.with_context(name)?),
+            };
+            earlier = Some((folder, contents, settled));
+        }
+        Journal::create(&self.journal, self.head, |folder, cache| {
+            let tasks = match earlier {
+                Some((old_folder, Contents { cache: old, tasks, .. }, settled)) => {
+                    SubAccounts::copy(old_folder, folder)?;
+                    cache.inherit(self.head, &old, tasks, settled)?
+                }
+                None => cache.begin(self.head).map(|()| Vec::new())?,
+            };
+            for &Archived { head, .. } in &archived {
+                for account in self.listed() {
+                    cache.list_source(Source::Memos(Scope { head, account }))?;
+                    cache.list_source(Source::Book(Scope { head, account }))?;
+                }
+            }
+            archives::write(folder, &archived)?;
+            Ok(tasks)
+        })
+    }
+
+    async fn require_book(&self) -> Result<()> {
+        let choice = "If its accounts have paid ids in an earlier head, or it replaces other \
+             accounts, add --after with the old journal or an archive, so that none is paid again. \
+             If not, add --first";
+        let (remotes, link) =
+            (watch::channel(self.remotes.clone()), watch::channel(<_>::default()));
+        let (members, verifier) =
+            (Members::new(remotes.1, self.verifier.clone(), link.1), &self.verifier);
+        for account in self.addresses().into_values() {
+            let asking =
+                members.ask(|it| async move { verifier.record(&it.client, account).await });
+            let proven = asking.await.with_context(|| {
+                format!("no member shows whether this wallet has run in this head. {choice}")
+            })?;
+            if proven.record.book.is_some() {
+                return Ok(());
+            }
+        }
+        bail!(
+            "this wallet's accounts have no book in this head yet. {choice}. If only a key is new, \
+             give that account's `address` in the file instead"
+        )
+    }
+
+    async fn archived(&self, folder: &Path) -> Result<Archived> {
+        let archive = Archive::open(folder).context("it is neither a journal nor an archive")?;
+        let head = archive.manifest().head_id();
+        ensure!(head != self.head, "it is this head's archive, and its members have the same");
+        let settled = self.settlement_of(head).await?;
+        ensure!(
+            archive.snapshots().is_some_and(|kept| kept.contains(&settled)),
+            "it lacks snapshot {settled}, on which its head settled: run `headwater archive save`"
+        );
+        Ok(Archived { head, folder: folder.canonicalize()?, settled })
+    }
+
+    /// Until then, a wallet there could still pay any id.
+    async fn settlement_of(&self, head: HeadId) -> Result<u64> {
+        let header = self.verifier.ledger()?.settled_header(head).await?;
+        header.map(|it| it.number).with_context(|| {
+            let head = fingerprint(head);
+            format!("the main ledger shows no final settlement of its head, {head}: wait for that")
+        })
+    }
+}

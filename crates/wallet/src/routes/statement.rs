@@ -1,0 +1,158 @@
+//! One address's money in and out, with a running balance.
+
+use std::collections::HashMap;
+use std::num::NonZeroU32;
+
+use axum::{Extension, Json, extract::State, routing::get};
+use headwater_book::IdHash;
+use headwater_format::{Address, TransferId, reference_text};
+use headwater_http::extract::{self, Query};
+use headwater_http::problem::Result;
+use headwater_store::{Cursor, Movement, MovementKind, Party};
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
+
+use super::lists::no_feed;
+use super::{Caller, Routes, ServiceState, Shared, unreadable};
+use crate::core::Wallet;
+use crate::cursors::{self, read_incoming, tag, write_incoming};
+use crate::incoming::READS;
+use crate::verifier::Depth;
+use crate::{Node, Time};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StatementQuery {
+    account: Option<String>,
+    sub: Option<NonZeroU32>,
+    from: Option<String>,
+    limit: Option<usize>,
+}
+
+#[serde_as]
+#[derive(Serialize)]
+struct Page {
+    lines: Vec<Line>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    balance: Option<i128>,
+    next: String,
+    caught_up: bool,
+}
+
+#[serde_as]
+#[derive(Serialize)]
+struct Line {
+    kind: &'static str,
+    #[serde_as(as = "DisplayFromStr")]
+    amount: u64,
+    /// None for a reader that did not begin at the head's start.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    balance: Option<i128>,
+    id: Option<String>,
+    parties: Vec<Address>,
+    reference: Option<String>,
+    transfer: TransferId,
+    snapshot: u64,
+    time: Time,
+    #[serde(skip)]
+    at: Cursor,
+    #[serde(skip)]
+    is_out: bool,
+}
+
+pub fn routes() -> Routes {
+    Routes::new().route("/v1/statement", get(statement))
+}
+
+async fn statement(
+    State(service): Shared,
+    Extension(grant): Caller,
+    Query(query): Query<StatementQuery>,
+) -> Result<Json<Page>> {
+    let (name, address) = service.address(&grant, query.account.as_deref(), query.sub)?;
+    service.require_open(address)?;
+    let (limit, members) = (extract::limit(query.limit)?, &service.core.members);
+    let (mark, text) = (format!("-{:x}-", tag(&address)), query.from.as_deref().unwrap_or("1"));
+    let (from, balance) = text.split_once(&mark).unwrap_or((text, ""));
+    let from = read_incoming(from, members.head)?;
+    let mut balance = match balance {
+        "" => (from <= Cursor::start_of(1)).then_some(0),
+        text => Some(text.parse::<u64>().map_err(|_| cursors::unreadable())?.into()),
+    };
+
+    let _turn = READS.acquire().await;
+    let depth = Depth { since: service.accounts[name].since, can_check: false };
+    let read = |it: Node| async move {
+        members.verifier.feed(&it, Party::Address(address), from, depth).await
+    };
+    let feed = members.ask(read).await.map_err(no_feed)?;
+    let mut lines: Vec<_> =
+        feed.movements.chunk_by(|a, b| a.id == b.id).flat_map(lines_of).collect();
+    let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
+    for line in &mut lines {
+        let amount = i128::from(line.amount);
+        balance = balance.map(|before| if line.is_out { before - amount } else { before + amount });
+        line.balance = balance;
+    }
+    service.name_payments(&mut lines).await?;
+    let next = left_out.unwrap_or(from.max(Cursor::start_of(feed.through.saturating_add(1))));
+    let carried = balance.map(|it| it.to_string()).unwrap_or_default();
+    let next = format!("{}{mark}{carried}", write_incoming(next, members.head));
+    Ok(Json(Page { lines, balance, next, caught_up: left_out.is_none() && feed.end.is_some() }))
+}
+
+/// For one address in one transfer. Change is set off against what was spent.
+fn lines_of(movements: &[Movement]) -> Vec<Line> {
+    let is_change =
+        |it: &&Movement| matches!(it.kind, MovementKind::Received { is_change: true, .. });
+    let change: u64 = movements.iter().filter(is_change).map(|it| it.amount).sum();
+    let line = |it: &Movement| {
+        let (kind, amount, parties, reference) = match &it.kind {
+            MovementKind::Deposit { .. } => ("deposit", it.amount, Vec::new(), &[][..]),
+            MovementKind::Received { reference, from, is_change: false, .. } => {
+                ("received", it.amount, from.clone(), &reference[..])
+            }
+            MovementKind::Spent { outputs, .. } if it.amount > change => {
+                let away =
+                    outputs.iter().filter(|to| to.address != it.address || to.to_main_ledger);
+                let kind =
+                    if away.clone().all(|to| to.to_main_ledger) { "withdrawn" } else { "paid" };
+                let reference = &away.clone().next()?.reference[..];
+                (kind, it.amount - change, away.map(|to| to.address).collect(), reference)
+            }
+            _ => return None,
+        };
+        Some(Line {
+            kind,
+            amount,
+            balance: None,
+            id: None,
+            parties,
+            reference: reference_text(reference).map(Into::into),
+            transfer: it.id,
+            snapshot: it.cursor.snapshot,
+            time: Time(it.time_ms),
+            at: it.cursor,
+            is_out: matches!(it.kind, MovementKind::Spent { .. }),
+        })
+    };
+    movements.iter().filter_map(line).collect()
+}
+
+impl ServiceState {
+    async fn name_payments(&self, lines: &mut [Line]) -> Result<()> {
+        let members = &self.core.members;
+        let paid =
+            &lines.iter().filter(|it| it.is_out).map(|it| (it.snapshot, it.transfer)).collect();
+        let read = |it: Node| async move { members.verifier.ids_paid_by(&it.client, paid).await };
+        let keys: Vec<(TransferId, IdHash)> = members.ask(read).await.map_err(no_feed)?;
+        let look = move |wallet: &mut Wallet| {
+            let name =
+                |(transfer, key)| Ok((transfer, wallet.cache().record(key)?.and_then(|it| it.id)));
+            keys.into_iter().map(name).collect::<std::io::Result<HashMap<_, _>>>()
+        };
+        let mut ids = self.inspect(look).await?.map_err(unreadable)?;
+        lines.iter_mut().for_each(|line| line.id = ids.remove(&line.transfer).flatten());
+        Ok(())
+    }
+}

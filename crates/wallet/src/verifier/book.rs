@@ -1,0 +1,160 @@
+//! Accounts' records, and a book's links.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use anyhow::{Result, anyhow, ensure};
+use headwater_book::{IdHash, Links, Note, Proven, SavedLink};
+use headwater_client::Client;
+use headwater_client::api::LinksQuery;
+use headwater_format::{Account, Address, AppliedRound, BadReceipt, TransferId};
+
+use super::feeds::PAGE_TIME;
+use super::{Lie, Round, Verifier, lie, stretches};
+
+impl Verifier {
+    /// From behind the read barrier.
+    pub async fn record(&self, client: &Client, account: Address) -> Result<Proven> {
+        let receipt = client.account(&account).await?;
+        let verify = || receipt.verify(&self.manifest, &account, self.settled.get());
+        let (snapshot, record) = match verify() {
+            Err(BadReceipt::NeedsSettlement) => {
+                self.require_settled(client).await.map(|_| verify())?
+            }
+            verdict => verdict,
+        }
+        .map_err(lie)?;
+        self.saved.fetch_max(snapshot, Relaxed);
+        let record = record.unwrap_or(Account::initial(&account));
+        let time_ms =
+            receipt.snapshot.header().time_ms().ok_or_else(|| lie("its proof has no time"))?;
+        Ok(Proven { record, snapshot, time_ms })
+    }
+
+    /// Some of the links that follow `after`, which is in `snapshot`.
+    pub(crate) async fn links_after(
+        &self,
+        client: &Client,
+        book: Address,
+        (after, snapshot): (TransferId, u64),
+    ) -> Result<Links> {
+        let end = self.record(client, book).await;
+        match &end {
+            Ok(end) if end.record.last == after => {
+                return Ok(Links { end: Some(*end), ..Links::default() });
+            }
+            Ok(end) => ensure!(end.snapshot > snapshot, "it is behind the journal"),
+            Err(error) if error.is::<Lie>() => return end.map(|_| Links::default()),
+            // In a stall there is no record, and the links that are saved are still news.
+            Err(_) => {}
+        }
+        let query = LinksQuery {
+            after: (after != TransferId::default()).then_some(after),
+            ..<_>::default()
+        };
+        let mut links = self.named_links(client, book, &query, end.as_ref().ok()).await?;
+        links.links.drain(..place_after(&links.links, after));
+        if links.links.is_empty() {
+            return end.and(Err(anyhow!("it does not give the links that {book} has")));
+        }
+        Ok(links)
+    }
+
+    /// The same from the snapshot `first` on, where the member's history begins.
+    pub(crate) async fn links_kept(
+        &self,
+        (client, is_own): (&Client, bool),
+        book: Address,
+        first: u64,
+    ) -> Result<Links> {
+        let end = self.record(client, book).await?;
+        let query = LinksQuery { from: Some(first), ..<_>::default() };
+        let mut links = self.named_links(client, book, &query, Some(&end)).await?;
+        links.end = links.end.or(links.links.is_empty().then_some(end));
+        links.gone_until_ms = Some(match is_own {
+            true => self.time_before(client, first).await?,
+            // It may have left out the first few that it has.
+            false => links.links.first().map_or(end.time_ms, |link| link.time_ms),
+        });
+        Ok(links)
+    }
+
+    /// The ids that these saved transfers paid, each of which is in the snapshot beside it.
+    pub(crate) async fn ids_paid_by(
+        &self,
+        client: &Client,
+        transfers: &BTreeSet<(u64, TransferId)>,
+    ) -> Result<Vec<(TransferId, IdHash)>> {
+        let mut paid = Vec::new();
+        let collect = |Round { applied, ids }: &Round| {
+            for (id, it) in ids.iter().zip(&applied.transfers) {
+                if transfers.contains(&(applied.header.number, *id))
+                    && let Some(Note::Paid(key)) =
+                        it.transfer.body.link().and_then(|it| Note::read(&it.note))
+                {
+                    paid.push((*id, key));
+                }
+            }
+        };
+        self.visit(client, transfers.iter().map(|it| it.0).collect(), collect).await?;
+        Ok(paid)
+    }
+
+    /// The member only names the rounds. The links are taken from those, once they are checked.
+    async fn named_links(
+        &self,
+        client: &Client,
+        book: Address,
+        query: &LinksQuery,
+        end: Option<&Proven>,
+    ) -> Result<Links> {
+        let (began, mut links) = (Instant::now(), Vec::new());
+        let named = client.links(&book, query).await?.links.into_iter().map(|it| it.snapshot);
+        let named: BTreeSet<_> =
+            named.filter(|it| end.is_none_or(|end| *it <= end.snapshot)).collect();
+        'reading: for stretch in stretches(named.into_iter().collect()) {
+            let (mut next, last) = stretch.into_inner();
+            while next <= last {
+                let rounds = self.rounds(client, next..=last).await?;
+                links.extend(rounds.iter().flat_map(|round| links_in(&round.applied, book)));
+                next += rounds.len() as u64;
+                if began.elapsed() > PAGE_TIME {
+                    break 'reading;
+                }
+            }
+        }
+        let last = links.last().map(|link| (link.snapshot, link.body.id()));
+        if let Some((snapshot, id)) = last {
+            self.require_saved(client, snapshot, id).await?;
+        }
+        let end = end.copied().filter(|end| last.is_some_and(|it| it.1 == end.record.last));
+        Ok(Links { gone_until_ms: None, links, end })
+    }
+}
+
+/// Rounds are read whole, so the first may have `after`, and links before it.
+pub(crate) fn place_after(links: &[SavedLink], after: TransferId) -> usize {
+    let mut first_round = links.iter().take_while(|it| it.snapshot == links[0].snapshot);
+    first_round.position(|link| link.body.id() == after).map_or(0, |at| at + 1)
+}
+
+pub(crate) fn links_in(round: &AppliedRound, book: Address) -> Vec<SavedLink> {
+    let (header, mut links) = (&round.header, Vec::new());
+    // The header counts withdrawals up to the round's end.
+    let mut number = header.withdrawals.count;
+    for body in round.transfers.iter().rev().map(|it| &it.transfer.body) {
+        let withdrawals = body.outputs.iter().filter(|it| it.to_main_ledger).count() as u64;
+        number = number.saturating_sub(withdrawals);
+        if body.link().is_some_and(|link| link.book == book) {
+            links.push(SavedLink {
+                snapshot: header.number,
+                time_ms: header.highest_time_ms(),
+                first_withdrawal: (withdrawals > 0).then_some(number),
+                body: body.clone(),
+            });
+        }
+    }
+    links.reverse();
+    links
+}

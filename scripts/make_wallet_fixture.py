@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Has release 0.7.0 run a wallet through a change of key, and packs all that it stored.
+
+tests/processes/upgrade/README.md describes the result."""
+
+import argparse
+import base64
+import json
+import secrets
+import shutil
+import tempfile
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from typing import Any
+
+from make_upgrade_fixture import FIRMS, Network, Story, pack, until
+
+POSTED: list[str | None] = []
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        POSTED.append(body["data"]["reference"])
+        self.send_response(204)
+        self.end_headers()
+
+
+def tell(story: Story, webhook_port: int) -> None:
+    net, home = story.net, story.root / "wallet"
+    config, old = home / "wallet.toml", story.addresses["desk"]
+
+    def pay_in(to: str, reference: str, amount: int = 7) -> None:
+        net.run(f"pay {to} {amount} --reference {reference} --key funds.key", "acme")
+
+    def cursor(path: str) -> Any:
+        return until(path, lambda: (it := net.call("wallet", path)).get("caught_up") and it["next"])
+
+    def stop_once_posted(reference: str) -> None:
+        until("a post", lambda: reference in POSTED)
+        # The webhook's place is saved each second.
+        time.sleep(3)
+        net.kill("wallet")
+
+    for number, firm in enumerate(FIRMS):
+        story.deposit(firm, 100_000 + number, "credited")
+    (home / "secret").touch(0o600)
+    (home / "secret").write_bytes(base64.b64encode(secrets.token_bytes(32)))
+    webhook = f'[webhook]\nurl = "http://127.0.0.1:{webhook_port}"\nsecret_file = "secret"\n'
+    config.write_text(config.read_text().replace("[accounts", f"{webhook}[accounts"))
+    pay_in(old, "funds", 20_000)
+    story.serve_wallet()
+    story.order("old-1", 11, "saved")
+    net.call("wallet", "/v1/payments/old-2/cancel", {})
+    story.order("old-2", 12, "cancelled")
+    cursors = {"before_the_sweep": cursor("/v1/incoming")}
+    pay_in(old, "before")
+    stop_once_posted("before")
+    shutil.copytree(home / "journal", home / "old-journal")
+
+    key = net.run("keygen new.key", "wallet")["public_key"]
+    owner = config.read_text().split('"')[-2]
+    new = net.run(f"address {owner} {key} --plain")["address"]
+    net.run(f"sweep --from {old} --to {new} --key ../wallet/desk.key", "acme")
+    pay_in(old, "thief", 100)
+    config.write_text(config.read_text().replace("desk.key", "new.key") + f'former = ["{old}"]\n')
+    story.serve_wallet()
+    story.order("new-1", 13, "saved")
+    pay_in(new, "posted")
+    cursors |= {"incoming": cursor("/v1/incoming"), "ended": cursor("/v1/payments")}
+    stop_once_posted("posted")
+
+    pay_in(new, "unposted")
+    net.kill(*FIRMS)
+    story.serve_wallet()
+    story.order("new-2", 14, "pending")
+    story.facts |= {"cursors": cursors, "members": []}
+    story.keep_ledger("open")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("out", type=Path)
+    args = parser.parse_args()
+    receiver = HTTPServer(("127.0.0.1", 0), Receiver)
+    threading.Thread(target=receiver.serve_forever, daemon=True).start()
+    with tempfile.TemporaryDirectory() as folder:
+        story = Story(Network(args.binary.resolve(), Path(folder)), is_format_2=False)
+        try:
+            story.open_head(None)
+            tell(story, receiver.server_port)
+        finally:
+            story.net.kill()
+        Path(folder, "facts.json").write_text(json.dumps(story.facts, indent=1))
+        pack(Path(folder), args.out)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,150 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use headwater_client::Client;
+use headwater_client::api::explain;
+use headwater_files::{read_key, read_manifest};
+use headwater_format::{
+    Account, Address, Answer, HeadAddress, Manifest, PublicKey, Rejection, Rekey, Transfer, encode,
+};
+use headwater_wallet::Verifier;
+use serde_json::json;
+use tokio::time::Instant;
+
+use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls, within};
+use super::prepared::Prepared;
+use crate::output::Output;
+
+/// Give an account another key in this head, as when its key is stolen.
+///
+/// Its address, money, sub-accounts, feed and ids stay, and the old key can do nothing more. It is always safe to run again.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The account's address.
+    account: HeadAddress,
+    /// The new public key, as `headwater keygen` prints it.
+    #[arg(long, value_name = "PUBLIC_KEY", required_unless_present_any = ["no_key", "book"])]
+    new_key: Option<PublicKey>,
+    /// Leave it with no key, so that only its owner can spend.
+    #[arg(long, conflicts_with = "new_key")]
+    no_key: bool,
+    /// Keep its ids in this account's book from now on, as when it moves to another wallet.
+    #[arg(long, value_name = "ADDRESS")]
+    book: Option<HeadAddress>,
+    /// The secret key of the account's owner.
+    #[arg(
+        long,
+        env = "HEADWATER_KEY_FILE",
+        value_name = "FILE",
+        required_unless_present = "prepare"
+    )]
+    key: Option<PathBuf>,
+    /// Send nothing: write it to this file, for `headwater sign`. It stays good until the account's next change of key.
+    #[arg(long, value_name = "FILE")]
+    prepare: Option<PathBuf>,
+    /// Refuse a member that is not in this head.
+    #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// Stop after this many seconds with no answer [default: 60].
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let client = args.node.client()?;
+    super::block_on(naming_stalls(&client, out, rekey(&client, args, out)))
+}
+
+async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
+    let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+    let manifest = match &args.manifest {
+        Some(file) => read_manifest(file)?,
+        None => within(patience, client.manifest()).await?,
+    };
+    let (head, client) = (manifest.head_id(), &client.for_head(manifest.head_id()));
+    let account = args.account.in_head(head)?;
+    let book = args.book.map(|it| it.in_head(head)).transpose().context("--book")?;
+    ensure!(
+        !book.iter().chain([&account]).any(Address::is_sub_account),
+        "a sub-account has its account's key and book: give the account's address"
+    );
+    ensure!(
+        !Address::new(account.owner, args.new_key).has_small_order_key(),
+        "anyone could sign for --new-key"
+    );
+    let owner = args.key.filter(|_| args.prepare.is_none()).map(|it| read_key(&it)).transpose()?;
+    ensure!(
+        owner.as_ref().is_none_or(|it| it.public() == account.owner),
+        "--key is not the account's owner key, and no other can change its key"
+    );
+    let record = record_of((client, &manifest), account, patience).await?;
+    let key = if args.no_key { None } else { args.new_key.or(record.key) };
+    let change = Rekey { account, key, book };
+    let body = change.into_body(head, record.rekeys);
+    if let Some(file) = &args.prepare {
+        let prepared = Prepared::new(head, account, vec![body.sign([])]);
+        return prepared.after_rekeys(record.rekeys).hand_over(file, out);
+    }
+    if is_done(change, record) {
+        return report(change, record, out);
+    }
+    send((client, manifest), change, &body.sign(&owner), patience, out).await
+}
+
+/// Succeeds only if the head is then proven to have the change.
+pub async fn send(
+    (client, manifest): (&Client, Manifest),
+    change: Rekey,
+    transfer: &Transfer,
+    patience: Duration,
+    out: Output,
+) -> Result<()> {
+    match client.deliver(&encode(transfer), Instant::now() + patience).await? {
+        Answer::Saved { .. } | Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => {}
+        Answer::Rejected(Rejection::Settled) => {
+            bail!(
+                "the head has settled, and the main ledger pays what was left to the account's owner"
+            )
+        }
+        answer @ Answer::Rejected(_) => bail!("the key is not changed: {}", explain(answer)),
+        answer => {
+            bail!("{}. The key may not be changed: run the same command again", explain(answer))
+        }
+    }
+    let record = record_of((client, &manifest), change.account, patience).await?;
+    ensure!(
+        is_done(change, record),
+        "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
+    );
+    report(change, record, out)
+}
+
+async fn record_of(
+    (client, manifest): (&Client, &Manifest),
+    account: Address,
+    patience: Duration,
+) -> Result<Account> {
+    let verifier = Verifier::new(manifest.clone(), None, false);
+    Ok(within(patience, verifier.record(client, account)).await?.record)
+}
+
+fn is_done(change: Rekey, record: Account) -> bool {
+    record.key == change.key && change.book.is_none_or(|book| record.book == Some(book))
+}
+
+fn report(
+    Rekey { account, .. }: Rekey,
+    Account { key, rekeys, book, .. }: Account,
+    out: Output,
+) -> Result<()> {
+    let spenders =
+        key.map_or("only its owner".into(), |key| format!("only its owner and the key {key}"));
+    out.result(
+        &json!({ "account": account, "key": key, "rekeys": rekeys, "book": book }),
+        format_args!("in this head, {spenders} can now spend from {account}"),
+    );
+    Ok(())
+}

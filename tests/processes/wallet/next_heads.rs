@@ -1,0 +1,111 @@
+//! A wallet goes on in the next head.
+
+use std::path::Path;
+
+use headwater_client::api::Condition;
+use headwater_devnet::{MemberId, Spec};
+use headwater_format::Output;
+use headwater_wallet::Time;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::firm::{FUNDS, Firm};
+use crate::support::*;
+
+const NEXT: MemberId = MemberId { head: 1, member: 0 };
+
+/// Has paid "wage" in its first head, and is stopped. The configuration is for the next head.
+async fn firm_of_two_heads() -> (Firm, Value, Value) {
+    let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
+    firm.config["members"].as_array_mut().unwrap().pop();
+    let (firm, file) = (firm.started().await, |net: &Net, name| net.folder(NEXT).join(name));
+    firm.net.pay(NEXT, Output::new(FUNDS, firm.account)).await.unwrap();
+    let (paid, mut config) = (firm.pay("wage", 250).await, firm.config.clone());
+    config["manifest"] = json!(file(&firm.net, "manifest.json"));
+    let url = firm.net.plan().member(NEXT).api_url();
+    config["members"] = json!([{ "url": url, "token_file": file(&firm.net, "token") }]);
+    (firm, config, paid)
+}
+
+async fn settle(firm: &Firm) {
+    firm.end().await;
+    firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+}
+
+async fn paid_in_next_head(firm: &Firm) -> u64 {
+    firm.net.client(NEXT).unwrap().balance(&firm.payee).await.unwrap().amount
+}
+
+#[tokio::test]
+async fn a_resend_pays_nothing_again_and_a_failed_order_stays_failed() {
+    let (firm, config, paid) = firm_of_two_heads().await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    firm.process.stop().await.unwrap();
+    let home = firm.folder.path().join("early");
+    std::fs::create_dir(&home).unwrap();
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    assert_fails(&home, "wallet init", "add --after");
+    assert_fails(&home, "wallet init --after ../first/journal", "no final settlement");
+    assert_fails(&home, "wallet init --after ../first", "neither a journal nor an archive");
+
+    settle(&firm).await;
+    firm.crash().await;
+    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    firm.process.stop().await.unwrap();
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &config, after).await;
+    let again = wallet.pay("wage", 250).await;
+    assert_eq!((&again["transfer"], &again["earlier_head"]), (&paid["transfer"], &paid["head"]));
+    assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(wallet.pay("new", 1).await["status"], "saved");
+    assert_eq!(wallet.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
+    wallet.process.stop().await.unwrap();
+
+    // A journal that lacks the earlier head cannot know what was paid there.
+    let bare = firm.serve("bare", &config, |home| _ = run(home, "wallet init")).await;
+    let is_refused = |it: &Value| it["error"]["code"] == "pruned";
+    bare.until(Method::POST, "/v1/payments", &bare.order("wage", 250), is_refused).await;
+    assert_eq!(paid_in_next_head(&firm).await, 1);
+}
+
+#[tokio::test]
+async fn an_archive_stands_in_for_a_lost_journal() {
+    let (firm, config, paid) = firm_of_two_heads().await;
+    firm.process.stop().await.unwrap();
+    let (url, archive) =
+        (firm.net.plan().member(member(0)).api_url(), firm.folder.path().join("archive"));
+    let save = format!("archive save {} --url {url} --token-file token", archive.display());
+    run(&firm.net.folder(member(0)), &save);
+    settle(&firm).await;
+    let after = |home: &Path| {
+        assert_fails(home, "wallet init --after ../archive", "archive save");
+        run(&firm.net.folder(member(0)), &save);
+        run(home, "wallet init --after ../archive");
+    };
+    let wallet = firm.serve("next", &config, after).await;
+    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
+    assert_eq!(wallet.pay("new", 1).await["status"], "saved");
+    assert_eq!(paid_in_next_head(&firm).await, 1);
+}
+
+#[tokio::test]
+async fn a_journal_from_another_ledger_keeps_its_ids_and_doubts_the_rest() {
+    let (firm, next) = (Firm::start(FUNDS).await, Firm::prepare(0).await);
+    let paid = firm.pay("wage", 250).await;
+    firm.process.stop().await.unwrap();
+    next.net.pay(member(0), Output::new(FUNDS, firm.account)).await.unwrap();
+    let mut config = next.config.clone();
+    config["accounts"] = firm.config["accounts"].clone();
+    let wallet = firm
+        .serve("next", &config, |home| _ = run(home, "wallet init --after ../first/journal"))
+        .await;
+    let mut order = firm.order("wage", 250);
+    let again = wallet.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
+    assert_eq!(again["transfer"], paid["transfer"]);
+    order["id"] = json!("water");
+    wallet.until(Method::POST, "/v1/payments", &order, |it| it["error"]["code"] == "pruned").await;
+    let status = wallet.status_when(|it| it["role"] == "paying").await;
+    let Time(until_ms) = text(&status["history_gone_until"]).parse().unwrap();
+    order["created_at"] = json!(Time(until_ms + 1));
+    wallet.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
+}

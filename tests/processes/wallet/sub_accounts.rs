@@ -1,0 +1,216 @@
+//! Customers' sub-accounts.
+
+use headwater_format::Output;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::api::OPENAPI;
+use super::desk::Desk;
+use super::feeds::{Shop, names, pay_in};
+use super::firm::{FUNDS, Firm, Service, init};
+use super::partners::fixed_url;
+use crate::api::openapi::Checker;
+use crate::support::*;
+
+const TOKEN: &str = "/v1/sub-accounts/{sub}/token";
+
+fn checker(wallet: &Service, token: &str) -> Checker {
+    Checker::of(OPENAPI, wallet.url.lock().unwrap().clone(), token.into())
+}
+
+async fn open(wallet: &Service, subs: impl IntoIterator<Item = u32>) -> Value {
+    let body = json!({ "subs": Vec::from_iter(subs) });
+    wallet.until(Method::POST, "/v1/sub-accounts", &body, |it| it["sub_accounts"].is_array()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_has_a_balance_a_feed_and_a_statement_and_one_feed_and_webhook_cover_all() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let shop = Shop::of(&mut firm).await;
+    let (firm, null) = (firm.started().await, Value::Null);
+    let [ann, bob] = [7, 8].map(|number| firm.account.sub_account(number));
+    let (api, head) = (checker(&firm, &firm.token), firm.net.plan().manifests[0].head_id());
+    let opened = api.call("/v1/sub-accounts", "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
+    assert_eq!(opened["sub_accounts"][0]["address"], json!(ann.named(head)));
+    for (to, reference) in [(ann, "ann-1"), (bob, "bob-1"), (ann, "ann-2"), (firm.account, "own")] {
+        pay_in(&firm, to, reference).await;
+    }
+    let order = json!({ "id": "move", "sub": 7, "to": bob, "amount": "4", "reference": "gift" });
+    let paid = firm.until(Method::POST, "/v1/payments", &order, |it| it["final"] == true).await;
+    assert_eq!((text(&paid["status"]), &paid["sub"]), ("saved", &json!(7)));
+    let too_much = json!({ "id": "big", "sub": 7, "to": bob, "amount": "11" });
+    let failed =
+        firm.until(Method::POST, "/v1/payments", &too_much, |it| it["final"] == true).await;
+    assert_eq!(failed["code"], "insufficient_funds", "nobody else's money pays for it");
+
+    for (query, expected) in [
+        ("", "received own"),
+        ("sub=7", "ann-1 ann-2"),
+        ("sub=8", "bob-1 gift"),
+        ("sub=all", "received ann-1 bob-1 ann-2 own gift"),
+    ] {
+        let page = api.call("/v1/incoming", &format!("/v1/incoming?{query}"), &null).await;
+        assert_eq!(names(page["payments"].as_array().unwrap()).join(" "), expected);
+    }
+    let first = api.call("/v1/sub-accounts", "/v1/sub-accounts?limit=1", &null).await;
+    assert_eq!((text(&first["sub_accounts"][0]["available"]), &first["next"]), ("10", &json!(8)));
+    assert_eq!(
+        api.call("/v1/sub-accounts/{sub}", "/v1/sub-accounts/8", &null).await["available"],
+        "11"
+    );
+    let (mut lines, mut page) = (Vec::new(), json!({ "next": "1" }));
+    while page["caught_up"] != true {
+        let path = format!("/v1/statement?sub=7&limit=2&from={}", text(&page["next"]));
+        page = api.call("/v1/statement", &path, &null).await;
+        let line = |it: &Value| json!([it["kind"], it["amount"], it["balance"], it["id"]]);
+        lines.extend(page["lines"].as_array().unwrap().iter().map(line));
+    }
+    let expected = json!([
+        ["received", "7", "7", null],
+        ["received", "7", "14", null],
+        ["paid", "4", "10", "move"]
+    ]);
+    assert_eq!(json!(lines), expected);
+
+    // A receiver that knows nothing of sub-accounts is posted none, and misses none once it asks.
+    assert_eq!(shop.until("own").await.len(), 2);
+    let mut config = firm.config.clone();
+    config["webhook"]["sub_accounts"] = json!(true);
+    firm.restart_with(&config).await;
+    let posts = shop.until("gift").await;
+    let of_subs = posts.iter().map(|it| &it["data"]).filter(|it| it["sub"].is_u64());
+    assert_eq!(names(of_subs), ["ann-1", "bob-1", "ann-2", "gift"]);
+
+    let desk = Desk::new(&firm.net, firm.folder.path());
+    desk.run(&format!("pay {} 11 --id by-hand --key desk.key --from {bob}", firm.payee)).unwrap();
+    assert_eq!(firm.net.balance(member(1)).await.unwrap() + 4 * 7 - DEPOSIT, 11);
+}
+
+#[tokio::test]
+async fn a_customers_token_reaches_only_its_own_sub_account_and_ids() {
+    let (firm, null) = (Firm::start(FUNDS).await, Value::Null);
+    open(&firm, [7, 8]).await;
+    firm.net.pay(member(0), Output::new(50, firm.account.sub_account(7))).await.unwrap();
+    firm.pay("secret", 4321).await;
+    let make = async |scope| {
+        checker(&firm, &firm.token)
+            .call(TOKEN, "/v1/sub-accounts/7/token", &json!({ "scope": scope }))
+            .await
+    };
+    let made = make("pay").await;
+    firm.crash().await;
+    let (token, own) = (text(&made["token"]), format!("{}1", text(&made["id_prefix"])));
+    let (api, order) =
+        (checker(&firm, token), |id: &str| json!({ "id": id, "to": firm.payee, "amount": "5" }));
+    let paid = api.call("/v1/payments", "/v1/payments?wait_ms=60000", &order(&own)).await;
+    assert_eq!((text(&paid["status"]), &paid["sub"]), ("saved", &json!(7)));
+    assert_eq!(
+        api.call("/v1/incoming", "/v1/incoming", &null).await["payments"][0]["amount"],
+        "50"
+    );
+    assert_eq!(api.call("/v1/statement", "/v1/statement", &null).await["balance"], "45");
+
+    let (forbidden, mut from_other) = ((403, "forbidden"), order(&format!("{own}0")));
+    from_other["sub"] = json!(8);
+    for (method, path, body) in [
+        (Method::POST, "/v1/payments", &from_other),
+        (Method::POST, "/v1/payments", &order("future")),
+        (Method::POST, "/v1/payments/secret/cancel", &null),
+        (Method::POST, "/v1/sub-accounts", &json!({ "subs": [9] })),
+        (Method::POST, "/v1/sub-accounts/7/token", &json!({ "scope": "pay" })),
+        (Method::DELETE, "/v1/sub-accounts/8/token", &null),
+        (Method::GET, "/v1/payments/secret", &null),
+        (Method::GET, "/v1/incoming?sub=8", &null),
+        (Method::GET, "/v1/incoming?sub=all", &null),
+        (Method::GET, "/v1/statement?sub=8", &null),
+        (Method::GET, "/v1/sub-accounts", &null),
+        (Method::GET, "/v1/sub-accounts/8", &null),
+        (Method::GET, "/v1/sub-account-changes?instance=&count=0", &null),
+        (Method::GET, "/v1/status", &null),
+    ] {
+        let reply = api.send(method, path, token, body.to_string()).await;
+        assert!(!reply.1.contains("4321"), "{reply:?}");
+        api.assert_error(reply, forbidden);
+    }
+
+    let reader = make("read").await;
+    let send =
+        async |method, path, token| api.send(method, path, token, order(&own).to_string()).await;
+    api.assert_error(send(Method::GET, "/v1/incoming", token).await, (401, "unauthorized"));
+    api.assert_error(send(Method::POST, "/v1/payments", text(&reader["token"])).await, forbidden);
+    assert!(
+        firm.call(Method::DELETE, "/v1/sub-accounts/7/token", &null).await["token_scope"].is_null()
+    );
+    api.assert_error(
+        send(Method::GET, "/v1/incoming", text(&reader["token"])).await,
+        (401, "unauthorized"),
+    );
+}
+
+#[tokio::test]
+async fn a_mistake_is_named_and_takes_no_id() {
+    let firm = Firm::start(FUNDS).await;
+    open(&firm, [7]).await;
+    let with = |field: &str, value| {
+        let mut order = firm.order("a", 5);
+        order[field] = value;
+        order
+    };
+    for (path, body, cause) in [
+        ("payments", with("sub", json!(0)), "`sub`"),
+        ("payments", with("sub", json!(1u64 << 32)), "`sub`"),
+        ("payments", with("sub", json!(8)), "sub-account 8 is not open"),
+        ("payments", with("valid_until", json!("soon")), "`valid_until`"),
+        ("withdrawals", with("to", json!(firm.account.sub_account(7))), "`to` is a sub-account"),
+        (
+            "batches",
+            json!({ "whole": true, "payments": [firm.order("b", 1), with("sub", json!(8))] }),
+            "not open",
+        ),
+        ("sub-accounts", json!({ "subs": [1, 0] }), "`subs[1]`"),
+        ("sub-accounts", json!({ "subs": [] }), "`subs`"),
+        ("sub-accounts", json!({ "subs": Vec::from_iter(1..=10_001) }), "`subs`"),
+        ("sub-accounts/8/token", json!({ "scope": "pay" }), "not open"),
+        ("sub-accounts/7/token", json!({ "scope": "admin" }), "`scope`"),
+    ] {
+        let refusal = firm.call(Method::POST, &format!("/v1/{path}"), &body).await;
+        assert!(
+            refusal["error"]["message"].as_str().is_some_and(|it| it.contains(cause)),
+            "{refusal}"
+        );
+    }
+    assert_eq!(firm.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
+    for id in ["a", "b"] {
+        assert_eq!(firm.pay(id, 9).await["status"], "saved");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_million_fit_in_memory_and_pass_to_a_standby_with_their_tokens() {
+    const COUNT: u32 = 1_000_000;
+    let (firm, (url, target)) = (Firm::start(FUNDS).await, fixed_url().await);
+    for first in (1..=COUNT).step_by(10_000) {
+        open(&firm, first..first + 10_000).await;
+    }
+    let token = firm
+        .call(Method::POST, &format!("/v1/sub-accounts/{COUNT}/token"), &json!({ "scope": "read" }))
+        .await;
+    firm.crash().await;
+    target.send_replace(firm.url.lock().unwrap().clone());
+    let mut config = firm.config.clone();
+    config["partner"] = json!({ "url": url, "token_file": "../token" });
+    let standby = firm.serve("second", &config, init).await;
+    let last = format!("/v1/sub-accounts/{COUNT}");
+    standby.until(Method::GET, &last, &Value::Null, |it| it["token_scope"] == "read").await;
+    for wallet in [&*firm, &standby] {
+        assert_eq!(wallet.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], COUNT);
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", wallet.process.pid().unwrap()))
+                .unwrap();
+        let peak_kib = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+        assert!(peak_kib.parse::<u64>().unwrap() < 1 << 20, "{status}");
+    }
+    firm.process.kill();
+    let own = checker(&standby, text(&token["token"]));
+    assert_eq!(own.call("/v1/sub-accounts/{sub}", &last, &Value::Null).await["sub"], COUNT);
+}
