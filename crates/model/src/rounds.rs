@@ -139,7 +139,10 @@ impl Model {
         };
         let reopens = rekey.is_some_and(|it| it.book == Some(it.account) && is_closed(it.account));
         require(!reopens, Invalid::OtherBook)?;
-        require(self.height >= body.valid_from.unwrap_or(0), Invalid::NotYetValid)
+        require(self.height >= body.valid_from.unwrap_or(0), Invalid::NotYetValid)?;
+        let has_memo =
+            body.has_old_memo(|output| spent.iter().any(|it| it.address == output.address));
+        require(self.version < 3 || !has_memo, Invalid::OldMemo)
     }
 
     /// Each address's entries, oldest first.

@@ -112,15 +112,20 @@ impl OwnLane {
     fn check(
         &self,
         excerpt: &Excerpt,
-        mut entries: impl Iterator<Item = Option<Entry>>,
+        entries: impl Iterator<Item = Option<Entry>> + Clone,
         record: impl Fn(&Address) -> Account,
         transfer: &Transfer,
         final_height: u64,
     ) -> Result<(), Objection> {
         let (header, soonest) = (excerpt.header(), transfer.body.valid_from.unwrap_or(0));
         let height = soonest.min(final_height).max(header.ledger_height);
-        check_spend_in_head(transfer, header.head, height, |_| entries.next()?, record)
+        let mut unread = entries.clone();
+        check_spend_in_head(transfer, header.head, height, |_| unread.next()?, record)
             .map_err(Objection::Invalid)?;
+        let payers = entries.flatten().map(|entry| entry.address);
+        if transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address)) {
+            return Err(Objection::Invalid(Invalid::OldMemo));
+        }
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
             return Err(Objection::Late);

@@ -1,8 +1,9 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Parcel, Round, RoundInputs, RoundResults,
-    TransferId, check_spend_in_head, lane_order, next_ledger_height, record_hash, sealed_version,
+    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Output, Parcel, Round, RoundInputs,
+    RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height, record_hash,
+    sealed_version,
 };
 use headwater_mutants::mutant;
 
@@ -142,6 +143,10 @@ impl State {
         check_spend_in_head(&sound.transfer, *head, *ledger_height, find, |it| {
             records.or_initial(it)
         })?;
+        let pays_from = |output: &Output| spent.iter().any(|(_, it)| it.address == output.address);
+        if sound.transfer.body.has_old_memo(pays_from) && self.header.version_number() > 2 {
+            return Err(Invalid::OldMemo);
+        }
         let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
         match is_shared {
             true => self.rooms().check(lane, Room::default(), needed)?,

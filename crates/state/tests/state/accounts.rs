@@ -267,3 +267,29 @@ fn the_loss_of_that_rule_is_noticed() {
     let test = a_round_of_version_2_takes_new_bytes_for_no_transfer_even_if_they_are_forged;
     assert!(with_mutant("new-bytes-in-old-rounds", test).is_none());
 }
+
+#[test]
+fn an_old_wallets_memos_count_in_rounds_of_version_2_and_in_no_later_one() {
+    let manifest = manifest(1_000, 1_000);
+    let mut state = State::new(&manifest, 0);
+    let memo = |coin, to, kind, length| {
+        let mut reference = vec![0xff, b'w', kind];
+        reference.resize(length, 1);
+        let output = Output { reference, ..Output::new(5, to) };
+        signed(Body::new(vec![EntryId::of_deposit(deposit_id(0), coin)], vec![output]), &[FIRST])
+    };
+    let mut inputs = sealed_in(SealVersion::V2(Salt::default()), empty_round(state.header(), 1));
+    inputs.events.push(absorbed(1, 0, vec![Entry::new(5, account()); 4]));
+    fill_lane(&mut inputs, 0, &[memo(0, account(), 1, 36)]);
+    assert_eq!(state.replay(inputs).results.skipped, []);
+
+    let returned = [(0, 26), (1, 36), (2, 26), (3, 26), (4, 19), (5, 26)];
+    let mut memos = returned.map(|(kind, length)| memo(1, account(), kind, length)).to_vec();
+    memos.extend((6..9).map(|kind| memo(1, other(), kind, 10)));
+    let reasons = replay_lane(&mut state, &memos).results.skipped.into_iter().map(|it| it.1);
+    assert_eq!(reasons.collect::<Vec<_>>(), [Invalid::OldMemo; 9]);
+    let mut head = Head { state, id: manifest.head_id(), coins: Vec::new() };
+    assert_eq!(head.stream(&memos, None), [Err(Objection::Invalid(Invalid::OldMemo)); 9]);
+    let others = [memo(1, other(), 1, 36), memo(2, account(), 1, 32), memo(3, account(), 9, 26)];
+    assert_eq!(head.stream(&others, None), [Ok(()); 3]);
+}
