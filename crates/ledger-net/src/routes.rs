@@ -148,7 +148,11 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     }
     let request: ViewRequest = decode(&body).map_err(bad_request)?;
     app.service.wait_past(request.wait_past, request.wait_ms).await?;
-    let (view, ms, time_ms) = app.service.view(&request.query)?;
+    let (mut view, ms, time_ms) = app.service.view(&request.query)?;
+    // Nodes before 0.8.0 ask for no time. One such deposit would leave them unable to read a close.
+    if asked.time.is_none() {
+        view.deposits.retain(|(_, it)| !it.entries.iter().any(|it| it.address.is_sub_account()));
+    }
     let mut reply = encode(&view);
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
     reply.extend(asked.time.iter().flat_map(|_| encode(&time_ms)));

@@ -8,7 +8,7 @@ use headwater_format::HeadId;
 use crate::{Disk, DiskFile, frame::checksum};
 
 /// Goes up in each release that adds a kind of record or frame, so that older ones refuse the folder.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// Later formats have only added to it.
 const OLDEST_VERSION: u32 = 1;
 pub const IDENTITY: &str = "identity";
