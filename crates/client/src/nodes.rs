@@ -44,8 +44,9 @@ impl Nodes {
         Ok(Self { endpoints: Endpoints::new(urls, ca_file)?, drafts })
     }
 
+    /// Each address of a name counts, once it is known.
     pub fn count(&self) -> usize {
-        self.endpoints.urls().len()
+        self.endpoints.all().len().max(self.endpoints.urls().len())
     }
 
     pub fn are_several(&self) -> bool {
