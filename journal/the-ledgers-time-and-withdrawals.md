@@ -30,7 +30,7 @@ No member can tell a clock that was set back from one that was put right, so [no
 | Question | Answer |
 |---|---|
 | Reckon from the query or from the answer? | From the answer, by the boot clock alone. That is never ahead, and a seal that is ahead cannot be taken back. The lease needs the opposite bound. |
-| Seal with no time known? | No. If all members restarted in an outage, a payment would get the last header's date, perhaps days old. |
+| Seal with no time known? | Only in a round that a peer has begun. If all members restarted in an outage, a payment would otherwise get the last header's date, perhaps days old. At first I allowed no such seal, which needlessly kept the others from running the round. |
 | Drop the members' words, as one honest seal now sets the time? | I meant to. But a replaced process that is cut off would call a period complete, and only its peers' words stop that. |
 | After the ledger's own date was ahead? | At full speed it would stay ahead for ever, and standing still would put many payments at one instant. It runs at half speed. |
 | Put the time into the block's hash? | No. Old journals replay to the same hashes, and nothing verifies a block by its hash. |

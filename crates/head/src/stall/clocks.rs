@@ -88,7 +88,8 @@ impl OwnWord {
     }
 
     /// The time for a seal.
-    pub fn clock_ms(&self, clock: LedgerClock, out: &Outbox) -> u64 {
+    pub fn clock_ms(&self, clock: Option<LedgerClock>, out: &Outbox) -> u64 {
+        let Some(clock) = clock else { return self.time_ms.min(out.now().wall_ms) };
         self.binding_ms(clock, out).max(clock.least_ms(out.now()))
     }
 
