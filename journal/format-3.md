@@ -70,3 +70,6 @@ Seals have a version, and a round takes the highest. An image has the version of
 An idle head seals one empty round, but only with all peers connected. Otherwise the first firm to upgrade an idle head would open a round that nobody can finish, and start the count towards a close.
 
 Old memos are matched by kind, exact length and the output's place. The two magic bytes alone would refuse one in 65,536 references of random bytes.
+
+Two gaps were found after the first version was done. The ledger is upgraded first, and any stranger could then deposit to a sub-account of a head that still ran 0.7.0.
+Its nodes could decode no view, and so contest no close. Such deposits are now listed only to nodes that ask as 0.8.0 does. And the ledger's faucet could grant another asset, which a head would have credited as the coin.
