@@ -44,6 +44,7 @@ None of the findings was in the rule itself. All were at its edges: adoption, th
 | 250,000 | A liar hid a sweep away from a first reading. The digest caught that, but the thief's memo had been written down as sound. | An address that was swept away gets no digest. |
 | 400,000 | A gap hid the firm's adoption, so a thief's later digest passed for the first. | No digest is believed while any book has a gap. |
 | 400,000 | A service stopped between two adoptions, and a command on the book's account took the first for all. | The book's own memos are adopted last. |
+| 400,000 | A wallet with a replaced key for one account left it unbound, and paid from the others. A command then gave that account a book of its own. | It pays nothing until it can bind them all. |
 
 Writing the simulator showed one more. A wallet that was paused between reading its records and binding an account could miss a book which that account had
 in between. It now waits until a proven record shows each account bound.
@@ -58,6 +59,7 @@ I added that after one real failure had "caught" ten mutants at once.
 ## What is still assumed
 
 - Wallets that share ids share a book. After a change of book, the first wallet to start lists the old book's account.
+- An account that stays unbound, because its member has no room for a record, is given no book of its own.
 - A wallet with no old journal lists the former addresses at its first start. The old engine also refused the ids of any address that was swept in, which let strangers block ids.
 - No thief has the book's key before the first adoption. One who has could write a digest that fits only a part of the memos. That needs a lying member or lost history as well, and disowning the link mends a new journal.
 

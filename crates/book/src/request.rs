@@ -83,7 +83,8 @@ pub struct Payout {
 /// Why the wallet cannot link, until an operator has done something.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Bar {
-    /// The head has another key for this account. Unless it is the book, the other accounts go on.
+    /// The head has another key for this account. The others go on, unless it is the book or is
+    /// not bound yet.
     Key(Address),
     /// The accounts are bound to this book, and the wallet does not list it.
     UnlistedBook(Address),

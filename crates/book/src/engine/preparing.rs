@@ -148,6 +148,9 @@ impl<R: Rows> Engine<R> {
         let kept = bound().find(|it| Some(it.1) == self.memory.book);
         let book = kept.or(bound().next()).map_or(self.accounts.signers[0].address, |it| it.1);
         let others: Vec<_> = bound().filter(|it| it.1 != book).collect();
+        let unusable = accounts().find(|it| {
+            (*it == book || self.record_of(*it).book.is_none()) && !self.has_key_of(*it)
+        });
         self.memory.book = Some(book);
         let bar = match others.first() {
             // Nothing can be bound anew, so it reads them all.
@@ -157,7 +160,8 @@ impl<R: Rows> Engine<R> {
             }
             Some(other) if !mutant("wallet-ignores-other-books") => Some(Bar::OtherBook(other.0)),
             _ if !self.owns(book) => Some(Bar::UnlistedBook(book)),
-            _ => (!self.has_key_of(book)).then_some(Bar::Key(book)),
+            // An account that it cannot bind could get a book of its own, with the same ids.
+            _ => unusable.map(Bar::Key),
         };
         self.preparation.bar = bar;
         for account in self.listed_addresses() {

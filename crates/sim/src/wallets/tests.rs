@@ -478,3 +478,19 @@ fn a_payment_stays_saved_when_a_book_is_joined_that_had_cancelled_its_id() {
         assert!(is_saved(&world.pay(wallet, "rent", MAIN).unwrap()));
     }
 }
+
+#[test]
+fn a_wallet_pays_nothing_until_it_has_the_key_to_bind_each_account() {
+    let mut world = World::scripted(0, true).unwrap();
+    world.replace_key(SIDE).unwrap();
+    world.start(0, Role::Service, vec![account(MAIN), account(SIDE)]);
+    world.wait(2).unwrap();
+    world.invoice("rent", 5);
+    assert_eq!(
+        world.pay(0, "rent", MAIN).unwrap(),
+        Err(Refusal::Barred(Bar::Key(world.address(SIDE))))
+    );
+    let Signer { address, key, .. } = world.signers[SIDE].clone();
+    world.wallets[0].engine.as_mut().unwrap().set_key(address, key);
+    assert!(is_saved(&world.pay(0, "rent", MAIN).unwrap()));
+}
