@@ -37,3 +37,4 @@ before its first saved round cannot be told from a moved folder, and is offered.
 
 **Tests.** `crates/sim/tests/sim/pending.rs` replaces `refusals.rs`, whose scripts all needed a refusal after `pending`. Nine of its scripts failed before the change.
 Every simulated run now fails on any `refused` after `pending`, and so does the checker.
+The simulator also required each `pending` transfer to be offered after a restart. Seed 904 failed that with one that rightly waited for room, so such a one must now still be in the log.

@@ -4,12 +4,13 @@
 use std::collections::BTreeSet;
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, Answer, Entry, Phase};
+use headwater_format::{Address, Answer, Chunk, Entry, Phase, Transfer};
 use headwater_guard::reserve_amount;
 use headwater_head::CloseHold::Unvouched;
 use headwater_head::{Condition, Request, Status};
 use headwater_ledger::Flood;
 
+use crate::history::Submission;
 use crate::node::Node;
 use crate::{Fault, Fuel, Lie, NO_STALL_LIMIT, Verdict, World};
 
@@ -195,9 +196,22 @@ impl World {
             }
         }
         let head = &self.heads[head];
-        let dropped = head.history.dropped(&head.model).map(|(ticket, _)| ticket);
+        let mut unoffered = head.history.unoffered(&head.model).into_iter();
+        let dropped = unoffered.find(|(_, sent)| !self.may_wait_for_room(sent)).map(|it| it.0);
         require!(P4, dropped.is_none(), "ticket {dropped:?} was pending, and lost in a restart");
         Ok(())
+    }
+
+    /// The model does not say who has room. One that needs some may wait, if the log still has it.
+    fn may_wait_for_room(&self, sent: &Submission) -> bool {
+        let needs_room = |Transfer { body, .. }: &Transfer| {
+            body.outputs.len() > body.inputs.len()
+                || body.outputs.iter().any(|it| it.to_main_ledger)
+                || body.chained_account().is_some()
+        };
+        let is_it = |bytes: &[u8]| Transfer::decode_with_id(bytes).ok().map(|it| it.0) == sent.id();
+        let has_it = |node: &Node| node.facts.pending.iter().flat_map(Chunk::transfers).any(is_it);
+        sent.transfer.as_ref().is_some_and(needs_room) && self.is_kept(sent.node, has_it)
     }
 
     /// Pays the members that began with little more than their reserve, and cannot sign until a

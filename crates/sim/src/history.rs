@@ -114,8 +114,8 @@ impl History {
         submissions.map(|(ticket, sent)| (*ticket, sent.node)).chain(questions).next()
     }
 
-    /// A transfer answered `pending` that has been in no saved round since.
-    pub fn dropped(&self, model: &Model) -> Option<(Ticket, &Submission)> {
+    /// The transfers answered `pending` that have been in no saved round since.
+    pub fn unoffered(&self, model: &Model) -> Vec<(Ticket, &Submission)> {
         let is_dropped = |sent: &Submission, id| {
             let offered = model.offered_in.get(&id).is_some_and(|at| *at > sent.saved_before);
             let is_valid = |transfer: &Transfer| model.last_saved().allows(transfer);
@@ -124,7 +124,7 @@ impl History {
         let owed = self.submissions.iter().filter(|(_, sent)| sent.was_pending && sent.cut_off);
         owed.filter(|(_, sent)| !sent.forgotten && sent.id().is_some_and(|id| is_dropped(sent, id)))
             .map(|(ticket, sent)| (*ticket, sent))
-            .next()
+            .collect()
     }
 
     /// A saved transfer of which every copy was refused, which was to mean that it had no effect.
