@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..record import Record
-from . import answers, chain, money, operation, reads, wallet
+from . import answers, books, chain, money, operation, reads, wallet
 from .replay import Truth
 
 CHECKS: list[Callable[[Truth], Iterator[str]]] = [
@@ -36,6 +36,8 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     reads.feed_cursors_agree,
     reads.caught_up_is_true,
     reads.statements_are_true,
+    books.records_are_true,
+    books.books_are_exact,
     money.settles_on_all_told,
     money.payouts_are_exact,
     money.exit_is_bounded,

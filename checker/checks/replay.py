@@ -6,8 +6,9 @@ from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
-from ..client.codec import Json, owner_of
-from ..client.transfers import MadeBy, entry_id
+from ..client.codec import ZERO_HASH, Json, owner_of
+from ..client.proofs import head_id
+from ..client.transfers import MadeBy, entry_id, rekey_body, tip_id, transfer_id
 from ..record import Record
 
 FINAL_DEPTH = 10
@@ -66,6 +67,7 @@ class Truth:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.manifest: Json = record["setup"][0]["manifest"]
+        self.head = head_id(self.manifest)
         self.funds_keys = [card["keys"]["funds"] for card in self.manifest["members"]]
         self.grouped: list[int] = record["setup"][0]["grouped"]
         self.ledger: Json | None = record["ledger"][0] if record["ledger"] else None
@@ -87,6 +89,8 @@ class Truth:
         self.entries: dict[str, Entry] = {}
         self.credited_in: dict[str, int] = {}
         self.withdrawals: list[Json] = []
+        self.books: dict[str, list[str]] = defaultdict(list)
+        self.rekeys: dict[str, list[str]] = defaultdict(list)
         self.movements: list[Movement] = []
         self.owner_totals: Counter[str] = Counter()
         self.broken_rules: list[str] = []
@@ -105,7 +109,13 @@ class Truth:
         self.told = Highest(self._snapshots_told())
 
     def _learn_wallet_transfers(self) -> None:
-        """Only feeds show the transfers that the wallet service builds."""
+        """Only books and feeds show the transfers that wallets build. A change of key has one possible body."""
+        bodies = [link["body"] for page in self.record["links"] for link in page["reply"].get("links", [])]
+        counts: Counter[str] = Counter()
+        for event in self.record["rekey"]:
+            bodies.append(rekey_body(self.head, event["account"], event["key"], counts[event["account"]]))
+            counts[event["account"]] += 1
+        self.bodies |= {transfer_id(body): body for body in bodies}
         for page in self.record["feed"]:
             for item in page["reply"].get("payments", []):
                 if item["kind"] == "spent":
@@ -156,13 +166,29 @@ class Truth:
             self._make(number, deposit, "deposit", entry_id(MadeBy.DEPOSIT, deposit, at), entry)
             self._deposited += int(entry["amount"])
 
+    def _extend_chain(self, transfer: str, spent: str, operation: Json) -> bool:
+        if link := operation.get("link"):
+            chain = self.books[link["book"]]
+            due = tip_id(self.head, link["book"], chain[-1] if chain else ZERO_HASH)
+        else:
+            rekey = operation["rekey"]
+            chain = self.rekeys[rekey["account"]]
+            due = rekey_body(self.head, rekey["account"], rekey["key"], len(chain))["inputs"][0]
+        chain.append(transfer)
+        return spent == due
+
     def _apply(self, header: Json, transfer: str) -> str | None:
         number, body = header["number"], self.bodies.get(transfer)
         self.saved_in.setdefault(transfer, number)
         if body is None:
             return "nobody made it"
-        inputs = [self.entries[each] for each in body["inputs"] if each in self.entries]
-        if len(inputs) < len(body["inputs"]) or any(entry.spent_by for entry in inputs):
+        spent = body["inputs"]
+        if operation := body.get("operation"):
+            if not self._extend_chain(transfer, spent[0], operation):
+                return "it does not follow its account's last link or change of key"
+            spent = spent[1:]
+        inputs = [self.entries[each] for each in spent if each in self.entries]
+        if len(inputs) < len(spent) or any(entry.spent_by for entry in inputs):
             return "an input is missing or spent"
         if flaws_of(body) or sum(e.amount for e in inputs) != sum(int(out["amount"]) for out in body["outputs"]):
             return "it is malformed or unbalanced"

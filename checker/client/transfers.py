@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .codec import Json, Key, address_bytes, counted, digest, entry_bytes, optional, raw, sized, u8, u64
+from .codec import Json, Key, address_bytes, counted, digest, entry_bytes, optional, raw, sized, u8, u32, u64
 from .proofs import certificate_bytes
 
 
@@ -18,6 +18,16 @@ class MadeBy(IntEnum):
 
 def entry_id(made_by: MadeBy, source: str, index: int) -> str:
     return digest("entry", u8(made_by) + raw(source) + u64(index))
+
+
+def tip_id(head: str, book: str, last: str) -> str:
+    return digest("entry", u8(8) + raw(head) + address_bytes(book) + raw(last))
+
+
+def rekey_body(head: str, account: str, key: str, rekeys: int) -> Json:
+    spent = digest("entry", u8(7) + raw(head) + address_bytes(account) + u32(rekeys))
+    rekey = {"account": account, "key": key, "book": None}
+    return {"version": 1, "inputs": [spent], "outputs": [], "fee": "0", "operation": {"rekey": rekey}}
 
 
 def output(amount: int, address: str, reference: bytes = b"", withdraw: bool = False) -> Json:

@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 import random
 from collections import deque
+from functools import partial
 
 import aiohttp
 
-from ..client.codec import Json, owner_of
+from ..client.codec import ZERO_HASH, Json, owner_of
 from ..client.stream import follow_frame, snapshots_in
+from ..client.transfers import transfer_id
 from .cluster import Cluster, Node
 from .service import NETWORK_ERRORS, Service, Stuck, until
 
@@ -21,6 +23,7 @@ class Readers:
         self.recent_ids: deque[str] = deque(["11" * 32], maxlen=300)
         self.old_ids: list[str] = ["22" * 32]
         self.feeds_at: dict[str, int] = {}
+        self.last_links: dict[str, str] = {}
         self.newest_told = 0
 
     def _any_node(self) -> Node:
@@ -74,6 +77,27 @@ class Readers:
             "feed", t0=t0, node=node.index, reader=reader, scope=scope, subject=subject, cursor=cursor, reply=page
         )
         return page
+
+    async def follow_book(self, book: str) -> None:
+        """Reads an account's links from the first, each page from another member, and its record."""
+        self.last_links[book] = ZERO_HASH
+        while True:
+            await self._read_links(self._any_node(), book, self.rng.choice([7, 1000, 1000]))
+            await self.read(self._any_node(), "account", book, f"/v1/addresses/{book}/account")
+            await asyncio.sleep(0.2)
+
+    async def finish_books(self, node: Node) -> None:
+        for book in self.last_links:
+            await until(f"the book of {book} was read to its end", partial(self._read_links, node, book, 1000))
+
+    async def _read_links(self, node: Node, book: str, limit: int) -> bool:
+        """Whether that was all."""
+        after, t0 = self.last_links[book], self.recorder.now()
+        page = await node.get(f"/v1/addresses/{book}/links?after={after}&limit={limit}", 3)
+        self.recorder.write("links", t0=t0, node=node.index, subject=book, after=after, reply=page)
+        if page.get("links") and self.last_links[book] == after:
+            self.last_links[book] = transfer_id(page["links"][-1]["body"])
+        return bool(page.get("caught_up"))
 
     async def sample_feed(self) -> None:
         """Reads the same few pages of everyone's feed twice."""

@@ -84,6 +84,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     payers = [*wallet.accounts.values(), commands.address]
     reading = spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
     reading += spawn(*(readers.follow_feed("addresses", address) for address in payers))
+    reading += spawn(*map(readers.follow_book, payers))
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
@@ -125,6 +126,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     await audit(ending.survivor, traders, rng("last audit"))
     await crowd.drain()
     await wallet.take_last_look()
+    await readers.finish_books(ending.survivor)
     for task in reading:
         task.cancel()
     await traders.submitter.close()

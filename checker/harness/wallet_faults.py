@@ -46,6 +46,7 @@ class WalletFaults:
         """By the runbook for a stolen key, with payments open. Each wallet runs on, restarts, or loses its journal."""
         callers, cluster = self.callers, self.cluster
         file, key = await callers.new_key(account)
+        cluster.recorder.write("rekey", account=callers.accounts[account], key=key)
         owner = cluster.members[0].folder / "funds.key"
 
         async def changed() -> bool:

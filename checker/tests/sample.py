@@ -7,7 +7,7 @@ from ..client.codec import ZERO_HASH, Json, Key, counted, digest, entry_bytes, r
 from ..client.headers import header_hash, public_header, salts, transfers_root
 from ..client.merkle import parent
 from ..client.proofs import head_id
-from ..client.transfers import MadeBy, entry_id, output, transfer_id
+from ..client.transfers import MadeBy, entry_id, output, tip_id, transfer_id
 from ..record import Record, history_digest
 
 KEYS = [Key(bytes([seed]) * 32) for seed in range(1, 10)]
@@ -51,12 +51,15 @@ BODIES = [
 ]
 _, WITHDRAWAL, RIVAL, REFUSED = map(transfer_id, BODIES)
 WALLET_OUTPUTS = [output(100, BOLT, b"order-0")]
+LINK_BODY = body(tip_id(HEAD, ACME, ZERO_HASH)) | {"operation": {"link": {"book": ACME, "from": ACME, "note": ""}}}
+LINK = transfer_id(LINK_BODY)
 
 
 def rounds() -> list[Json]:
-    """A deposit to Acme, then its payment to Bolt and Bolt's withdrawal, then the wallet's payment."""
+    """A deposit to Acme, then its payment to Bolt and Bolt's withdrawal, then a wallet's payment and a link."""
     made: list[Json] = []
-    steps: list[tuple[list[str], int, int]] = [([], 300, 0), ([PAYMENT, WITHDRAWAL], 200, 70), ([BY_WALLET], 100, 170)]
+    steps: list[tuple[list[str], int, int]] = [([], 300, 0), ([PAYMENT, WITHDRAWAL], 200, 70)]
+    steps.append(([BY_WALLET, LINK], 100, 170))
     for number, (transfers, acme, bolt) in enumerate(steps, 1):
         unpaid = [{"amount": "30", "address": PAYEE}] * (number > 1)
         header = {
@@ -180,6 +183,10 @@ def sample() -> Record:
     add("command", 8, order=record["wallet_order"][0], status=0)
     add("followed", 8, after=0, snapshots=[[r["header"]["number"], header_hash(r["header"])] for r in chain])
     add("feed", 8, reader="acme", scope="addresses", subject=ACME, cursor="0", reply=feed_of_acme())
+    links = {"links": [{"snapshot": 3, "body": LINK_BODY}], "caught_up": True}
+    add("links", 8, subject=ACME, after=ZERO_HASH, reply=links)
+    account = {"record": {"key": None, "rekeys": 0, "book": ACME, "last": LINK}}
+    add("account", 8, subject=ACME, reply={"account": account, "links": [], "certificate": final})
     lines = [{"snapshot": 2, "amount": "-100", "balance": "200"}]
     ends = {"opening": {"snapshot": 1, "balance": "300"}, "closing": {"snapshot": 2, "balance": "200"}}
     add("statement", 8, subject=ACME, reply={**ends, "movements": lines})

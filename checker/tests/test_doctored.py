@@ -18,6 +18,7 @@ from .sample import (
     DEPOSITOR,
     LATE_DEPOSITOR,
     LIKE_DEPOSITOR,
+    LINK,
     PAYEE,
     PAYMENT,
     RIVAL,
@@ -39,6 +40,7 @@ PAID_OUT = {"status": "saved", "final": True, "transfer": WITHDRAWAL, "payout": 
 JOURNAL_LOST = {"t": 7.5, "wallet": "wallet-0"}
 
 # The check, the lie, and the edits that tell it. A path ends in `+` to append.
+EMPTY_BOOK = sample()["links"][0] | {"reply": {"links": [], "caught_up": True}}
 LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("chain_is_signed", "a false signature", {"round/1/certificate/signatures/1": "00" * 64}),
     ("chain_is_signed", "a missing signature", {"round/1/certificate/signatures/1": REMOVE}),
@@ -139,6 +141,12 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
         },
     ),
     ("caught_up_is_true", "too early", {"feed/0/reply/next": "3.0"}),
+    ("records_are_true", "another link", {"account/0/reply/account/record/last": PAYMENT}),
+    ("records_are_true", "denied", {"account/0/reply/account/record": None}),
+    ("records_are_true", "stale", {"account/0/reply/account/record": None, "account/0/reply/links": [{"number": 2}]}),
+    ("books_are_exact", "another snapshot", {"links/0/reply/links/0/snapshot": 2}),
+    ("books_are_exact", "a link again", {"links/0/after": LINK}),
+    ("books_are_exact", "caught up too early", {"links/+": EMPTY_BOOK}),
     ("statements_are_true", "a line left out", {"statement/0/reply/movements": []}),
     ("statements_are_true", "another's", {"statement/0/subject": BOLT}),
     ("settles_on_all_told", "a stale close won", {"ledger/0/head/certificate": OLD_CERTIFICATE}),

@@ -39,9 +39,9 @@ class Receiver(BaseHTTPRequestHandler):
 
 
 @pytest.fixture(scope="module")
-def service(
+def wallet_url(
     members: list[dict[str, str]], tmp_path_factory: pytest.TempPathFactory
-) -> Iterator[WalletService]:
+) -> Iterator[str]:
     folder, own = tmp_path_factory.mktemp("wallet"), members[0]
     receiver = HTTPServer(("127.0.0.1", 0), Receiver)
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
@@ -61,12 +61,16 @@ def service(
     subprocess.run([*command, "init", "--first"], cwd=folder, check=True)
     with subprocess.Popen([*command, "serve"], cwd=folder, stdout=subprocess.PIPE) as wallet:
         try:
-            url = json.loads(wallet.stdout.readline())["url"]
-            with WalletService(url, Path(own["token_file"]).read_text()) as service:
-                yield service
+            yield json.loads(wallet.stdout.readline())["url"]
         finally:
             wallet.terminate()
             receiver.shutdown()
+
+
+@pytest.fixture(scope="module")
+def service(members: list[dict[str, str]], wallet_url: str) -> Iterator[WalletService]:
+    with WalletService(wallet_url, Path(members[0]["token_file"]).read_text()) as service:
+        yield service
 
 
 def test_each_id_is_paid_once_and_listed(service: WalletService) -> None:
@@ -115,3 +119,43 @@ def test_new_money_comes_by_cursor_and_by_signed_webhook(
     ]:
         with pytest.raises(Invalid):
             verify_webhook(*forged)
+
+
+def test_a_customer_has_an_address_a_token_a_feed_and_a_statement(
+    service: WalletService, wallet_url: str
+) -> None:
+    cursor = service.incoming("now", sub="all").next
+    ann, *_ = opened = service.open_sub_accounts(range(7, 1207))
+    assert [it.sub for it in service.sub_accounts()] == [it.sub for it in opened]
+    assert (len(opened), ann.address.number, ann.token_scope) == (1200, 7, None)
+    assert service.pay(Order(id="top-up", to=ann.address, amount=40)).status == "saved"
+    (payment,) = service.incoming(cursor, sub="all", wait_ms=60_000).payments
+    assert (payment.sub, payment.amount) == (7, 40)
+
+    issued = service.issue_token(7, "pay")
+    with WalletService(wallet_url, issued.token) as own:
+        paid = own.pay(Order(id=f"{issued.id_prefix}rent", to=PAYEE, amount=15))
+        assert (paid.status, paid.sub, paid.payer.number) == ("saved", 7, 7)
+        assert [it.amount for it in own.incoming(None).payments] == [40]
+        lines = [(it.kind, it.amount, it.balance) for it in own.statement().lines]
+        assert lines == [("received", 40, 40), ("paid", 15, 25)]
+        assert service.sub_account(7).available == 25
+        assert service.revoke_token(7).token_scope is None
+        with pytest.raises(ApiError, match="unauthorized"):
+            own.report(paid.id)
+
+
+def test_an_order_expires_and_a_whole_batch_takes_all_ids_or_none(service: WalletService) -> None:
+    height = service.ledger_height()
+    late = service.pay(Order(id="late", to=PAYEE, amount=1, valid_until=1))
+    assert (late.status, late.code) == ("failed", "expired")
+    timely = Order(id="timely", to=PAYEE, amount=1, valid_until=height + 10_000)
+    assert service.pay(timely).status == "saved"
+
+    # Only a batch that is sent in one piece is refused for its last order.
+    wages = [Order(id=f"whole-{number}", to=PAYEE, amount=1) for number in range(1200)]
+    with pytest.raises(ApiError, match="insufficient_funds"):
+        service.pay_all([*wages, Order(id="bonus", to=PAYEE, amount=2**60)], whole=True)
+    with pytest.raises(ApiError, match="not_found"):
+        service.report("whole-0")
+    assert [it.status for it in service.pay_all(wages, whole=True)] == ["saved"] * 1200

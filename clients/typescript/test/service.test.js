@@ -98,3 +98,44 @@ test("new money comes by cursor and by signed webhook", async () => {
     break;
   }
 });
+
+test("a customer has an address, a token, a feed and a statement", async () => {
+  const { next } = await service.incoming("now", { sub: "all" });
+  const subs = Array.from({ length: 1200 }, (_, at) => 7 + at);
+  const [[ann], listed] = [await service.openSubAccounts(subs), []];
+  for await (const { sub } of service.subAccounts()) listed.push(sub);
+  assert.deepEqual([listed, hw.parseAddress(ann.address).number, ann.token_scope], [subs, 7, null]);
+  assert.equal((await service.pay({ id: "top-up", to: ann.address, amount: 40n })).status, "saved");
+  const { payments } = await service.incoming(next, { sub: "all", waitMs: 60_000 });
+  assert.deepEqual(
+    payments.map((it) => [it.sub, it.amount]),
+    [[7, 40n]],
+  );
+
+  const { token, id_prefix } = await service.issueToken(7, "pay");
+  const anns = new hw.WalletService(JSON.parse(line).url, token);
+  const paid = await anns.pay({ id: `${id_prefix}rent`, to, amount: 15n });
+  assert.deepEqual([paid.status, paid.sub], ["saved", 7]);
+  assert.equal((await anns.incoming(null)).payments.length, 1);
+  const lines = (await anns.statement()).lines.map((it) => `${it.kind} ${it.amount} ${it.balance}`);
+  assert.deepEqual(lines, ["received 40 40", "paid 15 25"]);
+  assert.equal((await service.subAccount(7)).available, 25n);
+  assert.equal((await service.revokeToken(7)).token_scope, null);
+  await assert.rejects(anns.report(paid.id), { code: "unauthorized" });
+});
+
+test("an order expires, and a whole batch takes all ids or none", async () => {
+  const valid_until = (await service.ledgerHeight()) + 10_000;
+  const late = await service.pay({ id: "late", to, amount: 1n, valid_until: 1 });
+  assert.deepEqual([late.status, late.code], ["failed", "expired"]);
+  assert.equal((await service.pay({ id: "timely", to, amount: 1n, valid_until })).status, "saved");
+
+  // Only a batch that is sent in one piece is refused for its last order.
+  const wages = Array.from({ length: 1200 }, (_, at) => ({ id: `whole-${at}`, to, amount: 1n }));
+  const payWhole = (orders) => service.payAll(orders, 60_000, { whole: true });
+  const bonus = { id: "bonus", to, amount: 2n ** 60n };
+  await assert.rejects(payWhole([...wages, bonus]), { code: "insufficient_funds" });
+  await assert.rejects(service.report("whole-0"), { code: "not_found" });
+  const saved = (await payWhole(wages)).filter((it) => it.status === "saved");
+  assert.equal(saved.length, 1200);
+});

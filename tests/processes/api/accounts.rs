@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use headwater_client::Client;
-use headwater_client::api::ErrorCode;
+use headwater_client::api::{Condition, ErrorCode, LinksQuery};
 use headwater_client::wallet::{Wallet, WalletError};
 use headwater_format::*;
 use serde_json::{Value, json};
@@ -151,5 +151,25 @@ async fn wallets_statements_and_archives_go_on_across_a_rekey() {
         let statement = run(&shell.folder, &format!("statement {desk} {source}"));
         let lines = statement["movements"].as_array().unwrap().iter();
         assert!(lines.map(|it| text(&it["amount"])).eq(["50", "-5", "-7"]), "{statement}");
+    }
+}
+
+#[tokio::test]
+async fn after_a_settlement_the_record_is_that_of_the_settled_snapshot() {
+    let net = Net::funded(spec(2)).await;
+    let (desk, head) = (account(&net, 1), manifest(&net).head_id());
+    net.save(member(0), &rekey(&net, desk, 2, 0)).await.unwrap();
+    net.member(member(1)).kill();
+    let client = net.client(member(0)).unwrap();
+    client.close(head).await.unwrap();
+    for _start in 0..2 {
+        net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
+        let settled = net.ledger_client().settled_header(head).await.unwrap().unwrap();
+        let receipt = client.account(&desk).await.unwrap();
+        let (snapshot, record) = receipt.verify(manifest(&net), &desk, Some(&settled)).unwrap();
+        assert_eq!((snapshot, record.unwrap().rekeys), (settled.number, 1));
+        assert!(client.links(&desk, &LinksQuery::default()).await.unwrap().caught_up);
+        net.member(member(0)).kill();
+        net.member(member(0)).start().unwrap();
     }
 }

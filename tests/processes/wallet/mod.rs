@@ -16,6 +16,7 @@ mod limits;
 mod next_heads;
 mod partners;
 mod records;
+mod rust_client;
 mod scopes;
 mod stops;
 mod sub_accounts;
