@@ -202,11 +202,14 @@ impl World {
         Ok(())
     }
 
-    /// The model does not say who has room. One that needs some may wait, if the log still has it.
+    /// The model does not say who has room. One that needs what is scarce may wait, if the log still has it.
     fn may_wait_for_room(&self, sent: &Submission) -> bool {
+        let saved = self.heads[self.nodes[sent.node].head].model.last_saved();
+        let is_crowded = 2 * saved.entries.len() as u64 >= self.setup.terms.max_entries;
+        let has_unpaid = saved.header.withdrawals.first_unpaid < saved.header.withdrawals.count;
         let needs_room = |Transfer { body, .. }: &Transfer| {
-            body.outputs.len() > body.inputs.len()
-                || body.outputs.iter().any(|it| it.to_main_ledger)
+            (is_crowded && body.outputs.len() > body.inputs.len())
+                || (has_unpaid && body.outputs.iter().any(|it| it.to_main_ledger))
                 || body.chained_account().is_some()
         };
         let is_it = |bytes: &[u8]| Transfer::decode_with_id(bytes).ok().map(|it| it.0) == sent.id();
