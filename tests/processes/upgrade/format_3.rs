@@ -15,7 +15,6 @@ use crate::support::member;
 
 async fn an_old_account_takes_a_new_key_that_outlasts_a_lost_disk(release: Release) -> Result<()> {
     let old = upgrade(release).await?;
-    finish_the_wallets_order(&old).await?;
     let (net, account) = (&old.net, old.facts().addresses["desk"]);
     let client = net.client(member(1))?;
     let submit =
@@ -27,6 +26,8 @@ async fn an_old_account_takes_a_new_key_that_outlasts_a_lost_disk(release: Relea
         Ok(header.head)
     };
     let head = wait_for(Some(net.member(member(1))), has_upgraded).await?;
+    // Its key is about to be replaced.
+    finish_the_wallets_order(&old).await?;
 
     let key = |name| read_key(&old.files.path(name));
     let (owner, first, new) =
