@@ -54,7 +54,9 @@ fn open_unless(
     recovery.compare_end(rested.or_else(|_| rest::recall(&*disk)));
     let written: Vec<_> = tails.iter().map(|tail| tail.id).collect();
     let checkpoints = Checkpoints::load(&*disk, &names, &mut recovery.repairs);
-    let history = History::open(&*disk, head, version.is_some(), &mut recovery.repairs)?;
+    // The identity file may only have failed a read.
+    let is_own = version.is_some() || recovery.has_opening;
+    let history = History::open(&*disk, head, is_own, &mut recovery.repairs)?;
     let logged = recovery.choose_run(&checkpoints.complete());
     let Recovery { facts, carried, mut repairs, is_damaged, has_cut_tail, dropped, .. } = recovery;
     let unsure_through = unsure::recall(&*disk, &names, &logged, has_cut_tail);
@@ -163,6 +165,8 @@ struct Recovery {
     /// Of a file with records, which may yet be read.
     unread: Option<io::Error>,
     leaves_carried: bool,
+    /// Which names this head.
+    has_opening: bool,
     /// Of the newest whole frame.
     end: Option<rest::Place>,
     repairs: Vec<String>,
@@ -218,6 +222,7 @@ impl Recovery {
             segments.push(contents);
             if let Some(Opening { facts, logged, carried, .. }) = opening {
                 (self.facts, self.runs, self.in_run) = (facts, vec![logged], true);
+                self.has_opening = true;
                 let carried = carried.filter(|_| !self.leaves_carried);
                 match carried.map(|id| Carried::read(disk, id)).transpose() {
                     Err(error) if is_damage(&error) => {

@@ -11,7 +11,7 @@ use super::block::Block;
 use super::holdings::intersection;
 use super::part::{PartName, STORED_SUFFIX, Table};
 use super::{DRAFT_PREFIX, History};
-use crate::{Disk, DiskFile, damaged, files};
+use crate::{Disk, DiskFile, damaged, files, if_sound};
 
 /// An empty file says with this name whose the folder is, for when all parts have left it.
 const OWNER_PREFIX: &str = "head-";
@@ -33,13 +33,13 @@ pub fn head_of(file: &dyn DiskFile, table: &Table) -> io::Result<HeadId> {
 pub fn sort_out(disk: &dyn Disk, names: &mut Vec<String>, head: HeadId, is_data_own: bool) -> bool {
     let had_any = names.extract_if(.., |name| name.starts_with(FOREIGN_PREFIX)).count() > 0;
     let head_in = |name: &String| {
-        let (part, file) = (PartName::parse(name)?, disk.open(name).ok()?);
-        head_of(&*file, &Table::read(&*file, part).ok()?).ok()
+        let Some(part) = PartName::parse(name) else { return Ok(None) };
+        if_sound(disk.open(name).and_then(|file| head_of(&*file, &Table::read(&*file, part)?)))
     };
     // Reading every part would hold up the start. Each is checked when it is first opened.
     let parts = names.iter().filter(|name| PartName::parse(name).is_some());
-    let heads: Vec<_> =
-        parts.clone().take(2).chain(parts.rev().take(1)).filter_map(head_in).collect();
+    let sample = parts.clone().take(2).chain(parts.rev().take(1));
+    let heads: Vec<_> = sample.filter_map(|name| head_in(name).ok()?).collect();
     let own_name = format!("{OWNER_PREFIX}{head}");
     let is_named = names.contains(&own_name);
     let is_all_own = (is_named || is_data_own || !heads.is_empty())
@@ -48,7 +48,11 @@ pub fn sort_out(disk: &dyn Disk, names: &mut Vec<String>, head: HeadId, is_data_
 
     let is_foreign = |name: &mut String| {
         let is_waste = files::is_trash(name) || name.starts_with(DRAFT_PREFIX);
-        !is_all_own && !is_waste && *name != own_name && head_in(name) != Some(head)
+        // A part that gives errors stays, as it is checked when it is first opened.
+        !is_all_own
+            && !is_waste
+            && *name != own_name
+            && head_in(name).is_ok_and(|it| it != Some(head))
     };
     let (parts, others): (Vec<_>, Vec<_>) =
         names.extract_if(.., is_foreign).partition(|name| PartName::parse(name).is_some());

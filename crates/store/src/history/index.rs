@@ -1,7 +1,9 @@
 //! The index over history: from a key to the slices that may have it.
 //!
-//! All of it can be made again from the parts, so damage here costs only time.
+//! All of it can be made again from the parts, so damage here costs only time. That can be days if they
+//! are in an object store, so a run that gives errors is kept until it reads again or is replaced.
 
+use std::collections::BTreeMap;
 use std::{cmp::Reverse, io, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
@@ -10,9 +12,12 @@ use super::History;
 use super::block::Place;
 use super::holdings::{covers, with};
 use super::keys::{HASH_BITS, Key, Posting};
-use super::run::{Run, RunWriter, run_id};
+use super::run::{Run, RunWriter, file_name, run_id};
 use crate::sorting::sorted_by_hash;
-use crate::{Database, Disk};
+use crate::{Database, Disk, is_damage};
+
+/// By id, each with the page that failed, unless it did not open.
+pub type UnreadRuns = BTreeMap<u64, Option<u64>>;
 
 /// The runs of one moment.
 pub struct Index {
@@ -34,15 +39,16 @@ impl Index {
         Self { secret, rounds: runs.iter().flat_map(|run| run.rounds()).collect(), runs }
     }
 
-    /// Also returns the files that are of no use.
+    /// Also returns the files that are of no use, and those that give errors.
     pub fn open(
         disk: &dyn Disk,
         names: &[String],
         repairs: &mut Vec<String>,
-    ) -> io::Result<(Self, Vec<String>)> {
-        let (mut found, mut leftovers) = (Vec::new(), Vec::new());
+    ) -> (Self, Vec<String>, UnreadRuns) {
+        let (mut found, mut leftovers, mut unread) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (name, id) in names.iter().filter_map(|name| Some((name, run_id(name)?))) {
             match Run::open(disk, id) {
+                Err(error) if !is_damage(&error) => _ = unread.insert(id, None),
                 Err(error) => {
                     repairs.push(format!("history's {name} is made again: {error}"));
                     leftovers.push(name.clone());
@@ -55,14 +61,18 @@ impl Index {
         let secret = found.first().map_or_else(|| disk.secret(), |run| run.secret());
         let mut index = Self::new(secret, Vec::new());
         for run in found {
-            if run.secret() != secret || run.rounds().all(|it| index.covers(&it)) {
+            if !index.has_use_for(&run) {
                 leftovers.push(run.name());
             } else {
                 index.rounds.extend(run.rounds());
                 index.runs.push(run);
             }
         }
-        Ok((index, leftovers))
+        (index, leftovers, unread)
+    }
+
+    fn has_use_for(&self, run: &Run) -> bool {
+        run.secret() == self.secret && !run.rounds().all(|it| self.covers(&it))
     }
 
     pub fn secret(&self) -> u64 {
@@ -155,16 +165,53 @@ impl History {
 
     /// A run that fails a read is made again from the parts. It may also have been merged and removed meanwhile.
     pub(super) fn unless_damaged<T>(&self, run: &Arc<Run>, read: io::Result<T>) -> Option<T> {
-        read.inspect_err(|_| self.replace_runs(std::slice::from_ref(run), None)).ok()
+        let runs = std::slice::from_ref(run);
+        match &read {
+            Ok(_) => {}
+            Err(error) if is_damage(error) => self.replace_runs(runs, None),
+            Err(_) => {
+                self.swap_runs(runs, None);
+                self.unread_runs.lock().insert(run.id(), Some(run.failed_page()));
+            }
+        }
+        read.ok()
+    }
+
+    /// Takes back the runs whose errors have passed, and deletes those that have been made again.
+    pub(super) fn read_runs_again(&self) {
+        let unread = self.unread_runs.lock().clone();
+        for (id, page) in unread {
+            let read = Run::open(&*self.disk, id)
+                .and_then(|run| page.map_or(Ok(()), |page| run.try_page(page)).map(|()| run));
+            let is_needed = |error| !is_damage(error) && self.has_unindexed();
+            if read.as_ref().is_err_and(is_needed) || self.unread_runs.lock().remove(&id).is_none()
+            {
+                continue;
+            }
+            match read.ok().filter(|it| self.index().has_use_for(it)) {
+                Some(sound) => self.swap_runs(&[], Some(sound)),
+                None => self.discard(&file_name(id)),
+            }
+        }
+    }
+
+    /// Whether the index lacks any round that a part has, if only one that gives errors.
+    fn has_unindexed(&self) -> bool {
+        let (holdings, index) = (self.holdings.lock(), self.index());
+        !holdings.held().iter().chain(holdings.unread().iter()).all(|it| index.covers(it))
     }
 
     pub(super) fn replace_runs(&self, old: &[Arc<Run>], new: Option<Run>) {
+        self.swap_runs(old, new);
+        old.iter().for_each(|run| self.discard(&run.name()));
+    }
+
+    /// Leaves the files as they are.
+    fn swap_runs(&self, old: &[Arc<Run>], new: Option<Run>) {
         let mut index = self.index.lock();
         let stays = |run: &&Arc<Run>| !old.iter().any(|it| Arc::ptr_eq(it, run));
         let runs = index.runs.iter().filter(stays).cloned().chain(new.map(Arc::new)).collect();
         *index = Arc::new(Index::new(index.secret, runs));
-        drop(index);
-        old.iter().for_each(|run| self.discard(&run.name()));
     }
 }
 

@@ -96,6 +96,7 @@ pub(crate) struct History {
     unclaimed: Mutex<BTreeSet<PartName>>,
     holdings: Mutex<Holdings>,
     index: Mutex<Arc<Index>>,
+    unread_runs: Mutex<index::UnreadRuns>,
     recent: Mutex<index::Recent>,
     cache: Mutex<read::Cache>,
     writing: Mutex<Option<write::OpenPart>>,
@@ -134,7 +135,7 @@ impl History {
         let mut names = disk.list()?;
         let has_foreign = foreign::sort_out(&*disk, &mut names, head, is_data_own);
         let trouble = has_foreign.then(|| (foreign::TASK, foreign::TROUBLE.to_owned()));
-        let (index, mut leftovers) = Index::open(&*disk, &names, repairs)?;
+        let (index, mut leftovers, unread_runs) = Index::open(&*disk, &names, repairs);
         leftovers.extend(names.iter().filter(|name| name.starts_with(DRAFT_PREFIX)).cloned());
         // A killed process may have named a file, and the log must not be cut until that lasts.
         // If the disk refuses this, the log tries again before its first append.
@@ -146,6 +147,7 @@ impl History {
             trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
             holdings: Mutex::new(holdings),
             index: Mutex::new(Arc::new(index)),
+            unread_runs: Mutex::new(unread_runs),
             recent: Mutex::default(),
             cache: Mutex::default(),
             writing: Mutex::default(),

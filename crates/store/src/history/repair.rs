@@ -52,10 +52,11 @@ impl Database {
     }
 
     pub(crate) fn has_unread_parts(&self) -> bool {
-        !self.history().holdings.lock().unread().is_empty()
+        let has_unread_runs = !self.history().unread_runs.lock().is_empty();
+        has_unread_runs || !self.history().holdings.lock().unread().is_empty()
     }
 
-    /// Takes back those whose read errors have passed.
+    /// Takes back those whose read errors have passed, and likewise the files of their index.
     pub(crate) fn read_parts_again(&self) {
         let history = self.history();
         let holdings = history.holdings.lock();
@@ -73,6 +74,7 @@ impl Database {
                 history.holdings.lock().take_back(part);
             }
         }
+        history.read_runs_again();
     }
 
     /// Replaces one damaged part, and the short ones that stood in for it. False if there is none

@@ -3,6 +3,7 @@
 //! A run is a B-tree of checksummed pages, written from the bottom up, and then a summary. Leaves
 //! hold only the differences between postings. Memory has the summary and the top page.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{hint::select_unpredictable, io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,6 +50,8 @@ pub struct Run {
     id: u64,
     file: Arc<dyn DiskFile>,
     summary: Summary,
+    /// The last one that gave an error.
+    failed_page: AtomicU64,
 }
 
 pub fn run_id(name: &str) -> Option<u64> {
@@ -56,7 +59,7 @@ pub fn run_id(name: &str) -> Option<u64> {
     (file_name(id) == name).then_some(id)
 }
 
-fn file_name(id: u64) -> String {
+pub fn file_name(id: u64) -> String {
     format!("{id:016x}{SUFFIX}")
 }
 
@@ -74,7 +77,19 @@ impl Run {
         let length = end.checked_sub(start).filter(|length| *length <= MAX_SUMMARY_BYTES);
         let bytes = file.read_vec(start, length.ok_or_else(bad)? as usize)?;
         let summary = decode(&bytes).ok().filter(|_| checksum(id, start, &bytes) == check);
-        Ok(Self { id, file, summary: summary.ok_or_else(bad)? })
+        Ok(Self { id, file, summary: summary.ok_or_else(bad)?, failed_page: 0.into() })
+    }
+
+    pub fn id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn failed_page(&self) -> u64 {
+        self.failed_page.load(Ordering::Relaxed)
+    }
+
+    pub fn try_page(&self, number: u64) -> io::Result<()> {
+        self.read_page(number, &mut [0; PAGE_BYTES]).map(drop)
     }
 
     pub fn name(&self) -> String {
@@ -125,7 +140,8 @@ impl Run {
 
     /// Returns its height, and how many items it has.
     fn read_page(&self, number: u64, page: &mut [u8; PAGE_BYTES]) -> io::Result<(u8, usize)> {
-        self.file.read_at(number * PAGE_BYTES as u64, page)?;
+        let read = self.file.read_at(number * PAGE_BYTES as u64, page);
+        read.inspect_err(|_| self.failed_page.store(number, Ordering::Relaxed))?;
         let (check, height, count) = <(u64, u8, u16)>::deserialize(&mut &page[..])?;
         if check != checksum(self.id, number, &page[size_of_val(&check)..]) {
             return Err(damaged("a page of an index fails its checksum"));
@@ -227,7 +243,7 @@ impl RunWriter {
     ) -> Self {
         let (rounds, top) = (rounds.iter().cloned().collect(), Vec::new());
         let summary = Summary { secret, rounds, postings: 0, pages: 0, height: 0, top };
-        let run = Run { id, file: file.file.clone(), summary };
+        let run = Run { id, file: file.file.clone(), summary, failed_page: 0.into() };
         let leaf = Box::new([0; PAGE_BYTES]);
         let (leaf_bytes, leaf_postings, leaf_first, last, orphans, unwritten) = Default::default();
         Self {

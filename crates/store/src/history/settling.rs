@@ -45,12 +45,14 @@ impl Database {
         self.expired_before().min(self.base() + 1)
     }
 
-    /// Those of the `complete` checkpoints that must stay. None if history reaches back to round 1.
+    /// Those of the `complete` checkpoints that must stay. None if history is whole from round 1.
     pub(crate) fn pinned_checkpoints(
         &self,
         complete: impl Iterator<Item = u64> + Clone,
     ) -> Vec<u64> {
-        if self.history().keep_ms.lock().is_none() && self.history_from() == 1 {
+        // A hole may turn out to be for good, as when an earlier run had a limit.
+        let is_whole = self.history_from() == 1 && self.holes().is_empty();
+        if self.history().keep_ms.lock().is_none() && is_whole {
             return Vec::new();
         }
         let known = self.history().ledger_header.lock();

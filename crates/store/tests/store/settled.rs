@@ -1,7 +1,7 @@
 //! History after the head has settled on an old snapshot.
 
 use headwater_format::Answer;
-use headwater_store::{Backlog, Filled, Horizon, Record, decode_part};
+use headwater_store::{Backlog, Disk, Filled, Horizon, Record, decode_part};
 
 use crate::head::Head;
 use crate::history::{Past, files, fill, let_ledger_pass};
@@ -190,4 +190,21 @@ fn expired_history_is_deleted_only_once_the_ledger_is_past_a_checkpoint_that_sta
     expire(&own);
     assert_eq!(own.db.checkpoints()[0].number, 100);
     assert!((101..=110).all(|number| own.db.applied_round(number).is_ok()));
+}
+
+#[test]
+fn the_ledgers_checkpoint_stays_after_the_limit_is_taken_off() {
+    let past = Past::new(Head::busy(), 600);
+    let mut own = past.head.copy();
+    for number in [100, 595, 600] {
+        crate::checkpoints::write_checkpoint(&own.db, number).unwrap();
+    }
+    own.db.note_ledger_header(110);
+    own.db.expire_history(u64::MAX, KEEP_MS);
+    own.disk.folder("history").sync_directory().unwrap();
+    own.restart();
+    own.db.note_ledger_header(110);
+    own.db.upkeep(600).unwrap();
+    assert!(own.db.applied_round(1).is_err());
+    assert_eq!(own.db.checkpoints()[0].number, 100);
 }

@@ -1,11 +1,13 @@
 //! What cannot be read for a time is never destroyed, and is used again once it can.
 
+use std::io::ErrorKind;
+
 use headwater_format::encode;
 use headwater_store::{Disk, FakeDisk, FetchedRound, RealDisk, Record, StoreConfig};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::Head;
-use crate::history::{Past, files};
+use crate::history::{NOT_HERE_YET, Past, files};
 use crate::model::*;
 
 fn segments(disk: &FakeDisk) -> Vec<String> {
@@ -247,4 +249,67 @@ fn a_folder_whose_mount_is_away_has_lost_nothing_and_is_not_written_beneath() {
     log.append(&[]).unwrap();
     db.read_again();
     assert_eq!((db.rounds(), db.checkpoints().len(), db.has_unread()), (1..16, 1, false));
+}
+
+#[test]
+fn a_start_that_reads_only_the_log_takes_no_history_for_another_heads() {
+    let mut past = Past::new(Head::busy(), 200);
+    let disk = past.head.disk.clone();
+    disk.fail_to_read(Some("identity"));
+    disk.fail_to_open(Some(("history/0", ErrorKind::TimedOut)));
+    past.head.restart();
+    disk.fail_to_read(None);
+    disk.fail_to_open(None);
+    past.head.db.read_again();
+    past.assert_whole(&past.head.db);
+    assert!(!disk.list().unwrap().iter().any(|name| name.contains("foreign")));
+}
+
+#[test]
+fn a_part_that_gives_errors_is_not_set_aside_with_another_heads_files() {
+    let mut past = Past::new(Head::busy(), 200);
+    let (disk, parts) = (past.head.disk.clone(), files(&past.head, ".part"));
+    disk.create("history/head-of-another").and_then(|_| disk.sync_directory()).unwrap();
+    disk.folder("history").sync_directory().unwrap();
+    disk.fail_to_read(Some(&parts[3]));
+    past.head.restart();
+    assert_eq!(files(&past.head, ".part"), parts);
+}
+
+/// Making it again means reading all of history, which may be in an object store.
+#[test]
+fn historys_index_outlives_read_errors() {
+    for fails_at_start in [false, true] {
+        let mut past = Past::new(Head::busy(), 200);
+        past.head.restart();
+        let (disk, runs) = (past.head.disk.clone(), files(&past.head, ".index"));
+        assert!(runs.len() > 1);
+        if fails_at_start {
+            disk.fail_to_read(Some(&runs[0]));
+            past.head.restart();
+        } else {
+            disk.set_reads_failing(true);
+            assert_eq!(past.answer(&past.head.db, &past.paid[0].0), NOT_HERE_YET);
+        }
+        past.head.db.read_again();
+        assert!(past.head.db.has_unread());
+        disk.fail_to_read(None);
+        disk.set_reads_failing(false);
+        past.head.db.read_again();
+        assert_eq!((files(&past.head, ".index"), past.head.db.has_unread()), (runs, false));
+        past.assert_whole(&past.head.db);
+    }
+}
+
+#[test]
+fn an_index_that_never_reads_again_goes_once_it_has_been_made_anew() {
+    let mut past = Past::new(Head::busy(), 200);
+    past.head.restart();
+    let bad = files(&past.head, ".index").remove(0);
+    past.head.disk.fail_to_read(Some(&bad));
+    past.answer(&past.head.db, &past.paid[0].0);
+    past.head.keep_up();
+    past.head.db.read_again();
+    past.assert_whole(&past.head.db);
+    assert!(!files(&past.head, ".index").contains(&bad) && !past.head.db.has_unread());
 }
