@@ -42,3 +42,13 @@ Without that store, a node whose folder does not open has no API and starts no c
 
 **Tests.** `passing_errors` in `crates/sim`, and `unreadable`, `lost_ends` and `faults` in `crates/store`, with `a_segment_is_kept_although_its_marker_could_not_be_written_at_first`.
 The simulator draws failing reads and failing syncs, at one node or at all for up to 60 blocks, and single unreadable files. It no longer restarts a node to heal a full or failing disk.
+
+## Three more routes, found by reading
+
+Each needs errors that strike some reads and spare others, which the simulator's whole-disk and single-file faults do not make. Each had a failing test before its fix.
+
+| Route | Fix |
+|---|---|
+| A start read its log, but neither `identity` nor the three parts that it samples. Nothing then showed whose history it was, so all of it was renamed `foreign-*`, and the status told the operator to move it away. A node retries until its log reads, so a flaky path gives it many chances. | The log's opening names the head too. A part that gives errors is never renamed, as it is checked when it is first opened. |
+| One look-up during read errors deleted every file of history's index. We had reasoned that an index costs only time. But until it is whole again, each unknown id gets `not_here_yet`, and with an object store that means downloading all history. | The file leaves the index and stays on the disk. The page that failed is tried again, while the index is also made again, and whichever finishes first wins. |
+| A load asked afterwards whether a checkpoint had given errors, and the job that tries files again could take it back in between. The load then dropped the log, or set the sound checkpoint aside. The simulator runs each job whole, and 26 starts of a real node missed the window. Two threads hit it within 1,000 loads. | A checkpoint is set aside by the error's own kind. A load that would drop the log fails if any checkpoint has come back meanwhile. A lock around the load was rejected, because a fetched checkpoint comes back by another way. |

@@ -20,6 +20,8 @@ Once history from after that checkpoint has expired, it asks its guard for a `Sy
 | Pin a checkpoint at every node | A node with all history rebuilds from the empty head, so it would pay for a copy of the state in vain. |
 | Pay the `Sync` from the reserve, as for an owed header | Members would stop signing to save disk space. |
 
+The pin first asked whether history was *known* to start late. After a restart without `keep_days` the deleted rounds are a mere hole, so the checkpoint went within a second, before any `Sync`. Any hole now pins it.
+
 A follower may be the only node of its group with a limit, so it runs its own guard until the ledger has the header.
 
 ## Stopping

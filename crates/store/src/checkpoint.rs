@@ -1,6 +1,7 @@
 //! Checkpoint files: pieces, each after its length, and then a list of their hashes.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -117,6 +118,8 @@ pub(crate) struct Checkpoints {
     complete: Mutex<BTreeMap<u64, Arc<Complete>>>,
     /// Complete files that give errors, each with the piece that failed.
     unread: Mutex<BTreeMap<u64, usize>>,
+    /// How often one of those has been listed again.
+    returns: AtomicU64,
     /// Held by whoever changes a checkpoint file.
     partial: Mutex<BTreeMap<u64, Partial>>,
 }
@@ -152,7 +155,8 @@ impl Checkpoints {
 
     fn list(&self, number: u64, complete: Arc<Complete>) {
         self.complete.lock().insert(number, complete);
-        self.unread.lock().remove(&number);
+        let mut unread = self.unread.lock();
+        self.returns.fetch_add(unread.remove(&number).is_some().into(), Ordering::SeqCst);
     }
 
     fn forget(&self, number: u64) {
@@ -186,6 +190,11 @@ impl Database {
     /// Those that are left out of [`Self::checkpoints`] for as long as they give errors.
     pub fn unread_checkpoints(&self) -> Vec<u64> {
         self.shared.checkpoints.unread.lock().keys().copied().collect()
+    }
+
+    /// If this has moved, a checkpoint that was left out a moment ago may be back.
+    pub fn checkpoints_returned(&self) -> u64 {
+        self.shared.checkpoints.returns.load(Ordering::SeqCst)
     }
 
     pub(crate) fn read_checkpoints_again(&self) {

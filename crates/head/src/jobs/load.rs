@@ -80,7 +80,8 @@ fn is_lost(error: &io::Error) -> bool {
 /// checkpoint, goes back to that one: a peer can catch up from no other. After an error nothing
 /// has been dropped, so try again.
 pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loaded> {
-    let (db, mut loaded) = (from.db, load_through(from, through)?);
+    let (db, returned) = (from.db, from.db.checkpoints_returned());
+    let mut loaded = load_through(from, through)?;
     let anchor = anchor(db, certified.min(through));
     if loaded.state.header().number > anchor
         && (loaded.needs_rebase || db.replayable_rounds().start > anchor + 1)
@@ -92,10 +93,13 @@ pub(crate) fn load(from: Source, through: u64, certified: u64) -> io::Result<Loa
         loaded = Loaded { needs_rebase: true, troubles, ..earlier };
     }
     let later = loaded.state.header().number + 1..=through;
-    match db.unread_checkpoints().into_iter().find(|it| loaded.needs_rebase && later.contains(it)) {
-        Some(number) => Err(io::Error::other(format!("checkpoint {number} cannot be read"))),
-        None => Ok(without_undone(db, loaded, through)),
+    // In this order, as another job may take one back at any moment.
+    let has_missed_one = db.unread_checkpoints().iter().any(|it| later.contains(it))
+        || db.checkpoints_returned() != returned;
+    if loaded.needs_rebase && has_missed_one {
+        return Err(io::Error::other("a checkpoint cannot be read"));
     }
+    Ok(without_undone(db, loaded, through))
 }
 
 /// Drops the checkpoints that a close has undone. The next start would go back to one, and drop the
@@ -264,7 +268,7 @@ fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> 
     for number in numbers.rev().filter(|&number| number <= through) {
         let why = match restore(db, manifest, hash_seed, number) {
             Ok(state) => return state,
-            Err(_) if db.unread_checkpoints().contains(&number) => continue,
+            Err(error) if !is_lost(&error) => continue,
             Err(error) => error.to_string(),
         };
         troubles.push(Notice::CheckpointDamaged { number, why });
@@ -276,8 +280,12 @@ fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> 
 }
 
 fn restore(db: &Database, manifest: &Manifest, seed: u64, number: u64) -> io::Result<State> {
-    let missing = || io::Error::from(io::ErrorKind::NotFound);
+    // Another reader has taken it off the list, and has dealt with any damage.
+    let missing = || io::Error::from(io::ErrorKind::Interrupted);
     let count = db.checkpoint_index(number)?.ok_or_else(missing)?.len();
     let pieces = (0..count).map(|index| db.piece(number, index)?.ok_or_else(missing));
     read_ahead(pieces, |pieces| State::restore(manifest, seed, pieces))
 }
+
+#[cfg(test)]
+mod tests;
