@@ -72,11 +72,10 @@ impl Verifier {
         let query = LinksQuery { from: Some(first), ..<_>::default() };
         let mut links = self.named_links(client, book, &query, Some(&end)).await?;
         links.end = links.end.or(links.links.is_empty().then_some(end));
-        links.gone_until_ms = Some(match is_own {
-            true => self.time_before(client, first).await?,
-            // It may have left out the first few that it has.
-            false => links.links.first().map_or(end.time_ms, |link| link.time_ms),
-        });
+        // Another firm's may have left out the first few that it has.
+        let unseen_ms = links.links.first().map_or(end.time_ms, |link| link.time_ms);
+        let gone_ms = self.time_before(client, first).await?;
+        links.gone_until_ms = Some(if is_own { gone_ms } else { gone_ms.max(unseen_ms) });
         Ok(links)
     }
 
