@@ -41,3 +41,14 @@ Commands still keep a list of ids for each head and account. No book shows what 
 
 - I expected the old process tests to need much retelling. Of 109 that were kept or new, 103 passed at the first run, and five of the six failures were mistakes in the tests.
 - I took the feed of a wallet with a replaced key to be always right now, and removed its check. That is true after a `Rekey`. But a copy that missed a sweep under 0.7.0 would credit what a thief pays to the old address, so its feed is still refused.
+- I wrote the two new small files, of addresses and of archives, as plain JSON. The first run of two partners under faults flipped a bit in one, and that wallet never started again. Both now stand twice with a checksum, like the commands' lists.
+
+## Numbers
+
+Speed was not the aim. These are single runs of the optimised test build, with two members and the wallet on four cores of a loaded machine, so they show only that nothing fell far.
+
+| | 0.7.0 | On the book |
+|---|---|---|
+| p50 / p99 at 1,000 a second, in ms | 12 / 26 | 20 / 41 |
+| The same at 5,000 a second | 53 / 144 | 40 / 101 |
+| Three batches of 10,000, one after another | 2.0 s | 1.5 s |

@@ -1,21 +1,21 @@
 //! Archives of earlier heads, whose ids a new journal is to adopt.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_book::{Event, Links, Proven, Scope, Spends};
-use headwater_files::{Readers, pretty_json, read_json, replace};
 use headwater_format::{Account, AppliedRound, HeadId, TransferId};
 use headwater_reconcile::{Archive, Chain};
 use headwater_store::{Party, movements};
-use serde::{Deserialize, Serialize};
 
+use crate::doubled;
 use crate::questions::spends_in;
 use crate::verifier::{links_in, place_after};
 
-const FILE: &str = "archives.json";
+const FILE: &str = "archives";
 
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Archived {
     pub head: HeadId,
     pub folder: PathBuf,
@@ -24,12 +24,19 @@ pub struct Archived {
 }
 
 pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
-    replace(&journal.join(FILE), pretty_json(&archives), Readers::OwnerOnly)
+    let rows = archives.iter().map(|it| (it.head, it.folder.as_os_str().as_bytes(), it.settled));
+    doubled::write(&journal.join(FILE), &Vec::from_iter(rows))
 }
 
 pub fn read(journal: &Path) -> Result<Vec<Archived>> {
     let path = journal.join(FILE);
-    Ok(path.exists().then(|| read_json(&path)).transpose()?.unwrap_or_default())
+    let rows: Vec<_> = path.exists().then(|| doubled::read(&path)).transpose()?.unwrap_or_default();
+    let archived = |(head, folder, settled)| Archived {
+        head,
+        folder: OsString::from_vec(folder).into(),
+        settled,
+    };
+    Ok(rows.into_iter().map(archived).collect())
 }
 
 /// One archive, open for reading.

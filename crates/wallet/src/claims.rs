@@ -3,7 +3,6 @@
 //! A command's journal has a folder for each scope. A list there has the ids that may have been
 //! signed in it.
 
-mod doubled;
 mod formers;
 mod list;
 

@@ -7,25 +7,25 @@ use std::time::Duration;
 
 use anyhow::Result;
 use headwater_book::Bar;
-use headwater_files::{Readers, pretty_json, read_json, replace};
 use headwater_format::Address;
 use headwater_http::retry::Retry;
 use tokio::time::sleep;
 use tracing::info;
 
 use crate::config::read_key_of;
+use crate::doubled;
 use crate::state::ServiceState;
 
-const FILE: &str = "accounts.json";
+const FILE: &str = "accounts";
 const INTERVAL: Duration = Duration::from_millis(500);
 
 /// Each account's address at the last start, by name.
 pub fn remembered(journal: &Path) -> BTreeMap<String, Address> {
-    read_json(&journal.join(FILE)).unwrap_or_default()
+    doubled::read(&journal.join(FILE)).unwrap_or_default()
 }
 
 pub fn remember(journal: &Path, addresses: &BTreeMap<String, Address>) -> Result<()> {
-    replace(&journal.join(FILE), pretty_json(addresses), Readers::OwnerOnly)
+    doubled::write(&journal.join(FILE), addresses)
 }
 
 /// Takes up the key that `config` names for an account, once the head has it too. Ends when the core does.

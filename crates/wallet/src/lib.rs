@@ -10,6 +10,7 @@ mod command;
 mod config;
 mod core;
 mod cursors;
+mod doubled;
 mod ended;
 mod incoming;
 mod init;

@@ -211,3 +211,25 @@ async fn a_command_pays_an_id_once_with_any_journal() {
     run(&folder, &water);
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 17);
 }
+
+#[tokio::test]
+async fn no_small_file_of_the_journal_stops_a_start_or_changes_an_address() {
+    let firm = Firm::start(FUNDS).await;
+    let paid = firm.pay("invoice", 5).await;
+    firm.change_key();
+    std::fs::rename(firm.folder.path().join("new.key"), firm.folder.path().join("desk.key"))
+        .unwrap();
+    for place in [2, 3] {
+        firm.crash_and(|home| {
+            let files = home.join("journal").read_dir().unwrap().map(|it| it.unwrap().path());
+            for file in files.filter(|it| it.is_file()) {
+                let mut bytes = std::fs::read(&file).unwrap();
+                let at = bytes.len() / place;
+                bytes[at] ^= 0x80;
+                std::fs::write(file, bytes).unwrap();
+            }
+        })
+        .await;
+        assert_eq!(firm.pay(&format!("new-{place}"), 5).await["from"], paid["from"]);
+    }
+}

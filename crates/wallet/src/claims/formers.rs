@@ -9,7 +9,8 @@ use headwater_book::Scope;
 use headwater_files::{Readers, create_folder};
 use headwater_format::Address;
 
-use super::{Claims, damaged, doubled, lock};
+use super::{Claims, damaged, lock};
+use crate::doubled;
 
 const FILE: &str = "formers";
 

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use headwater_book::{IdHash, Scope};
 
-use super::{damaged, doubled};
+use super::damaged;
+use crate::doubled;
 
 const FIRST_FILE: &str = "ids";
 const MOST_IN_A_FILE: usize = 8192;

@@ -195,7 +195,10 @@ impl Contents {
         if found.is_none() {
             cache.begin(head)?;
         }
-        let archives = archives::read(folder)?;
+        let archives = archives::read(folder).unwrap_or_else(|why| {
+            damage.push(format!("its list of earlier heads' archives is lost ({why:#})"));
+            Vec::new()
+        });
         Ok(Self { head, cache, tasks, archives, old_addresses, may_have_forgotten, damage })
     }
 }
