@@ -17,7 +17,8 @@ from .proxy import Proxy
 from .service import Port, Service, Stuck, child_environment, until
 
 BLOCK_MS = 250
-NO_BLOCKS_MS = 600_000
+# The ledger takes this block time to mean blocks by hand, and then keeps leases short.
+NO_BLOCKS_MS = 3_600_000
 GROUP_NAMES = "abc"
 WINDOW_BLOCKS = 44
 STALL_LIMIT_BLOCKS = 1500
