@@ -28,6 +28,10 @@ use crate::record::{Record, Replayed};
 use crate::wire::MAX_WAIT_MS;
 use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
 
+/// A view tells no time that is further past the journal's, which is all that a restart can rely on.
+/// Members' words outlast so small a fall.
+const UNRECORDED_MS: u64 = 5_000;
+
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
     #[error(transparent)]
@@ -44,6 +48,12 @@ struct Durable {
     clock: Clock,
     /// None for a tip from before this start.
     tip_made: Option<Now>,
+}
+
+impl Durable {
+    fn is_time_unrecorded(&self) -> bool {
+        self.clock.time_ms(now()) > self.ledger.time_ms() + UNRECORDED_MS
+    }
 }
 
 pub(crate) struct Service {
@@ -105,6 +115,9 @@ impl Service {
 
     /// With its tip's age and the ledger's time, in ms.
     pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>, u64), Failure> {
+        if self.durable.read().is_time_unrecorded() {
+            self.commit(|_| Ok(((), Vec::new())))?;
+        }
         let durable = self.durable.read();
         self.check_disk()?;
         let (view, now) = (durable.ledger.view(query), now());
@@ -262,5 +275,28 @@ impl Service {
 
     fn check_disk(&self) -> Result<(), Failure> {
         self.disk_error.borrow().clone().map_or(Ok(()), |error| Err(Failure::Disk(error)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::HeadId;
+    use headwater_ledger::testkit;
+
+    use super::*;
+
+    #[test]
+    fn a_restart_with_the_date_set_back_forgets_little_of_the_time_that_views_told() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, options) = (folder.path().join("journal"), ServerOptions::new(folder.path()));
+        let (head, fuel) = (HeadId([0; 32]), testkit::key("fuel", 0).public());
+        let query = ViewQuery { head, fuel, events_after: 0, known_final: None };
+        let service = Service::open(&path, &options).unwrap();
+        // An hour passes with no block.
+        service.durable.write().clock = Clock::new(now().wall_ms + 3_600_000, now());
+        let (.., told_ms) = service.view(&query).unwrap();
+        drop(service);
+        let (.., after_ms) = Service::open(&path, &options).unwrap().view(&query).unwrap();
+        assert!(after_ms + UNRECORDED_MS >= told_ms);
     }
 }
