@@ -170,6 +170,9 @@ impl World {
                 seal.clock_ms = seal.clock_ms.saturating_add(365 * 86_400_000);
                 vec![self.seal_as(node, seal)]
             }
+            (Lie::PastTime, Message::Seal { seal, .. }) => {
+                vec![self.seal_as(node, Seal { clock_ms: 0, ..seal })]
+            }
             (Lie::InflatedHeight, Message::Seal { mut seal, .. }) => {
                 let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
                 (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);

@@ -18,6 +18,8 @@ pub enum Lie {
     InflatedHeight,
     /// Dates its seals a year ahead.
     FutureTime,
+    /// Dates them at the time 0. Only scripts tell it.
+    PastTime,
     /// Tells a new link of old certificates only, and keeps or forges the parcels it should hand back.
     InRecovery,
     /// Gives false, partial or no history to a member that is catching up.
@@ -119,6 +121,7 @@ impl Lie {
                 | LowHeight
                 | InflatedHeight
                 | FutureTime
+                | PastTime
                 | InRecovery
                 | OldSeals
         )
@@ -133,6 +136,7 @@ impl Lie {
             Self::FrozenHeight => "lie: frozen height",
             Self::InflatedHeight => "lie: inflated height",
             Self::FutureTime => "lie: future time",
+            Self::PastTime => "lie: past time",
             Self::InRecovery => "lie: in recovery",
             Self::InStateTransfer => "lie: in state transfer",
             Self::Trickle { .. } => "lie: trickle",

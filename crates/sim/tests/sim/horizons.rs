@@ -137,3 +137,27 @@ fn a_member_that_lacks_the_ledgers_time_joins_a_round_and_begins_none() -> Verdi
     }
     Ok(())
 }
+
+#[test]
+fn its_word_binds_it_there_too_whatever_its_own_clock_says() -> Verdict {
+    for by_ms in [0, -75_000] {
+        let mut world = World::funded(Setup { members: 2, liars: 1, ..Setup::default() }, 1)?;
+        world.run_us(200_000_000)?;
+        let (saved, promised_ms) = (world.saved(), horizon_ms(&mut world, u64::MAX)?);
+        assert!(promised_ms > stamp_ms(&world) + 190_000);
+        world.inject(Fault::Lie { head: 0, lie: Lie::PastTime, victims: u16::MAX })?;
+        world.inject(Fault::ClockJump { node: 0, by_ms })?;
+        world.inject(Fault::LedgerCut { node: 0 })?;
+        world.restart(0)?;
+        world.run_blocks(1)?;
+        let payment = world.payment();
+        world.send_transfer(1, &payment);
+        world.run_blocks(2)?;
+        world.heal(Fault::LedgerCut { node: 0 })?;
+        world.wait_for("a signature", |world| {
+            world.liars_best(0).is_some_and(|it| it.number() > saved)
+        })?;
+        assert!(world.liars_best(0).is_some_and(|it| it.header.time_ms >= promised_ms));
+    }
+    Ok(())
+}
