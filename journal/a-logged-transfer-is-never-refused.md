@@ -30,6 +30,10 @@ What follows from it:
 
 **A wrong guess.** Restored transfers were first left out of the member's limit from the start. A new leader then took a full load on top of a full log. They count until they have been screened.
 
+**Found by a second reading.** `Refusable` was a set of hashes. A client that resent a single transfer after the upgrade made a chunk with the same hash, so a restart
+took that for the earlier release's too, and dropped a transfer that this release had called `pending`. Each hash now stands for one chunk, and leaves the list with it.
+Going by position was tried first, but the list can be written while an `Ended` is still to come. Also, a maker that the screen rejected, as expired or unbalanced, left its logged child waiting for ever.
+
 **What went.** `arrivals.rs`, `doubles.rs`, the records `PendingAt` and `PendingSinceDoubt`, `drop_restored`, and the search of the log for runs of restored chunks.
 
 **What remains.** A transfer whose input was made only in a round that was replaced waits until it expires or the head ends. An earlier release's backup from

@@ -152,7 +152,7 @@ pub struct Summary {
     #[borsh(skip)]
     pub successions: Option<Vec<u8>>,
     /// The `pending` chunks that a release before 0.8 logged, and may have refused since. None stands
-    /// for all of them.
+    /// for all of them. Each leaves the list when it ends.
     #[borsh(skip)]
     pub refusable: Option<Vec<Hash>>,
     /// What the holds showed to be saved when the newest of those was logged, if that is known.
@@ -192,6 +192,9 @@ impl Summary {
                     if let Some(at) = self.pending.iter().position(|it| it.hash() == *hash) {
                         self.pending.remove(at);
                     }
+                    self.refusable
+                        .as_mut()
+                        .and_then(|all| all.extract_if(.., |it| it == hash).next());
                 }
             }
             Record::Stall(stall) => self.stall.clone_from(stall),

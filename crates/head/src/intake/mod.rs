@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
+use headwater_state::Checked;
 use headwater_store::Summary;
 
 use self::logged::Logged;
@@ -213,7 +214,9 @@ impl Intake {
                 }
                 // Any other reason shows that an input is unspent, so history has nothing to add.
                 Screened::Failed(it, reason) => {
-                    replies.answers.push((it.ticket, Answer::for_invalid(reason)))
+                    let answer = Answer::for_invalid(reason);
+                    self.logged.on_unlogged(&it.checked, answer);
+                    replies.answers.push((it.ticket, answer))
                 }
                 Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
             }
@@ -299,7 +302,7 @@ impl Intake {
             }
         };
         for (question, answer) in verdicts.iter().filter(|it| matches!(it.1, Answer::Rejected(_))) {
-            self.logged.on_rejected(&question.bytes, *answer);
+            self.logged.on_unlogged(&Checked::recall(&question.bytes), *answer);
         }
         let answers = self.verdicts.on_answered(tickets, verdicts, out.now_us());
         self.resends.answer(answers, out);

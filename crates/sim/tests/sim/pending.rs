@@ -280,6 +280,20 @@ fn no_power_cut_leaves_such_a_chain_open() -> Verdict {
 }
 
 #[test]
+fn so_it_is_if_that_maker_is_rejected_before_it_reaches_the_lane() -> Verdict {
+    let mut world = funded()?;
+    let (first, _) = parent_and_child(&mut world);
+    let expired = child_of(&mut world, &first, Some(0));
+    let child = child_of(&mut world, &expired, None);
+    world.answer_to(0, &first)?;
+    restart_with(&mut world, std::slice::from_ref(&child))?;
+    assert_eq!(world.answer_to(2, &expired)?, Answer::Rejected(Rejection::Expired));
+    world.run_blocks(1)?;
+    assert_eq!(look_up(&mut world, &child)?, NEVER_MADE);
+    Ok(())
+}
+
+#[test]
 fn one_that_waits_for_its_input_holds_up_nothing_else() -> Verdict {
     let terms = Terms { stall_limit_blocks: 12, ..Setup::default().terms };
     let tuning = Tuning { max_open_transfers: 2, ..Tuning::default() };
@@ -383,5 +397,29 @@ fn all_else_that_it_logged_is() -> Verdict {
     put_back(&mut world, copy)?;
     world.run_blocks(8)?;
     assert!(is_saved(&world, &child));
+    Ok(())
+}
+
+/// Its chunk has the same hash as the one that the earlier release logged.
+#[test]
+fn so_is_a_resend_of_what_that_release_refused_however_often_the_node_restarts() -> Verdict {
+    for restarts in 0..3 {
+        let mut world = funded()?;
+        world.trade(1)?;
+        let parent = side_payment(&mut world, None);
+        let child = child_of(&mut world, &parent, None);
+        let copy = world.nodes[2].disk.copy();
+        append(&world, &copy, &[Record::Refusable(None), record_of(std::slice::from_ref(&child))]);
+        with_mutant("stream-junk", || world.answer_to(2, &child)).expect("it runs")?;
+        [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+        put_back(&mut world, copy)?;
+        for transfer in [&parent, &child] {
+            send_until_pending(&mut world, 2, transfer)?;
+        }
+        (0..restarts).try_for_each(|_| world.restart(2))?;
+        [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(8)?;
+        assert!(is_saved(&world, &child), "after {restarts} restarts");
+    }
     Ok(())
 }

@@ -85,10 +85,13 @@ impl Logged {
         let refusable = (facts.refusable.clone(), facts.pending_after.unwrap_or(facts.saved()));
         let orphans = Orphans::of(head, &facts.skipped);
         let mut this = Self { refusable, orphans, ..Self::default() };
-        let earlier = facts.refusable.as_ref().map(BTreeSet::from_iter);
+        let mut earlier = facts.refusable.clone();
         for chunk in &facts.pending {
-            let may_be_refused = earlier.as_ref().is_none_or(|all| all.contains(&chunk.hash()))
-                && !mutant("offer-what-was-refused");
+            // Each hash stands for one chunk, as a resend that was logged since can have it too.
+            let take =
+                |all: &mut Vec<_>| all.extract_if(.., |it| *it == chunk.hash()).next().is_some();
+            let may_be_refused =
+                earlier.as_mut().is_none_or(take) && !mutant("offer-what-was-refused");
             for number in this.insert(chunk, &[], may_be_refused) {
                 this.promise(number);
                 this.set_aside(number);

@@ -80,9 +80,9 @@ impl Orphans {
 }
 
 impl Logged {
-    /// A transfer that was not logged has been rejected. Its spender may be.
-    pub fn on_rejected(&mut self, bytes: &[u8], answer: Answer) {
-        self.orphans.on_answer(&Checked::recall(bytes), answer);
+    /// The answer for a transfer that was not logged. Its spender may be.
+    pub fn on_unlogged(&mut self, checked: &Checked, answer: Answer) {
+        self.orphans.on_answer(checked, answer);
     }
 
     /// Why a transfer lacks an input, as far as this member remembers.
