@@ -29,6 +29,8 @@ A follower may be the only node of its group with a limit, so it runs its own gu
 `settlement.json` has the final certificate. `Archive` checks its signatures, drops every later round, and gives it to the final round, whose own certificate may have been thinned out.
 A settled node writes it to each of its group's folders that is an archive. `archive save` writes it too, where it used to fail and tell the user to mind the number.
 
+At first `save` went on at a member that did not know of the settlement. It added undone rounds and reported them as the archive's last, though no reader saw them. If the settlement was itself a member's lie, each later `save` seemed to work, and the books stayed cut. It now fails, and names the file.
+
 This replaced the renaming of objects to `*.unsaved`, and a look for that name before each upload. Renaming could never be complete, as a late node may write at any time, and a locked bucket keeps the old name anyway.
 
 **Limits.** An archive that is never saved to again cannot know of the settlement. A node on a new disk cannot rebuild headers from before its checkpoint and its history, until its own `Sync` is final.

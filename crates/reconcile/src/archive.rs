@@ -84,6 +84,11 @@ impl Archive {
         Some(self.files.first()?.0.start..=self.last?)
     }
 
+    /// The snapshot that the head has settled on, if the folder says so.
+    pub(crate) fn settled_on(&self) -> Option<u64> {
+        self.settled.as_ref().map(|certificate| certificate.number())
+    }
+
     /// Some of the rounds above `after`, ending with a certificate. Checked only for damage.
     pub fn rounds_after(&self, after: u64) -> Result<Vec<AppliedRound>> {
         let mut rounds: Vec<AppliedRound> = Vec::new();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::{Condition, ErrorCode};
 use headwater_client::{Client, Error};
-use headwater_files::{Readers, create_folder, write_manifest};
+use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, write_manifest};
 use headwater_format::{AppliedRound, encoded_len};
 use headwater_store::Thinning;
 use serde::Serialize;
@@ -128,16 +128,26 @@ impl Archiver {
     /// True once the head has settled.
     async fn follow_once(&mut self) -> Result<bool> {
         let status = self.client.status().await?.member;
+        let is_settled = status.condition == Condition::Settled;
+        if let Some(last) = self.archive.settled_on() {
+            ensure!(
+                is_settled || status.saved <= last,
+                "the archive ends with the head's settlement on snapshot {last}, and this member \
+                 has later ones: use a member that knows of the settlement, or, if the main ledger \
+                 shows none, delete the archive's {SETTLEMENT_FILE}"
+            );
+        }
         // A member also serves what it has below a gap.
         if self.is_empty() && status.history_from > self.chain.after() + 1 {
             self.chain = Chain::new(self.archive.manifest(), status.history_from - 1);
         }
         while self.chain.after() < status.saved && self.take_more(false).await? {}
-        if status.condition != Condition::Settled {
+        if !is_settled {
             return Ok(false);
         }
         self.write()?;
-        self.archive.settle(self.client.latest_snapshot().await?)?;
+        // By number, as another node may answer, which has yet to hear of the settlement.
+        self.archive.settle(self.client.snapshot(status.saved).await?)?;
         Ok(true)
     }
 

@@ -1,6 +1,6 @@
 //! What a store's folder shows of the newest rounds: all that was saved, and no more.
 
-use headwater_files::{ExitKit, SETTLEMENT_FILE};
+use headwater_files::{ExitKit, SETTLEMENT_FILE, Settlement, pretty_json};
 use headwater_reconcile::{Archive, verify};
 
 use super::*;
@@ -88,4 +88,23 @@ async fn an_archive_ends_at_the_settlement_although_it_has_later_snapshots() {
     let archive = Archive::open(&books.join("books")).unwrap();
     assert_eq!(*archive.snapshots().unwrap().end(), settled);
     assert!(archive.rounds_after(settled).unwrap().is_empty());
+}
+
+/// This member has yet to hear of the settlement, or the one that told of it lied.
+#[tokio::test]
+async fn an_archive_takes_nothing_past_its_settlement_and_says_so() {
+    let mut pair = Pair::start(|_| String::new()).await;
+    let certificate = pair.net.client(member(0)).unwrap().snapshot(pair.first.1).await.unwrap();
+    pair.trade(3).await;
+    let (folder, url) = (pair.net.folder(member(0)), pair.net.plan().member(member(0)).api_url());
+    let save = format!("archive save books --url {url} --token-file token");
+    run(&folder, &save);
+    let (books, settlement) = (folder.join("books"), pretty_json(&Settlement { certificate }));
+    std::fs::write(books.join(SETTLEMENT_FILE), settlement).unwrap();
+    let parts = files_in(&books, ".part");
+    assert_fails(&folder, &save, SETTLEMENT_FILE);
+    assert_eq!(files_in(&books, ".part"), parts);
+
+    std::fs::remove_file(books.join(SETTLEMENT_FILE)).unwrap();
+    assert!(run(&folder, &save)["last"].as_u64() > Some(pair.first.1));
 }
