@@ -17,6 +17,8 @@ because it weighed only taking a round whole or refusing it whole.
 | Refuse the rounds | Look-ups and resends would lose answers that the headers do prove. |
 | Start `history_from`, feeds and rounds after them, and name them in the status | Chosen. Every reader already knows how to treat history that starts late. |
 
+**A copy must not lower what is held.** Peers are also asked for rounds that only give errors, on the disk or in the object store. At first a copy that one peer lacked marked those rounds unproven for good, and then replaced the sound part. Such a copy is now refused, and the node waits for its own. Likewise a proven copy lifts no mark while the unproven part may still come back.
+
 **Cost.** If one of three members has pruned its version 1 history, a new disk's feeds start after the last such round that touches a deposit. Before, they reached back on one peer's word.
 
 **Tests.** `sync::filling::tests` in `crates/head`.

@@ -194,7 +194,13 @@ impl Database {
             self.store(other)?;
         }
         rounds.retain(|round| wanted.contains(&round.header.number));
-        if rounds.last().is_none_or(|last| last.header.number + 1 != wanted.end) {
+        // What only gives errors, here or in the object store, is not given up for an unproven copy.
+        let is_worse = |AppliedRound { header, .. }: &AppliedRound| {
+            trust == Trust::SomePeers && header.is_v1() && self.keeps(header.number)
+        };
+        if rounds.last().is_none_or(|last| last.header.number + 1 != wanted.end)
+            || rounds.iter().any(is_worse)
+        {
             return Ok(Filled::Nothing);
         }
         let last = filling.as_ref().map(|filling| filling.first.previous);
@@ -393,9 +399,10 @@ impl Database {
     fn store(&self, filling: Filling) -> io::Result<()> {
         let (history, Filling { rounds, first, blocks, postings, unproven, .. }) =
             (self.history(), filling);
-        // No part holds these rounds, so what was said of them before does not matter.
         history.change_unproven(|all| {
-            all.remove(rounds.clone());
+            // An unproven part that only gives errors may come back.
+            let replaced = rounds.clone().filter(|it| all.contains(it) && !self.keeps(*it));
+            replaced.collect::<Vec<_>>().into_iter().for_each(|it| all.remove(it..it + 1));
             all.extend(unproven);
         })?;
         let mut file = self.create_part(FILLED.0)?;

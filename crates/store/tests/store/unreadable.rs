@@ -3,7 +3,9 @@
 use std::io::ErrorKind;
 
 use headwater_format::encode;
-use headwater_store::{Disk, FakeDisk, FetchedRound, RealDisk, Record, StoreConfig};
+use headwater_store::{
+    Backlog, Disk, FakeDisk, FetchedRound, RealDisk, Record, StoreConfig, Trust,
+};
 
 use crate::checkpoints::write_checkpoint;
 use crate::head::Head;
@@ -312,4 +314,36 @@ fn an_index_that_never_reads_again_goes_once_it_has_been_made_anew() {
     past.head.db.read_again();
     past.assert_whole(&past.head.db);
     assert!(!files(&past.head, ".index").contains(&bad) && !past.head.db.has_unread());
+}
+
+#[test]
+fn an_unproven_copy_does_not_replace_version_1_rounds_that_give_errors() {
+    let past = Past::new(Head::of_version_1(), 200);
+    let own = past.head.copy();
+    let parts = files(&own, ".part");
+    own.disk.fail_to_read(Some(&parts[0]));
+    while own.db.scrub_history().unwrap() {}
+    let hole = own.db.newest_hole().unwrap();
+    let copy = hole.map(|number| past.head.db.applied_round(number).unwrap()).collect();
+    own.db.fill_on_word(&MANIFEST, copy, Trust::SomePeers).unwrap();
+    own.disk.fail_to_read(None);
+    own.db.read_again();
+    while own.db.tidy_history().unwrap() != Backlog::None {}
+    assert_eq!((own.db.payers_from(), files(&own, ".part")), (1, parts));
+}
+
+#[test]
+fn rounds_stay_unproven_while_their_part_may_read_again() {
+    let past = Past::new(Head::of_version_1(), 200);
+    let own = past.newcomer();
+    let fill = |trust| {
+        let hole = own.db.newest_hole().unwrap();
+        let copy = hole.map(|number| past.head.db.applied_round(number).unwrap()).collect();
+        own.db.fill_on_word(&MANIFEST, copy, trust).unwrap();
+    };
+    fill(Trust::SomePeers);
+    own.disk.fail_to_read(Some(&files(&own, ".part")[0]));
+    while own.db.scrub_history().unwrap() {}
+    fill(Trust::AllPeers);
+    assert!(own.db.payers_from() > 1);
 }
