@@ -24,7 +24,13 @@ pub struct RealDisk {
     is_inner: bool,
     /// The folders above it could not be synced, so its own name may not last.
     is_loose: bool,
+    /// Of the locked folder, whose handle dies with a network mount.
+    place: (u64, u64),
     lock: Arc<File>,
+}
+
+fn place_of(folder: fs::Metadata) -> (u64, u64) {
+    (folder.dev(), folder.ino())
 }
 
 impl RealDisk {
@@ -55,15 +61,15 @@ impl RealDisk {
                 "another process is using it; stop that one, or give this one its own directory",
             ),
         })?;
-        Ok(Self { root: path.clone(), path, is_inner: false, is_loose, lock: Arc::new(directory) })
+        let (place, lock) = (place_of(directory.metadata()?), Arc::new(directory));
+        Ok(Self { root: path.clone(), path, is_inner: false, is_loose, place, lock })
     }
 
     /// While a mount is away its files seem to be missing, and new ones would land beneath it. One that
     /// was mounted anew may have other numbers, but has its identity.
     fn require_folder(&self) -> io::Result<()> {
-        let place = |folder: fs::Metadata| (folder.dev(), folder.ino());
-        let found = fs::metadata(&self.root).map(place).ok();
-        if found == Some(place(self.lock.metadata()?)) || self.root.join(IDENTITY).exists() {
+        let found = fs::metadata(&self.root).map(place_of).ok();
+        if found == Some(self.place) || self.root.join(IDENTITY).exists() {
             return Ok(());
         }
         let text = format!("the data directory {} has gone away", self.root.display());
@@ -149,6 +155,7 @@ impl Disk for RealDisk {
             root: self.root.clone(),
             is_inner: true,
             is_loose: self.is_loose,
+            place: self.place,
             lock,
         })
     }
