@@ -34,6 +34,9 @@ What follows from it:
 took that for the earlier release's too, and dropped a transfer that this release had called `pending`. Each hash now stands for one chunk, and leaves the list with it.
 Going by position was tried first, but the list can be written while an `Ended` is still to come. Also, a maker that the screen rejected, as expired or unbalanced, left its logged child waiting for ever.
 
+A resend used to join its first copy by id, which was sound while witnesses could not go bad. With a `Rekey` they can: a copy by the new key joined one by the old,
+was never offered, and stayed `pending` for ever. Copies now join by id and signers, which also replaces the second index, by bytes. Keying by bytes alone would have pinned each client's whole frame in memory.
+
 **What went.** `arrivals.rs`, `doubles.rs`, the records `PendingAt` and `PendingSinceDoubt`, `drop_restored`, and the search of the log for runs of restored chunks.
 
 **What remains.** A transfer whose input was made only in a round that was replaced waits until it expires or the head ends. An earlier release's backup from

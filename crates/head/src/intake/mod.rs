@@ -23,7 +23,7 @@ use self::logged::Logged;
 use self::outcomes::{Outcomes, Waiting};
 pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
-use self::resends::{Likeness, Resends};
+use self::resends::Resends;
 use self::screen::{Candidate, Screen, Screened};
 pub(crate) use self::stage::{IntakeStage, Mail, Progress, Turn, TurnTaken};
 use self::verdicts::Verdicts;
@@ -204,7 +204,7 @@ impl Intake {
             };
             match screened {
                 Screened::Passed(Candidate { ticket, bytes, checked, .. }) => {
-                    self.resends.add_first_copy(ticket, Likeness::Id(checked.id));
+                    self.resends.add_first_copy(ticket, &checked);
                     passed.push((ticket, bytes, checked));
                 }
                 Screened::Waiting => {}
@@ -227,12 +227,12 @@ impl Intake {
     /// Returns false unless the lane or the log has a copy already, whose outcome will be this one's.
     fn join(&mut self, candidate: &Candidate, out: &mut Outbox) -> bool {
         let Candidate { ticket, bytes, checked, .. } = candidate;
-        if self.resends.join(*ticket, &checked.id, bytes, out) {
+        if self.resends.join(*ticket, checked, out) {
             return true;
         }
         let is_logged = self.logged.claim(*ticket, bytes);
         if is_logged {
-            self.resends.add_first_copy(*ticket, Likeness::Bytes(bytes.clone()));
+            self.resends.add_first_copy(*ticket, checked);
             self.resends.answer(vec![(*ticket, Answer::Pending)], out);
         }
         is_logged

@@ -1,18 +1,17 @@
 //! Joins a resend to its first copy, while that waits for its answer, and gives both the same.
 
-use bytes::Bytes;
+use std::hash::{BuildHasher, Hash, Hasher};
+
 use foldhash::HashMap;
 use headwater_format::{Answer, TransferId};
+use headwater_state::Checked;
 
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
-/// What a resend must have in common with a first copy.
-pub(super) enum Likeness {
-    /// Only for a copy that has passed every rule: another's answer may be about its witnesses.
-    Id(TransferId),
-    Bytes(Bytes),
-}
+/// What a resend has in common with its first copy: the id, and a hash of who signed. A copy with
+/// other signers gets its own try, as a `Rekey` can still void the first one's witnesses.
+type Likeness = (TransferId, u64);
 
 struct FirstCopy {
     likeness: Likeness,
@@ -23,8 +22,7 @@ struct FirstCopy {
 
 #[derive(Default)]
 pub(super) struct Resends {
-    by_id: HashMap<TransferId, Ticket>,
-    by_bytes: HashMap<Bytes, Ticket>,
+    by_likeness: HashMap<Likeness, Ticket>,
     first_copies: HashMap<Ticket, FirstCopy>,
     joined: usize,
     /// Those of them whose first copy has been set aside.
@@ -40,37 +38,31 @@ impl Resends {
         self.aside
     }
 
-    /// It fails for now, perhaps for its witnesses. So a copy with others gets its own try.
-    pub fn set_aside(&mut self, ticket: Ticket, bytes: &Bytes) {
-        let Some(first) = self.first_copies.get_mut(&ticket).filter(|it| !it.is_aside) else {
-            return;
-        };
-        if let Likeness::Id(id) = first.likeness {
-            self.by_id.remove(&id);
-            self.by_bytes.insert(bytes.clone(), ticket);
-        }
-        (first.likeness, first.is_aside) = (Likeness::Bytes(bytes.clone()), true);
-        self.aside += first.resends.len();
+    fn likeness(&self, checked: &Checked) -> Likeness {
+        let mut hasher = self.by_likeness.hasher().build_hasher();
+        let witnesses = checked.transfer().into_iter().flat_map(|it| &it.witnesses);
+        witnesses.for_each(|it| it.key.hash(&mut hasher));
+        (checked.id, hasher.finish())
     }
 
-    pub fn add_first_copy(&mut self, ticket: Ticket, likeness: Likeness) {
-        match &likeness {
-            Likeness::Id(id) => self.by_id.insert(*id, ticket),
-            Likeness::Bytes(bytes) => self.by_bytes.insert(bytes.clone(), ticket),
-        };
+    /// It fails for now.
+    pub fn set_aside(&mut self, ticket: Ticket) {
+        if let Some(first) = self.first_copies.get_mut(&ticket).filter(|it| !it.is_aside) {
+            first.is_aside = true;
+            self.aside += first.resends.len();
+        }
+    }
+
+    pub fn add_first_copy(&mut self, ticket: Ticket, checked: &Checked) {
+        let likeness = self.likeness(checked);
+        self.by_likeness.insert(likeness, ticket);
         let first = FirstCopy { likeness, is_pending: false, is_aside: false, resends: Vec::new() };
         self.first_copies.insert(ticket, first);
     }
 
     /// Returns false if there is no first copy to join.
-    pub fn join(
-        &mut self,
-        ticket: Ticket,
-        id: &TransferId,
-        bytes: &[u8],
-        out: &mut Outbox,
-    ) -> bool {
-        let first = self.by_id.get(id).or_else(|| self.by_bytes.get(bytes));
+    pub fn join(&mut self, ticket: Ticket, checked: &Checked, out: &mut Outbox) -> bool {
+        let first = self.by_likeness.get(&self.likeness(checked));
         let Some(first) = first.and_then(|it| self.first_copies.get_mut(it)) else {
             return false;
         };
@@ -89,10 +81,7 @@ impl Resends {
             let (ticket, answer) = answers[at];
             if answer != Answer::Pending {
                 let Some(first) = self.first_copies.remove(&ticket) else { continue };
-                match &first.likeness {
-                    Likeness::Id(id) => self.by_id.remove(id),
-                    Likeness::Bytes(bytes) => self.by_bytes.remove(bytes),
-                };
+                self.by_likeness.remove(&first.likeness);
                 self.joined -= first.resends.len();
                 self.aside -= if first.is_aside { first.resends.len() } else { 0 };
                 answers.extend(first.resends.into_iter().map(|resend| (resend, answer)));
@@ -114,14 +103,14 @@ mod tests {
     #[test]
     fn every_copy_hears_pending_once_and_then_the_outcome() {
         let (mut resends, mut out) = (Resends::default(), Outbox::new(Now::default()));
-        let (id, pending, saved) =
-            (TransferId([1; 32]), Answer::Pending, Answer::Saved { snapshot: 3 });
-        resends.add_first_copy(0, Likeness::Id(id));
-        assert!(resends.join(1, &id, &[], &mut out));
+        let (copy, pending, saved) =
+            (Checked::recall(&[]), Answer::Pending, Answer::Saved { snapshot: 3 });
+        resends.add_first_copy(0, &copy);
+        assert!(resends.join(1, &copy, &mut out));
         resends.answer(vec![(0, pending)], &mut out);
-        assert!(resends.join(2, &id, &[], &mut out));
+        assert!(resends.join(2, &copy, &mut out));
         resends.answer(vec![(0, saved)], &mut out);
-        assert!(!resends.join(3, &id, &[], &mut out) && resends.transfers() == 0);
+        assert!(!resends.join(3, &copy, &mut out) && resends.transfers() == 0);
 
         let told = out.take_effects().into_iter().flat_map(|effect| match effect {
             Effect::Answers(answers) => answers,

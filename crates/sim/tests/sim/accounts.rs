@@ -7,6 +7,7 @@ use headwater_head::Request;
 use headwater_sim::{Fault, Setup, Verdict, World};
 
 use crate::mutants::{assert_script_catches, assert_seeds_catch};
+use crate::pending::send_until_pending;
 use crate::script::{Script, funded};
 
 fn desk(world: &World) -> Address {
@@ -75,6 +76,25 @@ fn an_answer_that_rests_on_a_key_is_not_final() -> Verdict {
     assert!(is_saved(&world.answer_to(1, &rekey)?));
     assert_eq!(world.answer_to(2, &by_old)?, refused);
     assert!(is_saved(&world.answer_to(0, &by_new)?));
+    world.exit(0)
+}
+
+#[test]
+fn a_copy_by_the_new_key_does_not_share_the_fate_of_one_by_the_old() -> Verdict {
+    let mut world = funded()?;
+    let [by_old, by_new] = [0, 1].map(|key| links(&world, 1, 0, key).remove(0));
+    let (head, account) = (&world.heads[0], desk(&world));
+    let rekey = Rekey { account, key: Some(head.cast.desk_keys[1]), book: None };
+    let rekey = rekey.into_body(head.id, 0).sign([head.cast.secret(account.owner)]);
+    // The `Rekey` is in a round that runs first, and that member 2 has sealed.
+    world.inject(Fault::Pause { node: 0 })?;
+    send_until_pending(&mut world, 1, &rekey)?;
+    let first = send_until_pending(&mut world, 2, &by_old)?;
+    let second = world.send_transfer(2, &by_new);
+    world.run_us(100_000)?;
+    world.heal(Fault::Pause { node: 0 })?;
+    world.run_blocks(4)?;
+    assert!([first, second].iter().all(|&it| world.outcome(it).as_ref().is_some_and(is_saved)));
     world.exit(0)
 }
 

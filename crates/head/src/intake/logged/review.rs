@@ -98,7 +98,7 @@ impl Intake {
                 admitted.push((number, transfer.bytes.clone(), transfer.checked.clone()));
                 logged.take_from_aside(number);
             } else {
-                transfer.ticket.inspect(|&it| resends.set_aside(it, &transfer.bytes));
+                transfer.ticket.inspect(|&it| resends.set_aside(it));
                 failed.push(number);
             }
         }
