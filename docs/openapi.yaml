@@ -508,7 +508,7 @@ components:
       name: from
       in: query
       description: A cursor from any member of this head, a snapshot number, or `now`. Without it, the head's start.
-      schema: { type: string, pattern: "^(now|[0-9]+([.]n?[0-9]+)?)$" }
+      schema: { type: string, pattern: "^(now|[0-9]+([.][ns]?[0-9]+)?)$" }
 
   responses:
     Error:

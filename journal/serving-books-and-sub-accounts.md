@@ -46,12 +46,25 @@ The cost is that a refund to such a `from` reaches the payer's account, and not 
 
 A link's tip is left out of a `spent` item's inputs, as no feed ever showed it being made.
 
+## One account, two counts
+
+A limited token's cursor counts the items of its feed within a snapshot, and an account now has two feeds. A reader that began to ask for sub-accounts was given
+items that it had handled already, and would have credited them twice. One that stopped asking lost some. Found by reading, and shown with one transfer of six outputs.
+
+Counting sub-accounts' items in both feeds would have made the account's own feed read all its customers' slices. So a cursor says which feed it counts, `.n` or `.s`,
+and the other feed finds the same item. Cursors of earlier releases have `.n`, which is right for them.
+
 ## Limited tokens and keys
 
 A limited token submits only what its accounts' keys signed, and the server used to read those keys from the addresses.
 
 Asking the state at every submission would add a read barrier to each, and turn a stall's `refused` into an error. The server now asks only if a witness is not one of the addresses' own keys.
 A replaced first key passes that test, which is harmless, because the member judges every witness by the state.
+
+That still gave both costs to every account whose key had been changed, for good: a test showed its transfer getting the error `stalled`, where any other's is `pending`.
+So the server remembers the key that the state last showed for each account. It never takes an owner's key from that memory. The first draft did, and an account
+that had been without a key would then have let its token submit the owner's signatures, which no `Rekey` voids.
+A read with no barrier would also cover a node's first transfer after a start. It was not built, as reads wait in one queue, and a group's go through its leader.
 
 The server also used to narrow the token's addresses to those that the witnesses could spend at. After a `Rekey` that gives one account another's first key, this would have hidden the account's own money. The member now gets the whole list.
 

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::admission::Admission;
 use crate::budget::Budgets;
 use crate::gauge::Gauge;
+use crate::limited::SetKeys;
 use crate::metrics::Metrics;
 use crate::pace::{self, Pace};
 use crate::problem::{Problem, Result};
@@ -38,6 +39,7 @@ pub struct App {
     pub budgets: Budgets,
     pub admission: Admission,
     pub gauge: Gauge,
+    pub set_keys: SetKeys,
     pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
@@ -56,6 +58,7 @@ impl App {
             metrics: Metrics::new(),
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),
+            set_keys: SetKeys::default(),
             pace: Arc::new(Pace::new(Instant::now().into())),
             stopping: watch::Sender::new(false),
         }

@@ -3,13 +3,13 @@
 mod answers;
 pub mod cursors;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::extract::{MatchedPath, Request};
 use axum::{Extension, RequestExt, middleware::Next, response::Response};
 use headwater_api::NodeStatus;
-use headwater_format::{Address, HeadAddress, Transfer, decode};
+use headwater_format::{Address, HeadAddress, PublicKey, Transfer, decode};
 
 use crate::access::Grant;
 use crate::app::App;
@@ -31,6 +31,24 @@ const OPEN_ROUTES: [&str; 8] = [
     "/v1/withdrawals/{number}",
 ];
 const ROUTES_OF_AN_ADDRESS: &str = "/v1/addresses/{address}/";
+
+/// The key that the state last showed for each account of a limited token. Asking it takes a
+/// barrier, which would slow every transfer, and fail in a stall.
+#[derive(Default)]
+pub struct SetKeys(Mutex<HashMap<Address, PublicKey>>);
+
+impl SetKeys {
+    fn all(&self) -> MutexGuard<'_, HashMap<Address, PublicKey>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// An owner's key is never taken from memory, as the member would not refuse it once replaced.
+    fn has(&self, key: &PublicKey, accounts: &[Address]) -> bool {
+        let set = self.all();
+        accounts.iter().any(|it| set.get(it) == Some(key))
+            && accounts.iter().all(|it| it.owner != *key)
+    }
+}
 
 /// The layer around all routes that need a token.
 pub async fn keep_to_accounts(
@@ -67,10 +85,13 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
         strangers.remove(&address.account.unwrap_or(address.owner));
     }
     // Only the state knows a key that a `Rekey` has set.
-    if !strangers.is_empty() {
-        for (address, record) in accounts.iter().zip(app.records(listed.to_vec()).await?.1) {
-            strangers.remove(&record.key.unwrap_or(address.owner));
-        }
+    if strangers.iter().all(|key| app.set_keys.has(key, &listed)) {
+        return Ok(Some(listed));
+    }
+    for (address, record) in accounts.iter().zip(app.records(listed.to_vec()).await?.1) {
+        let key = record.key.unwrap_or(address.owner);
+        strangers.remove(&key);
+        app.set_keys.all().insert(*address, key);
     }
     if strangers.is_empty() { Ok(Some(listed)) } else { Err(Problem::beyond_accounts()) }
 }

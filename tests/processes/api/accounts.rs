@@ -124,6 +124,36 @@ async fn a_limited_token_follows_its_accounts_key() {
 }
 
 #[tokio::test]
+async fn a_limited_token_with_a_new_key_gets_its_answers_in_a_stall() {
+    let net = Net::funded(spec(2)).await;
+    let (desk, payee) = (account(&net, 1), net.address(member(1)));
+    let customer = add_token(&net, &format!("scope = 'pay'\naccounts = ['{desk}']")).await;
+    let coins = [fund(&net, 50, desk).await, fund(&net, 50, desk).await];
+    let [early, late] = coins.map(|coin| spend(coin, 50, payee, &key(2)));
+    net.save(member(0), &rekey(&net, desk, 2, 0)).await.unwrap();
+    assert!(matches!(offer(&customer, &early).await, Ok(Answer::Saved { .. })));
+
+    net.member(member(1)).kill();
+    let answer = customer.submit(&encode(&late), Duration::from_secs(5)).await.unwrap();
+    assert!(matches!(answer, Answer::Pending | Answer::Refused(Refusal::Stalled)), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_limited_token_submits_the_owners_signature_only_while_the_account_has_no_key() {
+    let net = Net::funded(spec(2)).await;
+    let (desk, payee) = (account(&net, 1), net.address(member(1)));
+    let customer = add_token(&net, &format!("scope = 'pay'\naccounts = ['{desk}']")).await;
+    let coins = [fund(&net, 50, desk).await, fund(&net, 50, desk).await];
+    let [early, late] = coins.map(|coin| spend(coin, 50, payee, funds_key(&net, 0)));
+    let keyless = Rekey { account: desk, key: None, book: None };
+    let keyless = keyless.into_body(manifest(&net).head_id(), 0).sign([funds_key(&net, 0)]);
+    net.save(member(0), &keyless).await.unwrap();
+    assert!(matches!(offer(&customer, &early).await, Ok(Answer::Saved { .. })));
+    net.save(member(0), &rekey(&net, desk, 2, 1)).await.unwrap();
+    assert_eq!(offer(&customer, &late).await, Err(Some(ErrorCode::Forbidden)));
+}
+
+#[tokio::test]
 async fn wallets_statements_and_archives_go_on_across_a_rekey() {
     let net = Net::funded(spec(2)).await;
     let (desk, payee, shell) = (account(&net, 1), net.address(member(1)), Shell::at(&net, 0));

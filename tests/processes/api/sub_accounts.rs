@@ -133,3 +133,25 @@ async fn a_statement_is_of_a_sub_account_or_of_all_of_them() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_limited_token_keeps_its_place_when_it_starts_or_stops_asking_for_sub_accounts() {
+    let net = Net::funded(spec(2)).await;
+    let desk = account(&net, 1);
+    let reader = add_token(&net, &format!("scope = 'read'\naccounts = ['{desk}']")).await;
+    let (payer, numbers) = (account(&net, 2), [7, 7, 0, 0, 7, 0]);
+    let outputs = (1..).zip(numbers).map(|(amount, it)| Output::new(amount, desk.sub_account(it)));
+    let body = Body::new(vec![fund(&net, 21, payer).await], outputs.collect());
+    net.save(member(0), &body.sign([&key(2)])).await.unwrap();
+
+    for was_asking in [false, true] {
+        let rest = feed(&reader, desk, !was_asking).await;
+        for handled in feed(&reader, desk, was_asking).await {
+            let (from, sub_accounts) = (Some(handled.cursor), !was_asking);
+            let query = PaymentsQuery { from, sub_accounts, ..Default::default() };
+            let later = rest.iter().filter(|it| it.amount > handled.amount);
+            let page = reader.payments(&desk, &query).await.unwrap();
+            assert_eq!(page.payments, Vec::from_iter(later.cloned()));
+        }
+    }
+}

@@ -13,7 +13,7 @@ use headwater_api::{
 use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
 use tokio::time::{Instant, timeout};
 
-use self::places::Place;
+use self::places::{Count, Place};
 use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
@@ -77,7 +77,7 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
     }
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
-        let counts = is_limited || from.is_counted;
+        let counts = is_limited || from.count.is_some();
         let found = app.read_history(move |db| match counts {
             true => from.counted_page(db, party, limit, at),
             false => db.payments(party, from.cursor, limit, at).map(Some),
@@ -88,8 +88,9 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
             hide_sub_accounts(&mut found.movements);
         }
         // A place that this member has yet to save comes back as it was.
-        let is_counted = from.is_counted || (counts && from.cursor.snapshot <= at.saved);
-        let place = move |cursor| Place { cursor, is_counted, mark: Some(own) };
+        let is_read = from.cursor.snapshot <= at.saved;
+        let count = if is_read { counts.then(|| Count::of(party)) } else { from.count };
+        let place = move |cursor| Place { cursor, count, mark: Some(own) };
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
             found.caught_up &= barrier.is_some();

@@ -8,13 +8,40 @@ use std::{fmt, str::FromStr};
 use headwater_api::HeadMark;
 use headwater_store::{Cursor, Database, HistoryError, Horizon, Party, Payments};
 
-const COUNTED: &str = ".n";
+/// Which of an account's two feeds a position counts the items of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Count {
+    /// Also for any party that has only one.
+    Plain,
+    WithSubAccounts,
+}
+
+impl Count {
+    pub fn of(party: Party) -> Self {
+        if matches!(party, Party::Account(_)) { Self::WithSubAccounts } else { Self::Plain }
+    }
+
+    fn feed(self, asked: Party) -> Party {
+        match (self, asked) {
+            (Self::Plain, Party::Account(account)) => Party::Address(account),
+            (Self::WithSubAccounts, Party::Address(account)) => Party::Account(account),
+            _ => asked,
+        }
+    }
+
+    fn dot(self) -> &'static str {
+        match self {
+            Self::Plain => ".n",
+            Self::WithSubAccounts => ".s",
+        }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Place {
     pub cursor: Cursor,
-    /// Its position is the number of the feed's items before it in that snapshot.
-    pub is_counted: bool,
+    /// If given, its position is the number of that feed's items before it in that snapshot.
+    pub count: Option<Count>,
     pub mark: Option<HeadMark>,
 }
 
@@ -25,7 +52,7 @@ impl Place {
 
     /// Whether it names a position within the snapshot `first`, or a later one.
     pub fn has_position_from(self, first: u64) -> bool {
-        !self.is_counted && self.cursor.position > 0 && self.cursor.snapshot >= first
+        self.count.is_none() && self.cursor.position > 0 && self.cursor.snapshot >= first
     }
 
     /// The page from here, with counted cursors. None if no page ever gave this place: trying
@@ -44,9 +71,15 @@ impl Place {
         }
         if position > 0 {
             let items = items_in(db, party, snapshot)?;
-            let before = match self.is_counted {
-                true => usize::try_from(position).ok().filter(|count| *count <= items.len()),
-                false => (items.iter().position(|item| *item == from))
+            let before = match self.count.map(|it| it.feed(party)) {
+                Some(feed) => {
+                    let other =
+                        (feed != party).then(|| items_in(db, feed, snapshot)).transpose()?;
+                    let seen = other.as_ref().unwrap_or(&items);
+                    let last = usize::try_from(position - 1).ok().and_then(|at| seen.get(at));
+                    last.map(|last| items.partition_point(|item| item <= last))
+                }
+                None => (items.iter().position(|item| *item == from))
                     .or_else(|| Some(items.iter().position(|item| item.after() == from)? + 1)),
             };
             let Some(before) = before else { return Ok(None) };
@@ -79,7 +112,7 @@ fn items_in(db: &Database, party: Party, snapshot: u64) -> Result<Vec<Cursor>, H
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Cursor { snapshot, position } = self.cursor;
-        let dot = if self.is_counted && position > 0 { COUNTED } else { "." };
+        let dot = self.count.filter(|_| position > 0).map_or(".", Count::dot);
         let position = self.mark.map_or(position.into(), |mark| mark.put_on(position));
         write!(f, "{snapshot}{dot}{position}")
     }
@@ -89,7 +122,10 @@ impl FromStr for Place {
     type Err = <Cursor as FromStr>::Err;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (mark, plain) = HeadMark::take_off_cursor(&text.replace(COUNTED, "."));
-        Ok(Self { cursor: plain.parse()?, is_counted: text.contains(COUNTED), mark })
+        let count =
+            [Count::Plain, Count::WithSubAccounts].into_iter().find(|it| text.contains(it.dot()));
+        let (mark, plain) =
+            HeadMark::take_off_cursor(&text.replace(count.map_or(".", Count::dot), "."));
+        Ok(Self { cursor: plain.parse()?, count, mark })
     }
 }
