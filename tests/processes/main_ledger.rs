@@ -247,7 +247,9 @@ async fn two_journals_that_deposit_a_whole_balance_under_one_id_both_succeed() -
     let early = start(&net, &order);
     wait_for_log(&early, "its fee").await;
     is_held.send_replace(Some(false));
-    wait_for_log(&late, "another run has just made this deposit").await;
+    // Both have signed the same bytes, so the ledger's copy is as much the late run's own.
+    wait_for_log(&late, "its fee").await;
+    assert_eq!(wait_for_log(&late, "deposit ").await, wait_for_log(&early, "deposit ").await);
     admin.set_block_ms(200).await?;
     for run in [early, late] {
         let ended = wait_for(None, || async { run.exit_status().context("it runs") }).await?;

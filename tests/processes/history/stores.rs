@@ -316,7 +316,7 @@ async fn a_command_reads_history_that_another_member_called_gone() {
             net.naming()
         )
     };
-    assert_fails(&at, &pay(0), "under an hour of history");
+    assert_fails(&at, &pay(0), "history is gone that could show whether rent was paid");
     assert_eq!(run(&at, &pay(1))["resumed"], false);
 }
 
