@@ -403,7 +403,7 @@ components:
         payments: { type: array, items: { $ref: "#/components/schemas/Incoming" } }
         next: { type: string, description: The next request's `from`. It moves on even if nothing was found. }
         caught_up: { type: boolean }
-        left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history shows no first sweep from them." }
+        left_out: { type: array, items: { $ref: "#/components/schemas/Address" }, description: "Former addresses that are not in the feed, as history does not show when they were given up." }
     Statement:
       type: object
       required: [lines, balance, next, caught_up]

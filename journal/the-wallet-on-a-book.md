@@ -52,3 +52,17 @@ Speed was not the aim. These are single runs of the optimised test build, with t
 | p50 / p99 at 1,000 a second, in ms | 12 / 26 | 20 / 41 |
 | The same at 5,000 a second | 53 / 144 | 40 / 101 |
 | Three batches of 10,000, one after another | 2.0 s | 1.5 s |
+
+
+## What a second reader found
+
+Three rival wallets ran under crashes, swapped journals and changes of key, and the record of their replies was checked against the head's history. That found nothing.
+Reading the code found the rest, and each was then shown on real processes. All lay where something outside the book decides what the book should adopt.
+
+| Case | What happened | Now | Turned down |
+|---|---|---|---|
+| An upgrade with a swept address not listed, whether the journal was lost or only knew it as unlisted | 10 of 10 old payments were made again. Release 0.7.0 refused them. | The wallet pays nothing until that address is listed or its sweep disowned. Version 3 has no sweeps, so a stranger can no longer cause that. | Adopting the sender unasked would let a stranger's memo outrank the firm's own. |
+| `pay --id` in the next head, before the service's `init` | The command bound the account, so a plain `wallet init` passed, and had adopted nothing. | A command begins a book with a nonce, and `init` reads the first link. | A mark that the service leaves could be anywhere in a long book. |
+| A move to an address with a new owner | With no sweep the old address left the feed. Three unread payments were never posted, and the money that was moved is not credited. | It is in the feed until the book names its heir, if it was in use until then. Sub-accounts follow the same rule. | Doing so for every unswept address would credit a thief's payments since an older release. |
+| `init --after` with a changed key and no `address` | The next head got a new account, with no sub-accounts. | It is refused, and names the old address. | Keeping the address unasked would hide that the first key is good again in the new head. |
+| A customer's token sent an order under another's cancelled id | It was told `cancelled`. | It is refused. | |

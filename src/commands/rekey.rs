@@ -142,6 +142,12 @@ fn report(
 ) -> Result<()> {
     let spenders =
         key.map_or("only its owner".into(), |key| format!("only its owner and the key {key}"));
+    if account == Address::owner_only(account.owner) {
+        out.progress(
+            "this account's first key is its owner, and can still spend. If that key is stolen, \
+             pay all that the account has to a new one at once",
+        );
+    }
     out.result(
         &json!({ "account": account, "key": key, "rekeys": rekeys, "book": book }),
         format_args!("in this head, {spenders} can now spend from {account}"),

@@ -26,7 +26,7 @@ pub struct Args {
 enum Action {
     /// Make a journal. The wallet fills it in from its book in the head.
     ///
-    /// If the accounts have no book in this head yet, it needs --first or --after.
+    /// Unless a service has begun their book in this head, it needs --first or --after.
     Init {
         /// The accounts have paid no id in an earlier head, and replace no others that have.
         #[arg(long, conflicts_with = "after")]

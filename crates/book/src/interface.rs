@@ -47,7 +47,7 @@ pub struct Config {
     pub seed: u64,
     /// The cache may have lost endings that callers were told.
     pub may_have_forgotten: bool,
-    /// A thief's links. What they adopt puts no id in doubt.
+    /// A thief's links and strangers' sweeps, which then put no id in doubt.
     pub disowned: Vec<TransferId>,
 }
 
@@ -186,6 +186,8 @@ pub struct Spends {
     /// With that: the first header that is kept has version 3.
     pub ends_memos: bool,
     pub spends: Vec<Spend>,
+    /// The sweeps that came in before the first of those, each with an address that it came from.
+    pub swept_in: Vec<(TransferId, Address)>,
     /// The page ends with this whole snapshot, which is certified.
     pub through: u64,
     /// Nothing that was saved before the question is left to read.

@@ -58,6 +58,10 @@ pub(crate) struct Progress {
     /// The account whose former address it is: by the file or journal, and by an adoption.
     pub listed_heir: Option<Address>,
     pub heir: Option<Address>,
+    /// The snapshot in which a book of its own head first named an heir, and whether one had adopted it
+    /// as an account before that.
+    pub replaced_in: Option<u64>,
+    pub was_account: bool,
     /// Where its endings stand among all. For a book of the wallet's own, that is the snapshot of its
     /// last link that ended an id. Any other source has the turn that its adopter had.
     pub turn: u64,

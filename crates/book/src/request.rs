@@ -1,6 +1,6 @@
 //! Callers' requests, and the replies to them.
 
-use headwater_format::{Address, Answer, HeadId};
+use headwater_format::{Address, Answer, HeadId, TransferId};
 
 use crate::{Ending, Order, Scope};
 
@@ -95,6 +95,9 @@ pub enum Bar {
     /// Before 0.8.0, an account was swept to this address, which has had its ids since. The wallet does
     /// not list it.
     Moved(Address),
+    /// Before 0.8.0, this address was swept to a new account, and may have paid that account's ids. The
+    /// wallet does not list it.
+    UnlistedFormer(Address, TransferId),
     /// Only for a command: this address's memos show a service, which may have other accounts.
     Served(Address),
 }

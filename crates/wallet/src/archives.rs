@@ -11,7 +11,7 @@ use headwater_reconcile::{Archive, Chain};
 use headwater_store::{Party, movements};
 
 use crate::doubled;
-use crate::questions::spends_in;
+use crate::questions::{spends_in, sweeps_in};
 use crate::verifier::{links_in, place_after};
 
 const FILE: &str = "archives";
@@ -92,9 +92,11 @@ impl Reader {
             }));
         }
         let wanted = rounds.iter().filter(|round| round.header.number >= first);
-        let spends = spends_in(wanted.flat_map(|it| movements(it, Party::Address(of.account))));
+        let found: Vec<_> =
+            wanted.flat_map(|it| movements(it, Party::Address(of.account))).collect();
+        let (swept_in, spends) = (sweeps_in(&found), spends_in(found));
         let is_last = through == self.settled;
-        Ok(Event::Spends(Spends { spends, through, is_last, ..Spends::default() }))
+        Ok(Event::Spends(Spends { spends, swept_in, through, is_last, ..Spends::default() }))
     }
 
     /// Checked, and never empty. They start at `first`, or where the archive does.

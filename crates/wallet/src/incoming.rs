@@ -70,6 +70,16 @@ pub enum Part {
     All,
 }
 
+impl Part {
+    fn of(self, account: Address) -> Party {
+        match self {
+            Self::Own => Party::Address(account),
+            Self::SubAccount(number) => Party::Address(account.sub_account(number)),
+            Self::SubAccounts | Self::All => Party::Account(account),
+        }
+    }
+}
+
 pub struct Feed<'a> {
     service: &'a ServiceState,
     name: &'a str,
@@ -77,10 +87,10 @@ pub struct Feed<'a> {
     part: Part,
     /// The last of `sources`.
     party: Party,
-    /// Each address with its last snapshot. Before 0.8.0 a new key meant a new address, and a sweep.
-    /// After that sweep, a thief could pay in at the former one, have that credited, and take it back.
+    /// Each address with its last snapshot. Once an address is given up, a thief could pay in there,
+    /// have that credited, and take it back.
     pub sources: Vec<(Address, u64)>,
-    /// The former addresses whose first sweep history does not show.
+    /// The former addresses of which history does not show when they were given up.
     pub left_out: Vec<Address>,
 }
 
@@ -95,27 +105,22 @@ impl<'a> Feed<'a> {
     pub async fn of(service: &'a ServiceState, name: &'a str, part: Part) -> Result<Self> {
         let account = service.accounts.get(name).context("no such account")?;
         let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
-        let party = match part {
-            Part::Own => Party::Address(address),
-            Part::SubAccount(number) => Party::Address(address.sub_account(number)),
-            Part::SubAccounts | Part::All => Party::Account(address),
-        };
-        let ends = loop {
-            // Only a sweep puts a former address into a feed, and those are older than links.
-            let has_no_sweeps =
-                !account.lists_formers && service.core.members.verifier.has_only_links_from(1);
-            if has_no_sweeps || matches!(part, Part::SubAccount(_) | Part::SubAccounts) {
-                break Vec::new();
-            }
+        let party = part.of(address);
+        let expects_no_formers =
+            !account.lists_formers && service.core.members.verifier.has_only_links_from(1);
+        let mut ends = loop {
             let look = service.core.inspect(move |it| (it.formers(address), it.bar_of(address)));
             match look.await.context("stopping")? {
                 // The feed would lack what came in there, and have what a thief pays in here.
                 (_, Some(bar @ Bar::Moved(_))) => bail!(explain_bar(bar)),
                 (Some(ends), _) => break ends,
+                // If the book names one after all, the reader's cursor makes up for it.
+                (None, _) if expects_no_formers => break Vec::new(),
                 (None, _) => ensure!(Instant::now() < deadline, "the wallet is catching up"),
             }
             sleep(SHORTEST_HINT).await;
         };
+        ends.iter_mut().for_each(|it| it.0 = address_of(part.of(it.0)));
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
@@ -206,7 +211,7 @@ impl<'a> Feed<'a> {
         for (address, from, last) in sources.filter(|(_, from, last)| from.snapshot <= *last) {
             let (party, since) = match address == *present {
                 true => (self.party, self.account.since),
-                false => (Party::Address(address), self.account.former_since),
+                false => (self.part.of(address.account()), self.account.former_since),
             };
             let depth = Depth { since, can_check: false };
             let feed = members.verifier.feed(&node, party, from, depth).await?;

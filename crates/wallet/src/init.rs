@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_book::{Scope, Source};
+use headwater_book::{Note, Scope, Source};
 use headwater_files::fingerprint;
 use headwater_format::HeadId;
 use headwater_reconcile::Archive;
@@ -12,9 +12,9 @@ use tracing::warn;
 
 use crate::archives::{self, Archived};
 use crate::journal::Contents;
-use crate::questions::Members;
+use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
-use crate::{Journal, Setup};
+use crate::{Journal, Node, Setup, keys};
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -43,6 +43,7 @@ impl Setup {
             }
             ensure!(earlier.is_none(), "--after takes one journal: give the newest");
             let contents = Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            self.require_addresses_of(folder).with_context(name)?;
             let head = contents.head;
             let settled = match head == self.head {
                 true => None,
@@ -76,6 +77,20 @@ impl Setup {
         })
     }
 
+    /// A new key in the file would otherwise make a new account, with none of the old one's customers.
+    fn require_addresses_of(&self, journal: &Path) -> Result<()> {
+        let (listed, now) = (self.listed(), self.addresses());
+        for (name, old) in keys::remembered(journal) {
+            ensure!(
+                listed.contains(&old) || now.get(&name).is_none_or(|it| it.owner != old.owner),
+                "`accounts.{name}` had the address {old} there. To keep it, give that as its \
+                 `address`, and run `headwater rekey` in this head. Or list it as `former`"
+            );
+        }
+        Ok(())
+    }
+
+    /// Only a book that a service has begun shows that somebody has said what came before it.
     async fn require_book(&self) -> Result<()> {
         let choice = "If its accounts have paid ids in an earlier head, or it replaces other \
              accounts, add --after with the old journal or an archive, so that none is paid again. \
@@ -85,17 +100,27 @@ impl Setup {
         let (members, verifier) =
             (Members::new(remotes.1, self.verifier.clone(), link.1), &self.verifier);
         for account in self.addresses().into_values() {
-            let asking =
-                members.ask(|it| async move { verifier.record(&it.client, account).await });
-            let proven = asking.await.with_context(|| {
-                format!("no member shows whether this wallet has run in this head. {choice}")
-            })?;
-            if proven.record.book.is_some() {
+            let ask = |it: Node| async move {
+                let Some(book) = verifier.record(&it.client, account).await?.record.book else {
+                    return Ok(false);
+                };
+                let links = verifier.links_after(&it.client, book, <_>::default()).await?.links;
+                let first = links.first().and_then(|it| it.body.link());
+                Ok(first.is_some_and(|it| !matches!(Note::read(&it.note), Some(Note::Nonce(_)))))
+            };
+            let has_run = match members.ask(ask).await {
+                // Every id from before that is then in doubt.
+                Err(error) if api_error(&error).is_some_and(|it| it.history_from.is_some()) => true,
+                answer => answer.with_context(|| {
+                    format!("no member shows whether this wallet has run in this head. {choice}")
+                })?,
+            };
+            if has_run {
                 return Ok(());
             }
         }
         bail!(
-            "this wallet's accounts have no book in this head yet. {choice}. If only a key is new, \
+            "no wallet service has begun a book for these accounts in this head. {choice}. If only a key is new, \
              give that account's `address` in the file instead"
         )
     }

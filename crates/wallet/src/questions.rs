@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::join_all;
+use headwater_book::old::Memo;
 use headwater_book::{Coin, Event, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
-use headwater_format::{Address, HeadId};
+use headwater_format::{Address, HeadId, TransferId};
 use headwater_http::retry::Retry;
 use headwater_store::{Cursor, Movement, MovementKind, Party};
 use tokio::sync::{mpsc, watch};
@@ -210,6 +211,7 @@ async fn answer(members: &Members, question: Question) -> Result<Event> {
                 Ok(feed) => Spends {
                     gone_until_ms: None,
                     ends_memos: false,
+                    swept_in: sweeps_in(&feed.movements),
                     spends: spends_in(feed.movements),
                     through: feed.through,
                     is_last: feed.end.is_some(),
@@ -272,6 +274,23 @@ async fn entries(client: Client, address: Address) -> Result<Vec<Coin>> {
             return Ok(coins);
         }
     }
+}
+
+/// The sweeps that an address got before the first of its spends among these.
+pub fn sweeps_in(movements: &[Movement]) -> Vec<(TransferId, Address)> {
+    let mut sweeps = Vec::new();
+    for Movement { id, kind, .. } in movements {
+        match kind {
+            MovementKind::Spent { .. } => break,
+            MovementKind::Received { reference, from, .. }
+                if Memo::in_reference(reference) == Some(Memo::Moved) =>
+            {
+                sweeps.extend(from.iter().map(|from| (*id, *from)))
+            }
+            _ => {}
+        }
+    }
+    sweeps
 }
 
 pub fn spends_in(movements: impl IntoIterator<Item = Movement>) -> Vec<Spend> {

@@ -206,6 +206,10 @@ pub(crate) fn explain_bar(bar: Bar) -> String {
         Bar::Moved(to) => format!(
             "an account was swept to {to}, which has its ids now: pay from there, under the same id"
         ),
+        Bar::UnlistedFormer(from, sweep) => format!(
+            "{from} was swept to one of these accounts, and may have paid its ids: list it as `former` \
+             (--former). If it is a stranger's, a service can list {sweep} under `disowned`"
+        ),
         Bar::Served(account) => format!(
             "a wallet service has used {account}, and may have paid this id from another account: \
              pay through the service, under the same id"

@@ -96,7 +96,7 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
         let why = match feed.left_out.first() {
             _ if page.is_far_behind => LONG_READ.into(),
             Some(former) => format!(
-                "history shows no first sweep from {former}, so nothing that came in there is posted"
+                "history does not show when {former} was given up, so nothing that came in there is posted"
             ),
             None => String::new(),
         };

@@ -115,3 +115,45 @@ async fn a_copy_that_missed_the_sweep_pays_nothing_and_credits_no_thief() -> Res
     assert!(shop.posts().is_empty());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_its_journal_lost_and_its_former_address_left_out_it_pays_nothing() -> Result<()> {
+    let mut former = toml::Value::Boolean(false);
+    let (old, _) = upgrade(|config| {
+        former = config["accounts"]["desk"]["former"].clone();
+        drop_former(config);
+        config["journal"] = "new-journal".into();
+    })
+    .await?;
+    run(&old.files.path("wallet"), "wallet init --first");
+    let wallet = Wallet::start(&old, "new-journal").await?;
+    let status = wallet.get("/v1/status", |it| it["role"] != "catching_up").await?;
+    assert_eq!(status["role"], "replaced");
+    let refusal = wallet.get("/v1/payments/unseen", |_| true).await?;
+    assert!(text(&refusal["error"]["message"]).contains("list it as `former`"), "{refusal}");
+
+    wallet.process.stop().await?;
+    configure(&old, |config| {
+        config["accounts"]["desk"].as_table_mut().unwrap().insert("former".into(), former);
+    })?;
+    resend_all(&old, &Wallet::start(&old, "new-journal").await?).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sweep_that_is_disowned_stops_nothing() -> Result<()> {
+    let (old, _) = upgrade(|config| {
+        drop_former(config);
+        config["journal"] = "new-journal".into();
+    })
+    .await?;
+    run(&old.files.path("wallet"), "wallet init --first");
+    let wallet = Wallet::start(&old, "new-journal").await?;
+    wallet.get("/v1/status", |it| it["role"] == "replaced").await?;
+    let refusal = wallet.get("/v1/payments/unseen", |_| true).await?;
+    let sweep = text(&refusal["error"]["message"]).split(' ').find(|it| it.len() == 64).unwrap();
+
+    wallet.process.stop().await?;
+    configure(&old, |config| _ = config.insert("disowned".into(), vec![sweep].into()))?;
+    let wallet = Wallet::start(&old, "new-journal").await?;
+    wallet.get("/v1/status", |it| it["role"] == "paying").await.map(drop)
+}

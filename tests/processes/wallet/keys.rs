@@ -1,7 +1,11 @@
 //! An account gets a new key. Its address, money, feed and ids stay, and the old key can do nothing.
 
+use std::time::Duration;
+
 use headwater_files::{read_key, write_key};
-use headwater_format::{Address, Answer, Body, Output, PublicKey, SecretKey, encode};
+use headwater_format::{
+    Address, Answer, Body, Invalid, Link, Output, PublicKey, SecretKey, encode,
+};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
@@ -104,7 +108,7 @@ async fn a_new_key_with_a_new_journal_pays_nothing_again_and_loses_no_post() {
 async fn a_stolen_key_can_spend_nothing_and_end_no_id() {
     let firm = Firm::start(FUNDS).await;
     let (desk, from) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
-    firm.pay("first", 5).await;
+    let first = firm.pay("first", 5).await;
     firm.process.stop().await.unwrap();
     let config = firm.change_key();
     pay_in(&firm, from, "after").await;
@@ -116,8 +120,14 @@ async fn a_stolen_key_can_spend_nothing_and_end_no_id() {
     let coin = *client.entries(&from, Default::default()).await.unwrap().entries.last().unwrap();
     let theft =
         Body::new(vec![coin.id], vec![Output::new(coin.amount, firm.payee)]).sign([&stolen]);
-    let answer = client.submit(&encode(&theft), std::time::Duration::from_secs(30)).await.unwrap();
+    let answer = client.submit(&encode(&theft), Duration::from_secs(30)).await.unwrap();
     assert!(matches!(answer, Answer::Refused(_)), "{answer:?}");
+    // Nor can it write into the book, which needs no money.
+    let head = firm.net.plan().manifests[0].head_id();
+    let last = text(&first["transfer"]).parse().unwrap();
+    let link = Link { book: from, from, note: Vec::new() }.into_body(head, last, vec![], vec![]);
+    let answer = client.submit(&encode(&link.sign([&stolen])), Duration::from_secs(30)).await;
+    assert_eq!(answer.unwrap(), Answer::for_invalid(Invalid::BadWitness));
     let pay = format!("pay {} 1 --key desk.key --from {from}", firm.payee);
     desk.fails(&pay, "nothing was paid");
     desk.fails(&format!("{pay} --id wage"), "another key");
@@ -279,4 +289,40 @@ async fn a_stranger_cannot_take_a_new_accounts_ids() {
     let firm = firm.started().await;
     assert_eq!(firm.pay("invoice", 100).await["from"], json!(own));
     assert_eq!(firm.received().await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_address_loses_none_of_the_old_ones_payments_and_credits_none_of_its_later_ones() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let (shop, mut cursor) = (Shop::of(&mut firm).await, "0".into());
+    let firm = firm.started().await;
+    firm.pay("invoice", 5).await;
+    assert_eq!(names(&listed(&firm, &mut cursor).await), ["received"]);
+    firm.process.stop().await.unwrap();
+    pay_in(&firm, firm.account, "unread").await;
+    let (desk, customer) = (Desk::new(&firm.net, firm.folder.path()), firm.account.sub_account(7));
+    pay_in(&firm, customer, "ann").await;
+    let new = desk.account("new", 0).await;
+    desk.run(&format!("pay {} 7 --from {customer} --key desk.key", new.sub_account(7))).unwrap();
+    firm.as_owner(&format!("{} --no-key --book {new}", firm.account)).unwrap();
+    let mut config = firm.config.clone();
+    config["accounts"]["desk"] = json!({ "key": "../new.key", "former": [firm.account] });
+    firm.restart_with(&config).await;
+    firm.status_when(|it| it["role"] == "paying").await;
+    pay_in(&firm, firm.account, "thief's").await;
+    pay_in(&firm, new, "late").await;
+    assert_eq!(names(&listed(&firm, &mut cursor).await), ["unread", "late"]);
+    let posts = shop.until("late").await;
+    assert!(names(posts.iter().map(|it| &it["data"])).ends_with(&["unread", "late"]));
+
+    config["accounts"]["desk"] = json!({ "key": "../new.key" });
+    let second = firm.serve("second", &config, init).await;
+    second.status_when(|it| it["role"] == "paying").await;
+    assert_eq!(names(&listed(&second, &mut "0".into()).await), ["received", "unread", "late"]);
+
+    // A customer's money is credited when it comes in, and not again when it is moved.
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    let path = "/v1/incoming?sub=7";
+    let page = firm.until(Method::GET, path, &Value::Null, |it| it["caught_up"] == true).await;
+    assert_eq!(names(page["payments"].as_array().unwrap()), ["ann", "sweep"]);
 }

@@ -109,3 +109,31 @@ async fn a_journal_from_another_ledger_keeps_its_ids_and_doubts_the_rest() {
     order["created_at"] = json!(Time(until_ms + 1));
     wallet.until(Method::POST, "/v1/payments", &order, |it| it["status"] == "saved").await;
 }
+
+#[tokio::test]
+async fn a_book_that_a_command_has_begun_does_not_excuse_the_service_from_naming_its_past() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let (folder, next) = (firm.folder.path(), firm.net.folder(NEXT));
+    let (url, from) = (firm.net.plan().member(NEXT).api_url(), firm.account);
+    let (key, journal) = (folder.join("desk.key"), folder.join("j"));
+    let payer = format!("--from {from} --key {} --journal {}", key.display(), journal.display());
+    let node = format!("--url {url} --token-file token --manifest manifest.json");
+    run(&next, &format!("pay {} 1 --id float {payer} {node}", firm.payee));
+    let home = folder.join("next");
+    std::fs::create_dir(&home).unwrap();
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    assert_fails(&home, "wallet init", "add --after");
+}
+
+#[tokio::test]
+async fn a_changed_key_makes_no_new_account_in_the_next_head() {
+    let (firm, mut config, _) = firm_of_two_heads().await;
+    firm.process.stop().await.unwrap();
+    firm.change_key();
+    settle(&firm).await;
+    config["accounts"]["desk"]["key"] = json!("../new.key");
+    let home = firm.folder.path().join("next");
+    std::fs::create_dir(&home).unwrap();
+    std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
+    assert_fails(&home, "wallet init --after ../first/journal", &firm.account.to_string());
+}

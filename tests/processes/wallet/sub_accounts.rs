@@ -92,6 +92,7 @@ async fn a_customers_token_reaches_only_its_own_sub_account_and_ids() {
     open(&firm, [7, 8]).await;
     firm.net.pay(member(0), Output::new(50, firm.account.sub_account(7))).await.unwrap();
     firm.pay("secret", 4321).await;
+    firm.until(Method::POST, "/v1/payments/dropped/cancel", &null, |it| it["final"] == true).await;
     let make = async |scope| {
         checker(&firm, &firm.token)
             .call(TOKEN, "/v1/sub-accounts/7/token", &json!({ "scope": scope }))
@@ -115,6 +116,7 @@ async fn a_customers_token_reaches_only_its_own_sub_account_and_ids() {
     for (method, path, body) in [
         (Method::POST, "/v1/payments", &from_other),
         (Method::POST, "/v1/payments", &order("future")),
+        (Method::POST, "/v1/payments", &order("dropped")),
         (Method::POST, "/v1/payments/secret/cancel", &null),
         (Method::POST, "/v1/sub-accounts", &json!({ "subs": [9] })),
         (Method::POST, "/v1/sub-accounts/7/token", &json!({ "scope": "pay" })),
@@ -132,6 +134,9 @@ async fn a_customers_token_reaches_only_its_own_sub_account_and_ids() {
         assert!(!reply.1.contains("4321"), "{reply:?}");
         api.assert_error(reply, forbidden);
     }
+
+    let ahead = api.send(Method::GET, "/v1/statement?from=99999999", token, String::new()).await;
+    api.assert_error(ahead, (409, "conflict"));
 
     let reader = make("read").await;
     let send =

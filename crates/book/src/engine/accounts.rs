@@ -108,18 +108,27 @@ impl<R: Rows> Engine<R> {
         heir.map_or(address, |it| it.sub_account(address.number))
     }
 
-    /// The account's former addresses, each with the snapshot of its first sweep away, if history
-    /// shows one. None until that is known.
+    /// The account's former addresses, each with the snapshot in which it was given up, if history
+    /// shows that. None until it is known.
     pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
         let formers: BTreeSet<_> = self.accounts.heirs.keys().copied().collect();
         let own = formers.into_iter().filter(|it| *it != account && self.present(*it) == account);
-        let with_sweep = |former: Address| {
-            let moves = &self.sources.get(Source::Memos(self.scope(former)))?.memos.moved_to;
-            let own =
-                moves.iter().filter(|(to, _)| **to != former && self.present(**to) == account);
-            Some((former, own.map(|it| *it.1).min()))
+        let memos_of = |address| self.sources.get(Source::Memos(self.scope(address)));
+        let with_end = |former: Address| {
+            let progress = memos_of(former)?;
+            let moves = progress.memos.moved_to.iter();
+            let own = moves.filter(|(to, _)| **to != former && self.present(**to) == account);
+            // There are no sweeps any more. So an address that was in use until now ends where the book
+            // names its heir. One that an older wallet gave up may have been a thief's for long.
+            let was_in_use = progress.was_account
+                || (progress.memos.is_served
+                    && progress.memos.moved_to.is_empty()
+                    && progress.gone_until_ms.is_none()
+                    && progress.heir.and_then(memos_of).is_some_and(|it| it.memos.are_none()));
+            let replaced_in = progress.replaced_in.filter(|_| was_in_use);
+            Some((former, replaced_in.or(own.map(|it| *it.1).min())))
         };
-        self.has_caught_up().then(|| own.filter_map(with_sweep).collect())
+        self.has_caught_up().then(|| own.filter_map(with_end).collect())
     }
 
     /// What the head had for this account when the wallet last asked.

@@ -29,7 +29,10 @@ impl<R: Rows> Engine<R> {
             }
             return Ok(true);
         }
-        if !self.can_link() || !self.end_earmarks()? || !self.flights.is_empty() {
+        if !self.can_link() || self.begin_commands_book() {
+            return Ok(false);
+        }
+        if !self.end_earmarks()? || !self.flights.is_empty() {
             return Ok(false);
         }
         // First the books, as they may have adopted the rest.
@@ -55,6 +58,17 @@ impl<R: Rows> Engine<R> {
             self.probe(Purpose::Probes);
         }
         Ok(self.flights.is_empty())
+    }
+
+    /// A command is not told of earlier heads. So a book that it begins starts with a nonce, as no
+    /// service's does, and no service takes it for a sign that its old ids are adopted.
+    fn begin_commands_book(&mut self) -> bool {
+        let is_empty = |book| self.sources[book].position.last == TransferId::default();
+        let must_begin = self.is_command && self.book().is_some_and(is_empty);
+        if must_begin {
+            self.probe(Purpose::Probes);
+        }
+        must_begin
     }
 
     fn books_memos(&self) -> Option<Source> {
@@ -101,7 +115,16 @@ impl<R: Rows> Engine<R> {
                 memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
             let served = (is_served && !(self.is_adopted(source) && has_all))
                 .then_some(Bar::Served(account));
-            moved.map(|to| Bar::Moved(*to)).or(served)
+            // One sweep can take many transfers.
+            let is_stranger = |from: &Address| {
+                memos.swept_in.iter().any(|it| it.1 == *from && self.is_disowned(it.0))
+            };
+            // Once the book has adopted them, whoever wrote that has answered this.
+            let mut swept_in = memos.swept_in.iter().filter(|_| !self.is_adopted(source));
+            let unlisted = swept_in
+                .find(|(_, from)| is_unknown(&from) && !is_stranger(from))
+                .map(|&(sweep, from)| Bar::UnlistedFormer(from, sweep));
+            moved.map(|to| Bar::Moved(*to)).or(served).or(unlisted)
         })
     }
 

@@ -128,6 +128,9 @@ impl<R: Rows> Engine<R> {
         let (before, can_check) = (self.sources[source].through, self.can_check(of));
         let progress = self.sources.edit(source);
         progress.memos.is_unchecked |= can_check;
+        if !progress.memos.has_spent {
+            progress.memos.swept_in.extend(&page.swept_in);
+        }
         if before == 0 && page.through > 0 && page.gone_until_ms.is_none() {
             progress.memos.held = None;
         }

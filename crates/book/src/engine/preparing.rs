@@ -59,7 +59,13 @@ impl<R: Rows> Engine<R> {
     pub(super) fn knows_all(&self) -> bool {
         let is_elsewhere = matches!(
             self.preparation.bar,
-            Some(Bar::OtherBook(_) | Bar::OpenBook(_) | Bar::Moved(_) | Bar::Served(_))
+            Some(
+                Bar::OtherBook(_)
+                    | Bar::OpenBook(_)
+                    | Bar::Moved(_)
+                    | Bar::UnlistedFormer(..)
+                    | Bar::Served(_)
+            )
         );
         self.stage == Stage::Ready && self.has_caught_up() && !is_elsewhere
     }

@@ -197,6 +197,13 @@ impl<R: Rows> Engine<R> {
         };
         let (gone, adopted_ms, is_listed) =
             (progress.gone_until_ms, progress.adopted_ms, progress.is_listed);
+        if let Some(Note::Memos { of, heir, .. }) = note
+            && of.head == by.head
+            && progress.replaced_in.is_none()
+        {
+            progress.replaced_in = heir.map(|_| snapshot);
+            progress.was_account |= heir.is_none();
+        }
         if let Some(Note::Memos { of, heir: Some(heir), .. }) = note {
             progress.heir.get_or_insert(heir);
             self.accounts.note_heir(of.account, heir, false);

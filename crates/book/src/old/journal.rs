@@ -48,7 +48,7 @@ struct Lineages {
 #[derive(BorshDeserialize)]
 struct Lineage {
     formers: BTreeSet<Address>,
-    _has_spent: bool,
+    has_spent: bool,
     moved_to: BTreeMap<Address, u64>,
     is_served: bool,
     _rest: (bool, Option<(TransferId, IdHash)>, Vec<Address>),
@@ -64,7 +64,8 @@ struct Tally {
 
 #[derive(BorshDeserialize)]
 struct Notes {
-    _swept_in: (BTreeMap<Address, BTreeSet<Address>>, BTreeMap<Address, u8>),
+    swept_in: BTreeMap<Address, BTreeSet<Address>>,
+    _crowded: BTreeMap<Address, u8>,
     /// Anyone could have the wallet read these.
     unlisted: BTreeSet<Address>,
     _latecomers: BTreeMap<Address, Option<u64>>,
@@ -207,7 +208,11 @@ impl<R: Rows> Import<R> {
             let cursor =
                 bookmark.cursor.as_deref().and_then(|it| it.split('.').next()?.parse().ok());
             let read = cursor.unwrap_or(0u64).saturating_sub(1);
-            let is_sound = |notes: &&Notes| notes.skimmed.get(&address).is_none_or(|it| it[1] == 0);
+            // A sweep from an address that the user has yet to list must be read again.
+            let is_sound = |notes: &&Notes| {
+                notes.skimmed.get(&address).is_none_or(|it| it[1] == 0)
+                    && notes.swept_in.get(&address).is_none_or(|it| it.is_disjoint(&notes.unlisted))
+            };
             let sound = notes.as_ref().filter(is_sound).filter(|_| self.is_whole && read > 0);
             let progress = self.progress(address);
             let memos = &mut progress.memos;
@@ -225,6 +230,7 @@ impl<R: Rows> Import<R> {
                 (progress.through, progress.gone_until_ms) = (read, old.gone_until_ms);
                 progress.first_ending = notes.first_endings.get(&address).copied();
                 memos.go_on_from(lineage.moved_to.clone(), lineage.is_served);
+                memos.has_spent = lineage.has_spent;
             }
         }
         for (heir, lineage) in lineages.all.iter().filter(|it| is_listed(it.0)) {

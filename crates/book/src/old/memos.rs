@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, Output, decode, encode};
+use headwater_format::{Address, EntryId, Output, TransferId, decode, encode};
 use headwater_mutants::mutant;
 
 use crate::{Digest, Ending, IdHash, Order, Origin, Record, Spend, Unpaid, short_hash};
@@ -108,6 +108,9 @@ pub(crate) struct Memos {
     pub has_lost_held: bool,
     /// The addresses that it was swept to, each with the snapshot of the first sweep.
     pub moved_to: BTreeMap<Address, u64>,
+    /// The sweeps to it from before it first spent, each with the address that it came from.
+    pub swept_in: BTreeSet<(TransferId, Address)>,
+    pub has_spent: bool,
     pub is_served: bool,
     was_swept: bool,
 }
@@ -119,11 +122,17 @@ impl Memos {
             || self.held.as_ref().is_some_and(|it| !it.is_empty())
     }
 
+    /// Whether no older wallet has used the address.
+    pub fn are_none(&self) -> bool {
+        self.digest.count == 0 && !self.has_skipped
+    }
+
     /// Forgets what history has shown, and keeps what a journal said.
     pub fn rewind(&mut self) {
         self.change_fates(Fate::Over, Fate::Unknown);
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
         (self.moved_to, self.is_served, self.was_swept) = Default::default();
+        (self.swept_in, self.has_spent) = Default::default();
     }
 
     /// From where an older journal has left off.
@@ -146,6 +155,7 @@ impl Memos {
     pub fn read(&mut self, from: Address, spend: &Spend, turn: u64) -> Vec<(IdHash, Record)> {
         let Spend { snapshot, transfer, ref inputs, ref outputs, first_withdrawal } = *spend;
         let is_late = !self.moved_to.is_empty();
+        self.has_spent = true;
         // After a sweep away, the key may have been a thief's.
         let record = |ending| {
             let rank = match ending {

@@ -386,6 +386,7 @@ impl World {
             Notice::Barred(Bar::OtherBook(_)) => "wallet: its accounts have two books",
             Notice::Barred(Bar::OpenBook(_)) => "wallet: a book to adopt is open",
             Notice::Barred(Bar::Moved(_)) => "wallet: its account was swept away",
+            Notice::Barred(Bar::UnlistedFormer(..)) => "wallet: a former address is not listed",
             Notice::Barred(Bar::Served(_)) => "wallet: a command leaves memos to the service",
             Notice::HistoryGone { .. } => "wallet: history that it needs is gone",
             Notice::UnreadAdoption { .. } => "wallet: an adoption cannot be read",

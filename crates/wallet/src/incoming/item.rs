@@ -56,8 +56,13 @@ impl Incoming {
             MovementKind::Received { entry, reference, from, is_change: false }
                 if !Memo::is_loan(amount, &reference) =>
             {
+                // What a customer had at the former address was credited when it came in there.
+                let is_former = |it: &Address| {
+                    (it.number == address.number)
+                        && formers.iter().any(|former| former.account() == it.account())
+                };
                 let is_sweep = Memo::in_reference(&reference) == Some(Memo::Moved)
-                    || from.iter().all(|it| *it == address || formers.contains(it));
+                    || from.iter().all(|it| *it == address || is_former(it));
                 (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
             }
             _ => return None,

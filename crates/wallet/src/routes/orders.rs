@@ -324,7 +324,7 @@ impl ServiceState {
             ),
             refusal => explain_refusal(id, &refusal).into(),
         })?;
-        match report.order.as_ref().or(request.action.order()) {
+        match &report.order {
             Some(order) => grant.require_account(&order.from)?,
             None if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
             None => {}

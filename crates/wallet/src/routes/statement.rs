@@ -86,6 +86,9 @@ async fn statement(
         members.verifier.feed(&it, Party::Address(address), from, depth).await
     };
     let feed = members.ask(read).await.map_err(no_feed)?;
+    if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
+        return Err(cursors::of_other_head().into());
+    }
     let mut lines: Vec<_> =
         feed.movements.chunk_by(|a, b| a.id == b.id).flat_map(lines_of).collect();
     let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
