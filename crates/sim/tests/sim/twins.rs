@@ -272,14 +272,15 @@ fn a_peer_keeps_its_proofs_through_a_restart() -> Verdict {
     Ok(())
 }
 
-mod known_issues {
+/// What docs/promises.md lists as a limit.
+mod limits {
     use super::*;
 
     /// No peer can tell it from a restart with a mended clock.
     #[test]
-    #[should_panic(expected = "known issue: ")]
+    #[should_panic(expected = "limit: ")]
     fn an_old_process_that_first_reaches_a_peer_with_no_proof_stalls_nothing() {
         let is_saving = outlasts_the_old_process(restore_peer).unwrap();
-        assert!(is_saving, "known issue: both have sealed one round");
+        assert!(is_saving, "limit: both have sealed one round");
     }
 }
