@@ -25,6 +25,9 @@ own certificate, and the ledger took it, since count and total agreed. One of th
 Ledger and member now make one test, `lists_as_paid`, against the certificate on the ledger. That alone was not enough: the API and the wallet asked the ledger only for a count, and would
 still have said `paid`. They compare the entry too. The old rule stays for replaying old journals.
 
+They first compared it with the member's best certificate. But if the hidden header has the higher number, and the liars show it, it is the best, and agrees with the ledger.
+They now compare with the saved certificate as well. A wallet whose own member lies about both is still misled, as its engine asks about numbers and not entries.
+
 ## Wrong clocks left a payment between two statements
 
 No member can tell a clock that was set back from one that was put right, so [no rule on members' clocks](clock-word-binds-no-later-seal.md) could work. Snapshots now have the ledger's time.

@@ -317,8 +317,8 @@ async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
     let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
     // What the header shows must not wait for a ledger that is down.
     let asking = async {
-        while final_below < count && verifier.is_paid_for_good(&newest, final_below).await? {
-            final_below += 1;
+        if final_below < count {
+            final_below = verifier.first_unpaid(&client, &newest, final_below).await?.min(count);
         }
         anyhow::Ok(())
     };

@@ -289,14 +289,24 @@ impl Verifier {
         self.certified(client.latest_snapshot().await?)
     }
 
-    /// For a withdrawal that no header shows as paid. A head that has stopped takes in no news.
-    pub(crate) async fn is_paid_for_good(
+    /// The first withdrawal from `from` on that the ledger has not paid for good as the member lists
+    /// it. A head that has stopped takes in no news, so no header may show that.
+    pub(crate) async fn first_unpaid(
         &self,
-        own: &Certificate,
-        withdrawal: u64,
-    ) -> Result<bool> {
-        let Some(ledger) = &self.ledger else { return Ok(false) };
-        Ok(ledger.withdrawal_is_final(self.head, withdrawal, Some(own)).await? == Some(true))
+        client: &Client,
+        newest: &Certificate,
+        from: u64,
+    ) -> Result<u64> {
+        let Some(ledger) = &self.ledger else { return Ok(from) };
+        let Some(head) = ledger.head(self.head).await? else { return Ok(from) };
+        // The newest may be of another chain, which gave these numbers to other withdrawals.
+        let saved = async { client.snapshot(client.status().await?.member.saved).await }.await.ok();
+        let is_paid = |&number: &u64| {
+            [Some(newest), saved.as_ref()]
+                .into_iter()
+                .all(|own| head.withdrawal_is_final(number, own) == Some(true))
+        };
+        Ok(from + (from..).take_while(is_paid).count() as u64)
     }
 }
 

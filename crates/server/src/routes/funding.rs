@@ -56,9 +56,12 @@ async fn withdrawal(
     if best.as_ref().is_some_and(|best| number < best.header.withdrawals.first_unpaid) {
         return progress(true, true);
     }
+    // The best may be of another chain, which gave this number to another withdrawal.
+    let saved = app.find_certificate(app.saved()).await.ok().flatten();
+    let own = saved.filter(|it| it.listed_withdrawal(number).is_some()).or(best);
     // A stalled or closed head takes in no more events, so the ledger has to say.
     if let Some(is_final) =
-        in_turn(&app, ledger.withdrawal_is_final(app.head, number, best.as_ref())).await?
+        in_turn(&app, ledger.withdrawal_is_final(app.head, number, own.as_ref())).await?
     {
         return progress(true, is_final);
     }

@@ -11,3 +11,4 @@ mod rig;
 mod sharing;
 mod submitting;
 mod useless_replies;
+mod withdrawals;

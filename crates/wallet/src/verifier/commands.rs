@@ -100,7 +100,7 @@ impl Verifier {
         let condition = client.status().await?.member.condition;
         let newest = self.newest_certificate(client).await?;
         if number < newest.header.withdrawals.first_unpaid
-            || self.is_paid_for_good(&newest, number).await?
+            || number < self.first_unpaid(client, &newest, number).await?
         {
             return Ok(true);
         }
