@@ -45,7 +45,7 @@ A second reading found two more ways for a wrong clock to move a payment into a 
 - The journal had the time of the last block, and views told later ones. With blocks by hand, a restart with the date set back took the ledger's time back by hours,
   and members then dropped their words as an earlier release's. A view now journals the time once that is 5 s old. Starting 5 s past the journal instead would let a loop of restarts run ahead.
 - With no ledger time, a member sealed the earlier of its word and its own date. Beside a peer that sealed the time 0, a date that was set back broke its word. It now waits for the ledger in that case.
-  A member that has lost its word with its disk, and has no ledger, can still be led into an early date if all its peers lie.
+  A member that has lost its word with its disk, and has no ledger, may still be led into an early date if all its peers lie. Two scripts for that, with and without a watchtower, did not show it.
 
 The first header of version 3 may fall, so that a head whose clocks had run ahead is not stuck there. Older headers keep their doubts, and
 `a_first_stamp_that_is_a_day_behind_is_doubted` is still expected to fail for them: their bytes do not say which it was.
