@@ -8,6 +8,7 @@ pub mod feeds;
 mod firm;
 mod hand_overs;
 mod incoming;
+mod joining;
 mod journals;
 mod keys;
 mod liar;
