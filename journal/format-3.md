@@ -71,5 +71,10 @@ An idle head seals one empty round, but only with all peers connected. Otherwise
 
 Old memos are matched by kind, exact length and the output's place. The two magic bytes alone would refuse one in 65,536 references of random bytes.
 
+That was not exact enough. A load of 216,000 outputs, each with 36 random bytes, stopped for good in 1 of 50 runs. I first blamed a busy machine, until the answers showed `old_memo`.
+An earmark has 36 bytes, which is the longest reference and so the likeliest length for random bytes, and its three fixed bytes come up once in 2^24.
+Old wallets put earmarks only in splits, where every output returns to the payer with a memo or no reference. So an earmark now counts only there, both in the head and in the wallet that reads memos.
+The other kinds cannot be narrowed in this way, as a payment of 0.4.0 looks like any payment with change. Nor can a transfer to oneself with one reference be told from a split.
+
 Two gaps were found after the first version was done. The ledger is upgraded first, and any stranger could then deposit to a sub-account of a head that still ran 0.7.0.
 Its nodes could decode no view, and so contest no close. Such deposits are now listed only to nodes that ask as 0.8.0 does. And the ledger's faucet could grant another asset, which a head would have credited as the coin.

@@ -51,6 +51,7 @@ pub use header_hash::*;
 pub use header_proof::*;
 pub use keys::*;
 pub use manifest::*;
+pub use old_memo::*;
 pub use operation::*;
 pub use receipt::*;
 pub use round::*;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, Output, TransferId, decode, encode};
+use headwater_format::{Address, EntryId, Output, TransferId, decode, encode, is_old_split};
 use headwater_mutants::mutant;
 
 use crate::{Digest, Ending, IdHash, Order, Origin, Record, Spend, Unpaid, short_hash};
@@ -65,9 +65,13 @@ impl Memo {
         amount == 1 && matches!(Self::in_reference(reference), Some(Self::Lent | Self::Repaid))
     }
 
-    fn on(output: &Output, address: Address) -> Option<Self> {
-        let returns = output.address == address && !output.to_main_ledger;
-        Self::in_reference(&output.reference).filter(|_| returns)
+    /// That of each output of a spend from `address`. None counts that version 3 would let through.
+    fn on(outputs: &[Output], address: Address) -> Vec<Option<Self>> {
+        let returns = |output: &Output| output.address == address && !output.to_main_ledger;
+        let is_split = is_old_split(outputs, returns);
+        let counts = |memo: &Self| is_split || !matches!(memo, Self::Earmarked { .. });
+        let on = |it: &Output| Self::in_reference(&it.reference).filter(|_| returns(it));
+        outputs.iter().map(|output| on(output).filter(counts)).collect()
     }
 }
 
@@ -181,9 +185,9 @@ impl Memos {
         {
             return vec![(earmark.id, paid())];
         }
-        let mut ended = Vec::new();
-        for (index, output) in outputs.iter().enumerate() {
-            match Memo::on(output, from) {
+        let (memos, mut ended) = (Memo::on(outputs, from), Vec::new());
+        for (index, &memo) in memos.iter().enumerate() {
+            match memo {
                 Some(Memo::Paid(id)) => ended.push((id, paid())),
                 Some(Memo::Cancelled(id)) => ended.push(unpaid(id, Unpaid::Cancelled)),
                 Some(Memo::TooLittle(id)) => ended.push(unpaid(id, Unpaid::TooLittle)),
@@ -195,16 +199,16 @@ impl Memos {
                 _ => {}
             }
         }
-        self.note_wallet(from, spend);
+        self.note_wallet(spend, memos.last().copied().flatten());
         ended
     }
 
-    fn note_wallet(&mut self, from: Address, spend: &Spend) {
+    /// `last` is the memo of its last output.
+    fn note_wallet(&mut self, spend: &Spend, last: Option<Memo>) {
         let sent = match &spend.outputs[..] {
             [only] => Memo::in_reference(&only.reference),
             _ => None,
         };
-        let last = spend.outputs.last().and_then(|output| Memo::on(output, from));
         self.was_swept |= matches!(last, Some(Memo::Sweep { .. }));
         let is_served = match last {
             Some(Memo::Sweep { is_service, .. }) => is_service,
@@ -223,4 +227,31 @@ impl Memos {
 
 pub(super) fn output_hash(output: &Output) -> [u8; 10] {
     short_hash("wallet output", output)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Body, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn an_earmark_counts_exactly_where_the_head_refuses_it() {
+        let [payer, payee] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
+        let output = |to, reference| Output { reference, ..Output::new(5, to) };
+        let earmark = Memo::earmark(IdHash::of("rent"), &output(payee, vec![])).reference([0; 7]);
+        for (first, counts) in [
+            (output(payer, vec![]), true),
+            (output(payer, vec![7; 36]), false),
+            (output(payee, vec![]), false),
+        ] {
+            let body = Body::new(vec![], vec![first, output(payer, earmark.clone())]);
+            assert_eq!(body.has_old_memo(|it| it.address == payer), counts);
+            let (transfer, inputs, outputs) = (body.id(), body.inputs, body.outputs);
+            let spend = Spend { snapshot: 1, transfer, inputs, outputs, first_withdrawal: None };
+            let mut memos = Memos::default();
+            memos.read(payer, &spend, 0);
+            assert_eq!((memos.awaits_entries(), memos.is_served), (counts, counts));
+        }
+    }
 }

@@ -293,3 +293,27 @@ fn an_old_wallets_memos_count_in_rounds_of_version_2_and_in_no_later_one() {
     let others = [memo(1, other(), 1, 36), memo(2, account(), 1, 32), memo(3, account(), 9, 26)];
     assert_eq!(head.stream(&others, None), [Ok(()); 3]);
 }
+
+#[test]
+fn random_bytes_that_look_like_an_earmark_stop_only_a_transfer_that_looks_like_a_split() {
+    let manifest = manifest(1_000, 1_000);
+    let mut state = State::new(&manifest, 0);
+    let mut inputs = empty_round(state.header(), 1);
+    inputs.events.push(absorbed(1, 0, vec![Entry::new(6, account()); 4]));
+    state.replay(inputs);
+    let output =
+        |to, reference: &[u8]| Output { reference: reference.into(), ..Output::new(3, to) };
+    let earmark = output(account(), &[&b"\xffw\x01"[..], &[7; 33]].concat());
+    let beside = |coin, first| {
+        let inputs = vec![EntryId::of_deposit(deposit_id(0), coin)];
+        signed(Body::new(inputs, vec![first, earmark.clone()]), &[FIRST])
+    };
+    let transfers = [
+        beside(0, output(other(), &[])),
+        beside(1, output(account(), &[7; 36])),
+        beside(2, output(account(), &[])),
+        beside(3, earmark.clone()),
+    ];
+    let skipped = replay_lane(&mut state, &transfers).results.skipped;
+    assert_eq!(skipped, [2, 3].map(|at| (at, Invalid::OldMemo)));
+}
