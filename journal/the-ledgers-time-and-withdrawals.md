@@ -13,7 +13,8 @@ The ledger also held every window for any head's lease, and renewed leases for e
 | Count from the tip's making, as members do | Wrong after a change from blocks by hand, where a member joins its last query to the new block time. The ledger counts from its answer. |
 | Journal each head's lease | A write for each view. A start instead assumes that every head has one, for as long as the journal's times and settings allow. |
 
-At first a restarted ledger gave no such lease before its next block, so its heads stalled until somebody mined one. It needs no tip's age for that, and now gives it at once.
+A restarted ledger gives no such lease before its next block, so its heads stall until somebody mines one. Giving it at once was tried, and taken back. A stale copy of the ledger,
+started from an old journal, looks exactly like that restart, and it then renewed leases for ever. `a_stuck_endpoint_ends_the_lease_and_a_restart_does_not_renew_it` failed in 60 runs of 60.
 
 The watchtower's word on a close, and the second kind of lease file that it needed, are deleted. `a_lease_ends_before_a_window_that_is_mined_while_the_watchtower_is_down` was expected to fail before.
 

@@ -121,14 +121,12 @@ impl Service {
         let durable = self.durable.read();
         self.check_disk()?;
         let (view, now) = (durable.ledger.view(query), now());
-        let age_ms = match view.block_ms {
-            // No block is due by hand, so a tip is as current as the answer that shows it.
-            BY_HAND_BLOCK_MS if view.tip.height > 0 => Some(0),
-            _ => durable.tip_made.map(|made| now.ms_since(made)),
-        };
-        if age_ms.is_some() && view.phase() == Some(&Phase::Open) {
+        if durable.tip_made.is_some() && view.phase() == Some(&Phase::Open) {
             self.leases.give(query.head, view.block_ms);
         }
+        // No block is due by hand, so a tip is as current as the answer that shows it.
+        let is_by_hand = view.block_ms == BY_HAND_BLOCK_MS;
+        let age_ms = durable.tip_made.map(|made| if is_by_hand { 0 } else { now.ms_since(made) });
         Ok((view, age_ms, durable.clock.time_ms(now)))
     }
 
@@ -287,32 +285,18 @@ mod tests {
 
     use super::*;
 
-    fn query() -> ViewQuery {
-        let (head, fuel) = (HeadId([0; 32]), testkit::key("fuel", 0).public());
-        ViewQuery { head, fuel, events_after: 0, known_final: None }
-    }
-
     #[test]
     fn a_restart_with_the_date_set_back_forgets_little_of_the_time_that_views_told() {
         let folder = tempfile::tempdir().unwrap();
         let (path, options) = (folder.path().join("journal"), ServerOptions::new(folder.path()));
+        let (head, fuel) = (HeadId([0; 32]), testkit::key("fuel", 0).public());
+        let query = ViewQuery { head, fuel, events_after: 0, known_final: None };
         let service = Service::open(&path, &options).unwrap();
         // An hour passes with no block.
         service.durable.write().clock = Clock::new(now().wall_ms + 3_600_000, now());
-        let (.., told_ms) = service.view(&query()).unwrap();
+        let (.., told_ms) = service.view(&query).unwrap();
         drop(service);
-        let (.., after_ms) = Service::open(&path, &options).unwrap().view(&query()).unwrap();
+        let (.., after_ms) = Service::open(&path, &options).unwrap().view(&query).unwrap();
         assert!(after_ms + UNRECORDED_MS >= told_ms);
-    }
-
-    #[test]
-    fn with_blocks_by_hand_a_restart_needs_no_block_before_views_give_leases() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, mut options) =
-            (folder.path().join("journal"), ServerOptions::new(folder.path()));
-        options.config.block_ms = BY_HAND_BLOCK_MS;
-        Service::open(&path, &options).unwrap().mine(1).unwrap();
-        let (_, age_ms, _) = Service::open(&path, &options).unwrap().view(&query()).unwrap();
-        assert_eq!(age_ms, Some(0));
     }
 }
