@@ -38,9 +38,6 @@ pub use crate::room::Room;
 use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
 
-/// A sub-account's number, and a cursor among its entries.
-pub type AccountCursor = (u32, u64);
-
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
     header: Header,
@@ -128,16 +125,6 @@ impl State {
     /// As [`Self::balance`], for an account together with its sub-accounts.
     pub fn account_balance(&self, account: &Address) -> (u64, u64) {
         self.book.account_balance(account)
-    }
-
-    /// The entries of an account and then of its sub-accounts, by rising number.
-    pub fn account_entries(
-        &self,
-        account: &Address,
-        after: Option<AccountCursor>,
-        limit: usize,
-    ) -> (Vec<(EntryId, Entry)>, Option<AccountCursor>) {
-        self.book.account_entries(account, after, limit)
     }
 
     /// An owner's addresses with their balances, paged like [`Self::entries`]. An address that is

@@ -4,9 +4,9 @@ use headwater_format::limits::PAGE_OWNERS;
 use headwater_format::{Address, Entry, EntryId, Page, PublicKey};
 
 use super::Book;
+use crate::EarlierPages;
 use crate::records::{AccountRecord, List, NO_SLOT, OwnerRecord};
 use crate::table::page;
-use crate::{AccountCursor, EarlierPages};
 
 impl Book {
     pub fn balance(&self, address: &Address) -> (u64, u64) {
@@ -33,27 +33,6 @@ impl Book {
         let (amount, entries) = name.map_or((0, 0), |name| self.sub_accounts.total(name));
         let own = self.balance(&account.account());
         (own.0.wrapping_add(amount), own.1 + entries)
-    }
-
-    pub fn account_entries(
-        &self,
-        account: &Address,
-        after: Option<AccountCursor>,
-        limit: usize,
-    ) -> (Vec<(EntryId, Entry)>, Option<AccountCursor>) {
-        let (first, sequence) = after.unwrap_or_default();
-        let name = self.find_owner(&account.owner).map(|it| (it, account.account.map(|it| it.0)));
-        let own = self.find_account(&account.account()).filter(|_| first == 0);
-        let numbered = name.into_iter().flat_map(|name| self.sub_accounts.of(name, first..));
-        let entries = own.into_iter().chain(numbered).flat_map(|slot| {
-            let AccountRecord { number, entries, .. } = self.accounts.slots[slot];
-            let entries = self.entries.after_cursor(entries, (number == first).then_some(sequence));
-            entries.map(move |it| {
-                let entry = Entry::new(it.amount, account.sub_account(number));
-                ((number, it.link.sequence), (EntryId(it.id), entry))
-            })
-        });
-        page(entries, limit)
     }
 
     pub fn addresses(

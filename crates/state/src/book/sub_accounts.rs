@@ -1,10 +1,9 @@
-//! Finds an account's sub-accounts, and an owner's other addresses among a million of those.
+//! Adds up an account's sub-accounts, and finds an owner's other addresses among a million of those.
 //!
 //! Both are in their owner's one list. This is rebuilt on loading, and an owner with no sub-account
 //! has nothing in it.
 
 use std::collections::BTreeMap;
-use std::ops::RangeFrom;
 
 use crate::records::{AccountRecord, NO_SLOT};
 use crate::slab::Slab;
@@ -14,7 +13,6 @@ type AccountName = (u32, Option<[u8; 32]>);
 
 #[derive(Default)]
 pub struct SubAccounts {
-    by_number: BTreeMap<(AccountName, u32), u32>,
     /// By owner and sequence number, each plain address that comes right after a sub-account.
     run_ends: BTreeMap<(u32, u64), u32>,
     /// The amount and the number of entries in all of an account's sub-accounts.
@@ -33,9 +31,7 @@ impl SubAccounts {
     /// Call once the record is in its list.
     pub fn add(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
         let record = &slots[slot];
-        if record.number != 0 {
-            self.by_number.insert((name_of(record), record.number), slot);
-        } else if is_sub_account(slots, record.link.previous) {
+        if record.number == 0 && is_sub_account(slots, record.link.previous) {
             self.run_ends.insert((record.owner, record.link.sequence), slot);
         }
     }
@@ -43,11 +39,10 @@ impl SubAccounts {
     /// Call while the record is still in its list.
     pub fn remove(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
         let record = &slots[slot];
-        let follows_one = !self.by_number.is_empty() && is_sub_account(slots, record.link.previous);
+        let follows_one = !self.totals.is_empty() && is_sub_account(slots, record.link.previous);
         if record.number == 0 && !follows_one {
             return;
         }
-        self.by_number.remove(&(name_of(record), record.number));
         self.run_ends.remove(&(record.owner, record.link.sequence));
         let next = record.link.next;
         if next != NO_SLOT && !is_sub_account(slots, next) {
@@ -74,11 +69,6 @@ impl SubAccounts {
 
     pub fn total(&self, name: AccountName) -> (u64, u64) {
         self.totals.get(&name).copied().unwrap_or_default()
-    }
-
-    /// The slots of an account's sub-accounts, by rising number.
-    pub fn of(&self, name: AccountName, numbers: RangeFrom<u32>) -> impl Iterator<Item = u32> {
-        self.by_number.range((name, numbers.start)..=(name, u32::MAX)).map(|(_, &slot)| slot)
     }
 
     /// This record if it is a plain address, or else its owner's next that is.

@@ -41,7 +41,6 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     for (account, entries) in with_subs {
         let amount = entries.iter().map(|(_, entry)| entry.amount).sum();
         assert_eq!(state.account_balance(&account), (amount, entries.len() as u64));
-        assert_eq!(all_pages(|after| state.account_entries(&account, after, 2)), entries);
     }
     let mut others = model.owner_totals();
     for (owner, total) in &others {
@@ -111,7 +110,7 @@ proptest! {
         let mut state = State::new(&manifest, seed);
         let mut traffic = Traffic::new(&manifest, seed, owners, size);
         traffic.last_of_version_1 = seed % 3 * 10;
-traffic.last_of_version_2 = seed % 4 * 10;
+        traffic.last_of_version_2 = seed % 4 * 10;
         for round in 0..60 {
             traffic.merging = round % 30 >= 15;
             step(&mut state, &mut traffic, &manifest);

@@ -97,7 +97,7 @@ pub fn restore(manifest: &Manifest, seed: u64, pieces: &[Vec<u8>]) -> std::io::R
 }
 
 /// Follows the cursors to the end.
-pub fn all_pages<T, C>(mut page: impl FnMut(Option<C>) -> (Vec<T>, Option<C>)) -> Vec<T> {
+pub fn all_pages<T>(mut page: impl FnMut(Option<u64>) -> (Vec<T>, Option<u64>)) -> Vec<T> {
     let (mut all, mut cursor) = page(None);
     while cursor.is_some() {
         let (more, next) = page(cursor);
