@@ -234,6 +234,16 @@ def test_account_proof(case):
     assert (broken_rule(partial(proof.verify, old, address)) is None) == (proof.record is None)
 
 
+def test_a_proven_records_book_names_no_head():
+    proven = (it for it in HEAD_V3["account_proofs"] if not it["error"] and it["proof"]["record"])
+    case = next(it for it in proven if it["proof"]["record"]["book"])
+    record, header = case["proof"]["record"], parse(Header, HEAD_V3["headers"][0]["header"])
+    book = Address(record["book"])
+    named = {**record, "book": Address.of(book.owner, book.account, "07" * 32)}
+    proof = parse(accounts.AccountProof, {**case["proof"], "record": named})
+    assert broken_rule(partial(proof.verify, header, case["address"])) == "BadAccountProof"
+
+
 @pytest.mark.parametrize(
     "mistake",
     [

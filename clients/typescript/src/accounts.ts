@@ -3,7 +3,7 @@
 import * as P from "micro-packed";
 import { z } from "zod";
 
-import { ADDRESS, addressIn, parseAddress, subAccount } from "./address.js";
+import { ADDRESS, addressIn, parseAddress, subAccount, tidyAddress } from "./address.js";
 import { ensure } from "./errors.js";
 import { accountsDigest, type Header, type ShownHeader } from "./header.js";
 import { fromJson, Hex32, toJson, U32 } from "./json.js";
@@ -71,7 +71,8 @@ export function verifyAccountProof(
   }
   // This holds for as long as the head has no record.
   const initial = { key: parseAddress(account).account, rekeys: 0, book: null, last: NO_LINK };
-  return proof.record ?? initial;
+  const record = proof.record ?? initial;
+  return { ...record, book: record.book && tidyAddress(record.book) };
 }
 
 function rootOf({ record, neighbour, siblings }: AccountProof, path: string): string {
@@ -80,6 +81,9 @@ function rootOf({ record, neighbour, siblings }: AccountProof, path: string): st
   const turns = turnsOf(path);
   let node = EMPTY;
   if (record !== null) {
+    // The hash does not cover a head that an address names.
+    const isPlain = record.book === null || parseAddress(record.book).head === undefined;
+    ensure(isPlain, "BadAccountProof", NOT_PROVEN);
     node = hashOf("account leaf", PAIR, [path, hashOf("account record", ACCOUNT, record)]);
   } else if (neighbour !== undefined) {
     ensure(

@@ -191,6 +191,18 @@ each("proofs of records", headV3.account_proofs, ({ address, proof, error }) => 
   assert.equal(brokenRule(under(headV2.headers[0].header)) === null, proof.record === null);
 });
 
+test("a proven record's book has one spelling", () => {
+  const { address, proof } = headV3.account_proofs.find((it) => !it.error && it.proof.record?.book);
+  const header = parse(format.ShownHeader, headV3.headers[0].header);
+  const spelt = (book) =>
+    format.verifyAccountProof({ ...proof, record: { ...proof.record, book } }, header, address);
+  const { book } = proof.record;
+  assert.equal(spelt(book.toUpperCase()).book, book);
+  const { owner, account } = hw.parseAddress(book);
+  const named = hw.addressOf(owner, account, "07".repeat(32));
+  assert.throws(() => spelt(named), { rule: "BadAccountProof" });
+});
+
 test("a signed number above 2^53 is read and written exactly", () => {
   const largest = '"time_ms":18446744073709551615';
   const json = JSON.stringify(receipts.receipts[0].receipt).replace(/"time_ms":\d+/, largest);

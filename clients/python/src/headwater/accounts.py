@@ -61,6 +61,9 @@ class AccountProof(Model):
         )
         turns, node = int(path, 16) >> _PATH_BITS - depth, merkle.EMPTY
         if self.record is not None:
+            # The hash does not cover a head that an address names.
+            book = self.record.book
+            require(book is None or book.head is None, "BadAccountProof", _NOT_PROVEN)
             record = wire.hash_of("account record", wire.ACCOUNT, self.record.model_dump())
             node = wire.hash_of("account leaf", wire.NODE, [path, record])
         elif other := self.neighbour:
