@@ -166,7 +166,8 @@ def statements_are_true(truth: Truth) -> Iterator[str]:
         subject, lines = event["subject"], statement["movements"]
         opening, closing = statement["opening"], statement["closing"]
         is_owner = "owner" in statement
-        for prefix in ["", "others_"] if is_owner else [""]:
+        # Before 0.8.0 an owner had one balance.
+        for prefix in ["", "others_"] if is_owner and "others_balance" in opening else [""]:
             claimed = [int(opening[prefix + "balance"])]
             for line in lines:
                 claimed.append(claimed[-1] + int(line[prefix + "amount"]))

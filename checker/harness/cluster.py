@@ -108,7 +108,7 @@ class Cluster:
         self.manifest: Json = {}
         self.head = ""
         self.deposits: dict[str, Key] = {}
-        self.is_on_0_4 = False
+        self.is_on_0_4 = self.began_before_0_6 = False
         # Release 0.4 may have pruned what came before.
         self.kept_from = 1
 
@@ -158,7 +158,9 @@ class Cluster:
         await self.ledger.request("POST", "/v1/offer", data=transfer.encode())
 
     async def start(self) -> None:
-        self.is_on_0_4 = " 0.4." in (await self.try_cli(self.folder, "--version"))[1]
+        version = (await self.try_cli(self.folder, "--version"))[1]
+        self.is_on_0_4 = " 0.4." in version
+        self.began_before_0_6 = self.is_on_0_4 or " 0.5." in version
         self.servers = [await proxy.start() for proxy in [*self.links.values(), *self.ledger_links.values()]]
         await self.start_ledger()
         await self.make_head()
@@ -220,9 +222,9 @@ class Cluster:
         tower.token = Path(shutil.copy(tower.folder / "data/token", tower.folder)).read_text().strip()
 
     def give_ledger_to(self, wallet: Service) -> None:
-        """This release needs the setting, and older ones refuse it."""
-        file = wallet.folder / "wallet.toml"
-        file.write_text(f'ledger = "{self.ledger.url}"\n{file.read_text()}')
+        """Releases from 0.6 on need the setting, and older ones refuse it."""
+        file, line = wallet.folder / "wallet.toml", f'ledger = "{self.ledger.url}"\n'
+        file.write_text(line + file.read_text().removeprefix(line))
 
     def ledger_url(self, node: Node) -> str:
         return f"http://127.0.0.1:{self.ledger_links[node.index].port}"

@@ -58,7 +58,7 @@ class WalletCallers:
             partner = next(other for other in self.services if other is not service)
             lines += ["[partner]", f'url = "{partner.url}"', f'token_file = "{home}/token"']
         (service.folder / "wallet.toml").write_text("\n".join(lines) + "\n")
-        if service.command[0] == cluster.new_binary:
+        if service.command[0] == cluster.new_binary or not cluster.began_before_0_6:
             cluster.give_ledger_to(service)
 
     async def make_journal(self, service: Service) -> None:
