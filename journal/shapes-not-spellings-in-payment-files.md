@@ -34,6 +34,10 @@ A series that has a one-digit member is counting, as saved dates have two. Shape
 Only what spreadsheets write needs refusing, not all that they read, so `march-1900` is taken. Saved as `Mar-00`, it is stopped as a repeat. The docs' example now has two words, which no spreadsheet reads as a value.
 One case is left: a row whose id was rewritten into that shape, and whose amount or reference the user also changed, is a new payment. No spreadsheet was run; the shapes are from their documented formats.
 
+That reasoning overlooked a third way to miss. The check for repeats reads one account in one head, while the journal guards an id in all of them. A file that was paid as `october-27`, saved as `Oct-27`,
+and run in the next head was paid again, where 0.7.0 had refused it. An unpaid row with that shape is now refused once the journal has served another head or account.
+Searching those other caches would refuse fewer files, but earlier releases wrote them in other forms, and they may be behind or deleted.
+
 ## Results
 
 Of 61 rewritings of a four-row file, 40 read the same, 18 were refused with a message that names the cause, and 3 changed only a reference. None changed an id, a payee or an amount.

@@ -2,6 +2,8 @@
 
 use std::path::PathBuf;
 
+use headwater_devnet::MemberId;
+use headwater_format::Output;
 use serde_json::Value;
 
 use crate::support::*;
@@ -59,6 +61,39 @@ async fn rows_are_not_paid_again_once_their_ids_have_changed() {
     payroll.run(&edited, "--allow-repeats").unwrap();
     payroll.run(&edited, "").unwrap();
     assert_eq!(payroll.paid().await, 705);
+}
+
+#[tokio::test]
+async fn a_row_whose_id_became_a_date_is_not_paid_again_in_the_next_head() {
+    let mut spec = spec(2);
+    spec.heads.push(2);
+    let net = Net::funded(spec).await;
+    let (at, payee) = (net.folder(member(0)), net.address(member(1)));
+    let next = MemberId { head: 1, member: 0 };
+    net.pay(next, Output::new(500, net.address(member(0)))).await.unwrap();
+    let pay = |through: MemberId, id: &str, options: &str| {
+        std::fs::write(at.join("file.csv"), format!("id,to,amount\n{id},{payee},100\n")).unwrap();
+        let (url, folder) = (net.plan().member(through).api_url(), net.folder(through));
+        let member = format!(
+            "--url {url} --token-file {0}/token --manifest {0}/manifest.json",
+            folder.display()
+        );
+        let ledger = net.plan().ledger_url();
+        try_run(
+            &at,
+            &format!("pay --csv file.csv --key funds.key {member} --ledger {ledger} {options}"),
+        )
+    };
+    pay(member(0), "october-27", "").unwrap();
+    for id in ["Oct-27", "Okt 27"] {
+        assert!(pay(member(0), id, "").unwrap_err().contains("repeat the payee"));
+        let error = pay(next, id, "").unwrap_err();
+        assert!(error.contains("line 2: a spreadsheet would save the id"), "{error}");
+    }
+    pay(next, "inv-27", "--literal-ids").unwrap();
+    // What is paid needs no vouching.
+    pay(next, "inv-27", "").unwrap();
+    pay(member(0), "october-27", "").unwrap();
 }
 
 #[tokio::test]

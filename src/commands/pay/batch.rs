@@ -1,5 +1,6 @@
 //! Paying every row of a file, once.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -7,13 +8,14 @@ use headwater_client::Journal;
 use headwater_files::read_text_up_to;
 use headwater_format::{self as format, Address, TransferId};
 use headwater_wallet::Command;
-use headwater_wallet::engine::{Action, Order, Request};
+use headwater_wallet::engine::{Action, Order, Refusal, Request};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
 use super::review::{Due, review};
 use super::sheet::{self, Reading, Row, total};
+use super::spreadsheet;
 use crate::commands::client::{Member, PayerArgs, saved_by, why_unpaid};
 use crate::output::Output;
 
@@ -109,7 +111,7 @@ impl<'a> Batch<'a> {
     }
 
     /// Fails unless every row that is not paid yet can and should be.
-    pub async fn review(&self, allows_repeats: bool, out: Output) -> Result<Due> {
+    pub async fn review(&self, reading: &Reading, out: Output) -> Result<Due> {
         let mut open = self.fresh.clone();
         for (row, request) in &self.journaled {
             let is_paid = self.payer.with_id(&row.id).has_paid(self.member, &request.action).await;
@@ -124,8 +126,16 @@ impl<'a> Batch<'a> {
             .survey((self.payer.address()?, &requests), ids, self.payer.head_patience())
             .await;
         let due = survey.and_then(|it| {
-            let repeats = if allows_repeats { &[] } else { &it.repeats[..] };
-            review(&rows, &it.replies, repeats, it.available)
+            let repeats = if reading.allow_repeats { &[] } else { &it.repeats[..] };
+            let due = review(&rows, &it.replies, repeats, it.available)?;
+            if it.may_miss_repeats {
+                let unpaid =
+                    rows.iter().zip(&it.replies).filter(|it| *it.1 == Err(Refusal::NotFound));
+                let lines: HashSet<_> = unpaid.map(|(row, _)| row.line).collect();
+                let mut doubtful = spreadsheet::doubtful(self.rows, true);
+                reading.refuse_id_of(doubtful.find(|row| lines.contains(&row.line)))?;
+            }
+            Ok(due)
         });
         due.context("this run paid nothing")
     }

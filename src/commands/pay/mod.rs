@@ -54,7 +54,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             payer.require_head()?;
             let member = payer.member(&node, &client).await?;
             let batch = batch::Batch::new(&rows, &payer, &member)?;
-            let due = batch.review(reading.allow_repeats, out).await?;
+            let due = batch.review(&reading, out).await?;
             if check {
                 batch::show(&rows, Some(due), out);
                 return Ok(());

@@ -48,6 +48,19 @@ pub struct Reading {
     pub allow_repeats: bool,
 }
 
+impl Reading {
+    /// Fails for a row with a doubtful id, unless the user vouches for it.
+    pub fn refuse_id_of(&self, row: Option<&Row>) -> Result<()> {
+        let Some(Row { line, id, .. }) = row.filter(|_| !self.literal_ids) else { return Ok(()) };
+        bail!(
+            "line {line}: a spreadsheet would save the id {id:?} as another, or may have made it from \
+             another, and the row would be paid again. If a spreadsheet has saved this file since it \
+             was run, go back to the file as it was. Remove a row that is a comment. In a new file, \
+             use ids such as pay-0041. Add --literal-ids only if no spreadsheet has ever saved it"
+        )
+    }
+}
+
 pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let lines = || {
@@ -144,17 +157,7 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "it has no payments under its header");
-    if !reading.literal_ids
-        && let Some(Row { line, id, .. }) =
-            spreadsheet::first_doubtful(&rows, reading.allow_repeats)
-    {
-        bail!(
-            "line {line}: a spreadsheet would save the id {id:?} as another, or may have made it from \
-             another, and the row would be paid again. If a spreadsheet has saved this file since it \
-             was run, go back to the file as it was. Remove a row that is a comment. In a new file, \
-             use ids such as pay-0041. Add --literal-ids only if no spreadsheet has ever saved it"
-        );
-    }
+    reading.refuse_id_of(spreadsheet::doubtful(&rows, reading.allow_repeats).next())?;
     Ok(rows)
 }
 

@@ -44,19 +44,19 @@ fn is_value(text: &str) -> bool {
     !is_plain_number && VALUES.is_match(text)
 }
 
-/// The first row that could be paid twice because a spreadsheet has rewritten its id, or will.
+/// The rows that could be paid twice because a spreadsheet has rewritten its id, or will.
 ///
 /// Nothing tells the date `okt-27` from the name `inv-27`. Such an id is left to the check for
-/// repeats, unless that is off, or would miss it because the reference may be rewritten too.
-pub fn first_doubtful(rows: &[Row], allows_repeats: bool) -> Option<&Row> {
+/// repeats, unless that `misses_repeats`, or would miss it because the reference may be rewritten too.
+pub fn doubtful(rows: &[Row], misses_repeats: bool) -> impl Iterator<Item = &Row> {
     let stem = |row: &Row| row.id.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned();
     // `wage-1` shows that `wage-27` counts on, as a saved date would have two digits.
     let counters: HashSet<_> =
         rows.iter().filter(|row| stem(row).len() + 1 == row.id.len()).map(stem).collect();
-    rows.iter().find(|row| {
+    rows.iter().filter(move |row| {
         let may_be_saved = |text| VALUES.is_match(text) || DATES.is_match(text);
         let may_be_date = DATES.is_match(&row.id) && !counters.contains(&stem(row));
-        is_value(&row.id) || (may_be_date && (allows_repeats || may_be_saved(&row.reference)))
+        is_value(&row.id) || (may_be_date && (misses_repeats || may_be_saved(&row.reference)))
     })
 }
 
@@ -75,7 +75,7 @@ mod tests {
             amount: 1,
             reference: reference.into(),
         };
-        first_doubtful(&ids.iter().map(row).collect::<Vec<_>>(), allows_repeats).is_some()
+        doubtful(&ids.iter().map(row).collect::<Vec<_>>(), allows_repeats).next().is_some()
     }
 
     #[test]

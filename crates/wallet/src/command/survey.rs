@@ -23,6 +23,8 @@ pub struct Survey {
     pub replies: Vec<Reply>,
     /// Orders with a free id, by index, each with a transfer that paid the same under another id.
     pub repeats: Vec<(usize, TransferId)>,
+    /// The journal has served another head or account, whose payments `repeats` cannot show.
+    pub may_miss_repeats: bool,
     pub available: u128,
 }
 
@@ -41,6 +43,7 @@ impl Command {
         let outputs: Vec<_> = orders.iter().filter_map(output_of).collect();
         let contents = self.open_cache(|rows| Cache::open_for(rows, &keys, &outputs))?;
         let (claimed, progress) = (self.claims.look(&keys)?, Progress::new(patience, &self.say));
+        let may_miss_repeats = self.claims.has_other_scopes()?;
         let work = async |core: Handle| {
             let core = &core;
             caught_up(core, progress).await?;
@@ -60,7 +63,12 @@ impl Command {
             let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;
             let repeats = repeats.context("the wallet stopped")??;
             let ask = |it: Node| async move { Ok(it.client.balance(&from).await?) };
-            Ok(Survey { replies, repeats, available: core.members.ask(ask).await?.amount.into() })
+            Ok(Survey {
+                replies,
+                repeats,
+                may_miss_repeats,
+                available: core.members.ask(ask).await?.amount.into(),
+            })
         };
         let say = self.say.clone();
         let keeper = Box::new(move |_: &mut _, effects: &Effects| {
