@@ -35,3 +35,9 @@ So the TLS settings are made once for each URL.
 **Tests.** `crates/ledger-net/tests/gateways.rs` uses real sockets and seven kinds of failure. The simulator draws `Fault::Gateway`, and fails without the rules `name-resolved-once`
 and `address-keeps-its-place`. A mutant with room for one address was not caught, as the turns mend that too, so I removed it.
 `a_command_waits_for_a_slow_name_server` and `a_mate_is_not_asked_again_for_a_reply_that_is_still_on_its_way` were expected to fail before.
+
+**The wallet was left out at first.** With a name whose first address fails, three of its callers never got to the second. The client for another wallet and the webhook had no endpoints.
+The link counted URLs to decide whether it could leave a member, so it stayed for ever at a lone member's gateway that answered reads and dropped transfers. It now counts addresses, and moves on when it leaves.
+A post is not sent to a second address while the first is slow, as posts would then overtake each other. It moves on after a failure. After a quiet spell it waits up to 2 s for a look-up,
+because a retired receiver may still say 200. A call to the partner has one deadline for all addresses, or two that hang would put off a take-over.
+`tests/processes/wallet/names.rs` has the three cases. It also has the one that is left: a command asks the name server once, so it fails if that shows one address at a time, and a bad one first.

@@ -25,6 +25,9 @@ use crate::{ServiceUrl, names};
 /// Names that are in use are looked up once a block, within these bounds.
 const LOOK_UP_INTERVAL_MS: (u64, u64) = (1000, 20_000);
 
+/// How long a look-up's result is used without waiting for the next.
+const TRUSTED_FOR: Duration = Duration::from_secs(30);
+
 type Resolver = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 
 /// Clones share their connections, and what they have learned.
@@ -58,7 +61,9 @@ struct Host {
     roster: Roster<SocketAddr>,
     /// Empty until the first look-up has ended.
     endpoints: Vec<Arc<Endpoint>>,
+    /// When the last look-up began, and when one last ended.
     looked_up: Option<Instant>,
+    answered: Option<Instant>,
     is_looking_up: bool,
 }
 
@@ -156,6 +161,15 @@ impl Endpoints {
         let place = self.state().preferred.0;
         let _ = tokio::time::timeout(FIRST_PATIENCE, self.of_url(place)).await;
         self.once(|| self.all().into_iter().next()).await
+    }
+
+    /// The same, for a request that goes to one alone. After a quiet spell the name may have moved
+    /// from a server that still answers, so it first gives the look-up some time.
+    pub async fn current(&self) -> Arc<Endpoint> {
+        let is_old = |host: &Host| host.answered.is_some_and(|at| at.elapsed() > TRUSTED_FOR);
+        let is_fresh = || (!self.state().hosts.iter().any(is_old)).then_some(());
+        let _ = tokio::time::timeout(names::PATIENCE, self.once(is_fresh)).await;
+        self.first().await
     }
 
     /// Those of the URL at `place`, once its name has been looked up.
@@ -256,7 +270,7 @@ impl Endpoints {
 
     fn on_look_up(&self, place: usize, found: io::Result<Vec<SocketAddr>>) {
         let host = &mut self.state().hosts[place];
-        host.is_looking_up = false;
+        (host.is_looking_up, host.answered) = (false, Some(Instant::now()));
         host.roster.on_look_up(&found.unwrap_or_default(), self.now_ms(), self.block_ms());
         let mut addresses: Vec<_> = host.roster.known().map(Some).collect();
         addresses.resize(addresses.len().max(1), None);
@@ -290,9 +304,9 @@ impl Host {
         let name =
             name.zip(parsed.port_or_known_default()).map(|(it, port)| format!("{it}:{port}"));
         let literal = name.is_none().then(|| Endpoint::new((place, None), url, &dialler));
-        let (roster, looked_up, is_looking_up) = Default::default();
+        let (roster, looked_up, answered, is_looking_up) = Default::default();
         let endpoints = Vec::from_iter(literal);
-        Ok(Self { dialler, name, roster, endpoints, looked_up, is_looking_up })
+        Ok(Self { dialler, name, roster, endpoints, looked_up, answered, is_looking_up })
     }
 
     fn followed(&self) -> impl Iterator<Item = Arc<Endpoint>> {

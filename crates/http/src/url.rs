@@ -53,6 +53,11 @@ impl ServiceUrl {
         Self(format!("{}{path}", self.0.trim_end().trim_end_matches('/')))
     }
 
+    /// Only the scheme, the host and the port.
+    pub fn origin(&self) -> anyhow::Result<Self> {
+        Ok(Self(self.parsed()?.origin().ascii_serialization()))
+    }
+
     pub fn has_secret(&self) -> bool {
         self.0.contains('@')
     }

@@ -55,9 +55,10 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
     for index in (0..complaints.len()).cycle() {
         let Err(error) =
             use_member(&core, index, &mut outgoing, &state, &mut complaints[index]).await;
-        let why = format!("{error:#}");
+        let (why, client) = (format!("{error:#}"), core.members.client(index));
+        // Its next turn is at another address of its name.
+        client.move_on();
         if complaints[index] != why {
-            let client = core.members.client(index);
             warn!(member = client.url(), why, "cannot use this member now; payments are kept");
             complaints[index] = why.clone();
         }
@@ -78,6 +79,7 @@ async fn use_member(
     let (client, began) = (&core.members.client(index), Instant::now());
     let mut caught = core.members.caught.subscribe();
     core.members.status_of(index).await?;
+    let has_others = || core.members.count() > 1 || client.node_count() > 1;
     let (sent, (claims, to_prove)) = (Sent::default(), mpsc::unbounded_channel());
     let carrying = async {
         let (mut sender, mut receiver) = client.stream().await?;
@@ -122,7 +124,7 @@ async fn use_member(
             let status = core.members.status_of(index).await?;
             let condition = status.condition;
             let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
-            let may_stay = is_sound || core.members.count() == 1 || began.elapsed() < SHORTEST_TURN;
+            let may_stay = is_sound || !has_others() || began.elapsed() < SHORTEST_TURN;
             ensure!(may_stay, "its condition is {condition:?}");
             state.send_replace(LinkState {
                 member: Some(index),
@@ -166,7 +168,7 @@ async fn use_member(
         ended = watching => ended,
         ended = catching => ended,
         ended = prove_saved(core, index, to_prove) => ended,
-        ended = expect_progress(core), if core.members.count() > 1 => ended,
+        ended = expect_progress(core, has_others) => ended,
     }
 }
 
@@ -241,7 +243,7 @@ async fn prove_saved(
 }
 
 /// A member could hold the wallet up for ever, by dropping its transfers or never ending a feed.
-async fn expect_progress(core: &Handle) -> Result<Infallible> {
+async fn expect_progress(core: &Handle, has_others: impl Fn() -> bool) -> Result<Infallible> {
     let mut before = None;
     loop {
         let now = core.inspect(|wallet| wallet.summary()).await.context("stopping")?;
@@ -250,7 +252,8 @@ async fn expect_progress(core: &Handle) -> Result<Infallible> {
             Standing::Current => now.pending > 0,
             Standing::StandingBy | Standing::Barred(_) => false,
         };
-        let ended = has_work.then_some(now.counts.saved + now.counts.cancelled + now.counts.failed);
+        let ended = (has_work && has_others())
+            .then_some(now.counts.saved + now.counts.cancelled + now.counts.failed);
         ensure!(ended.is_none() || ended != before, "no payment has ended there for a while");
         before = ended;
         sleep(LONGEST_IDLE_TURN).await;

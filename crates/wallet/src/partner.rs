@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_book::{Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid};
-use headwater_client::api::{Condition, MAX_LIMIT};
+use headwater_client::api::{ApiError, Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
 use reqwest::Method;
@@ -265,7 +265,7 @@ async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Stat
         let sent = partner
             .send::<IgnoredAny>(request.query(&[("wait_ms", 0)]).timeout(STATUS_TIMEOUT))
             .await;
-        let is_silent = sent.as_ref().is_err_and(|error| error.is::<reqwest::Error>());
+        let is_silent = sent.as_ref().is_err_and(|error| !error.is::<ApiError>());
         outcome = outcome.and(sent.map(drop).context(id));
         if is_silent {
             break;

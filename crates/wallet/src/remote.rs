@@ -3,15 +3,20 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use headwater_client::api::{ErrorBody, HEAD_HEADER, MAX_LIMIT};
+use headwater_client::api::{ApiError, ErrorBody, HEAD_HEADER, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
-use headwater_http::{ReadError, ServiceUrl, Token, client_builder, read_reply};
-use reqwest::{Method, RequestBuilder};
+use headwater_http::failover::Cause;
+use headwater_http::{
+    Endpoint, Endpoints, ReadError, ServiceUrl, Token, client_builder, read_reply,
+};
+use reqwest::{Method, Request, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Several times a full page, or the status of a wallet with the most accounts.
@@ -19,7 +24,9 @@ const MAX_REPLY_BYTES: usize = 16 << 20;
 
 #[derive(Clone)]
 pub struct RemoteWallet {
-    http: reqwest::Client,
+    endpoints: Endpoints,
+    /// Builds requests, and sends none.
+    drafts: reqwest::Client,
     url: ServiceUrl,
     token: Token,
     head: Option<HeadId>,
@@ -46,8 +53,10 @@ impl RemoteWallet {
         ca_file: Option<&Path>,
     ) -> Result<Self> {
         let url = url.into();
-        let (http, token) = (client_builder(&url, ca_file)?.build()?, Token::read(token_file)?);
-        Ok(Self { http, url, token, head: None })
+        let endpoints = Endpoints::new(&url, ca_file)?;
+        ensure!(endpoints.urls().len() == 1, "{url}: give one wallet's URL");
+        let (drafts, token) = (client_builder(&url, ca_file)?.build()?, Token::read(token_file)?);
+        Ok(Self { endpoints, drafts, url, token, head: None })
     }
 
     /// Has each request name this head.
@@ -90,16 +99,37 @@ impl RemoteWallet {
     }
 
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let mut request = self.url.join(path).request(&self.http, method);
+        let mut request = self.url.join(path).request(&self.drafts, method);
         if let Some(head) = self.head {
             request = request.header(HEAD_HEADER, head.to_string());
         }
-        request.bearer_auth(self.token.secret()).timeout(TIMEOUT)
+        request.bearer_auth(self.token.secret())
     }
 
+    /// The request's time-out is for all addresses together. An [`ApiError`] is the wallet's own.
     pub(crate) async fn send<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        let silent = || format!("no wallet answers at {}", self.url);
-        let response = request.send().await.with_context(silent)?;
+        let mut request = request.build()?;
+        let patience = request.timeout_mut().take().unwrap_or(TIMEOUT);
+        let cause_of = |error: &anyhow::Error| match error.downcast_ref::<ApiError>() {
+            None => Cause::Connection,
+            Some(error) if error.code.http_status() >= 500 => Cause::Server,
+            Some(_) => Cause::Request,
+        };
+        let asking = self.endpoints.ask(Duration::ZERO, |to| self.send_to(to, &request), cause_of);
+        timeout(patience, asking).await.ok().flatten().with_context(|| self.silence())?
+    }
+
+    fn silence(&self) -> String {
+        format!("no wallet answers at {}", self.url)
+    }
+
+    async fn send_to<T: DeserializeOwned>(
+        &self,
+        to: Arc<Endpoint>,
+        request: &Request,
+    ) -> Result<T> {
+        let (silent, request) = (|| self.silence(), request.try_clone().context("it is a stream")?);
+        let response = to.http().execute(request).await.with_context(silent)?;
         let is_success = response.status().is_success();
         let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|why| match why {
             ReadError::TooLong => anyhow!("{} sends more than a wallet would", self.url),

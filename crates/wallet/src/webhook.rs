@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use headwater_book::Standing;
 use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
-use headwater_http::{ServiceUrl, client_builder, read_reply, retry::Retry};
+use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
 use headwater_store::Cursor;
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::Method;
@@ -40,7 +40,7 @@ const INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Webhook {
-    http: reqwest::Client,
+    endpoints: Endpoints,
     url: ServiceUrl,
     signer: Hmac<Sha256>,
     pub has_sub_accounts: bool,
@@ -139,23 +139,33 @@ impl Webhook {
             "{} needs at least {LEAST_SECRET_BYTES} bytes in Base64, as from `openssl rand -base64 32`",
             secret_file.display()
         );
-        let http = client_builder(url, ca_file)?.timeout(TIMEOUT).build()?;
-        Ok(Self { http, url: url.into(), signer: Hmac::new_from_slice(&secret)?, has_sub_accounts })
+        let endpoints = Endpoints::new(url.origin()?, ca_file)?;
+        Ok(Self {
+            endpoints,
+            url: url.into(),
+            signer: Hmac::new_from_slice(&secret)?,
+            has_sub_accounts,
+        })
     }
 
     async fn post(&self, payment: &Incoming, delivered: &Delivered) -> Result<()> {
+        // One address at a time, so that posts stay in order.
+        let endpoint = self.endpoints.current().await;
         let (id, seconds) = (payment.entry.to_string(), Time::now().0 / 1000);
         let body = json!({ "type": payment.event(), "data": payment }).to_string();
         let signature =
             self.signer.clone().chain_update(format!("{id}.{seconds}.{body}")).finalize();
-        let request =
-            (self.url.request(&self.http, Method::POST).header(CONTENT_TYPE, "application/json"))
-                .header("webhook-id", id)
-                .header("webhook-timestamp", seconds)
-                .header(
-                    "webhook-signature",
-                    format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
-                );
+        let request = (self
+            .url
+            .request(endpoint.http(), Method::POST)
+            .timeout(TIMEOUT)
+            .header(CONTENT_TYPE, "application/json"))
+        .header("webhook-id", id)
+        .header("webhook-timestamp", seconds)
+        .header(
+            "webhook-signature",
+            format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
+        );
         // The URL may hold a secret, and errors are logged.
         let status = match request.body(body).send().await {
             Ok(reply) => {
@@ -168,6 +178,10 @@ impl Webhook {
         };
         let is_taken = status.as_ref().is_ok_and(|status| status.is_success());
         if is_taken { &delivered.posted } else { &delivered.failures }.fetch_add(1, Relaxed);
+        if !is_taken {
+            self.endpoints.prefer(&endpoint);
+            self.endpoints.move_on();
+        }
         let status = status?;
         ensure!(is_taken, "it answers {status}");
         Ok(())

@@ -14,6 +14,7 @@ mod keys;
 mod liar;
 mod lies;
 mod limits;
+mod names;
 mod next_heads;
 mod partners;
 mod records;
