@@ -27,6 +27,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         return Ok(());
     }
     headwater_http::listen_for_hangups()?;
+    super::end_start_at_signals()?;
     out.start_logging();
     headwater_node::run(&args.config, super::stop_signal)
 }

@@ -46,6 +46,7 @@ enum Action {
 pub fn run(args: Args, out: Output) -> Result<()> {
     if matches!(args.action, Action::Serve { check: false }) {
         headwater_http::listen_for_hangups()?;
+        super::end_start_at_signals()?;
     }
     let setup = Setup::load(&args.config)?;
     let (accounts, journal) = (setup.addresses(), setup.journal.display().to_string());

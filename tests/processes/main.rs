@@ -10,6 +10,7 @@ mod exit;
 mod group;
 mod history;
 mod hosting;
+mod hung_settings;
 mod joining;
 mod ledger_path;
 mod limited_answers;
