@@ -36,3 +36,17 @@ async fn a_node_shows_its_ledgers_url_without_the_password() -> Result<()> {
     assert!(!shown.contains("up-password") && !shown.contains("acme"), "{shown}");
     Ok(())
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: the parser quotes it")]
+    fn a_url_that_is_given_without_its_option_is_refused_without_its_password() {
+        let url = format!("https://acme:{WORD}@127.0.0.1");
+        let output = std::process::Command::new(BINARY).args(["status", &url]).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        let shown = String::from_utf8(output.stderr).unwrap();
+        assert!(!shown.contains(WORD), "known issue: the parser quotes it");
+    }
+}
