@@ -78,3 +78,11 @@ The other kinds cannot be narrowed in this way, as a payment of 0.4.0 looks like
 
 Two gaps were found after the first version was done. The ledger is upgraded first, and any stranger could then deposit to a sub-account of a head that still ran 0.7.0.
 Its nodes could decode no view, and so contest no close. Such deposits are now listed only to nodes that ask as 0.8.0 does. And the ledger's faucet could grant another asset, which a head would have credited as the coin.
+
+## Open: a withdrawal to an address whose key was replaced
+
+A `Rekey` holds only in its head. A withdrawal to that address lands on the main ledger, where the address's first key still spends it. A model tester found this by reading,
+and `a_withdrawal_pays_nothing_that_a_replaced_key_can_spend` shows it. Payouts at a close, and `withdraw` with no `--to`, pay the owner, and are safe.
+
+Two rules would end it, and either changes format 3. A round could skip such a withdrawal. That answer rests on a key, so it is not final, and a wallet would then have to link the order as `failed`.
+Or the head could pay the owner's plain address in its place. That needs no new answer, but all that matches a paid withdrawal with its output must learn it. Neither has been built.

@@ -317,3 +317,19 @@ fn random_bytes_that_look_like_an_earmark_stop_only_a_transfer_that_looks_like_a
     let skipped = replay_lane(&mut state, &transfers).results.skipped;
     assert_eq!(skipped, [2, 3].map(|at| (at, Invalid::OldMemo)));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// The main ledger knows no records, so there an address's first key spends for ever.
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn a_withdrawal_pays_nothing_that_a_replaced_key_can_spend() {
+        let mut head = Head::new(1_000);
+        head.run(head.rekey(Some(SECOND), None, 0), &[OWNER]).unwrap();
+        let output = Output { to_main_ledger: true, ..Output::new(5, account()) };
+        let _ = head.run(Body::new(vec![head.coins[0]], vec![output]), &[SECOND]);
+        let is_exposed = |it: &Entry| it.address.is_spendable_by(&key(FIRST).public());
+        assert!(!head.state.unpaid().iter().any(is_exposed), "known issue: the old key is paid");
+    }
+}
