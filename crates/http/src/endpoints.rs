@@ -376,3 +376,25 @@ impl fmt::Debug for Endpoints {
         self.urls().fmt(f)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn after_a_quiet_spell_a_lone_request_goes_where_the_name_now_leads() {
+        let [old, new] = [1, 2].map(|it| SocketAddr::from(([127, 0, 0, it], 80)));
+        let asked = AtomicUsize::new(0);
+        let resolve =
+            move |_: &str| Ok(vec![if asked.fetch_add(1, Relaxed) == 0 { old } else { new }]);
+        let endpoints = Endpoints::with_resolver("http://localhost", None, resolve).unwrap();
+        assert_eq!(endpoints.current().await.address, Some(old));
+        {
+            let (host, then) = (&mut endpoints.state().hosts[0], Instant::now() - 2 * TRUSTED_FOR);
+            // By then the old address has lost its seat.
+            (host.looked_up, host.answered, host.roster) =
+                (Some(then), Some(then), Roster::default());
+        }
+        assert_eq!(endpoints.current().await.address, Some(new));
+    }
+}
