@@ -45,6 +45,10 @@ fn a_benchmark_leaves_other_files_alone() {
         assert_fails(folder.path(), &format!("bench {workload} {option} desk.key"), "exists");
         run(folder.path(), "keygen desk.key --show");
     }
+    let held = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let across_hosts =
+        format!("--hosts {} --host-index 0 --secret made-up", held.local_addr().unwrap());
+    assert_fails(folder.path(), &format!("bench {workload} --dir . {across_hosts}"), "not empty");
 }
 
 mod known_issues {

@@ -73,11 +73,16 @@ pub fn run(options: &Options, progress: Progress) -> Result<History> {
     let folder = match &options.folder {
         Some(folder) => {
             let is_used = folder.read_dir().is_ok_and(|mut files| files.next().is_some());
-            if is_used && options.cluster.is_none() {
+            // A host may go on in the folder that it had.
+            let mark = options.cluster.as_ref().map(|_| folder.join("run-across-hosts"));
+            if is_used && !mark.as_ref().is_some_and(|it| it.exists()) {
                 bail!("{} is not empty; give --dir a new folder", folder.display());
             }
             std::fs::create_dir_all(folder)
                 .with_context(|| format!("cannot make {}", folder.display()))?;
+            if let Some(mark) = mark {
+                std::fs::File::create(mark)?.sync_all()?;
+            }
             folder.as_path()
         }
         None => {
