@@ -1,7 +1,8 @@
 //! Which sub-accounts are open, and their tokens. The head needs to know neither.
 //!
 //! Callers choose the numbers, and the later change to a token stands. So two wallets' lists join
-//! in any order, and a lost list cannot give one customer another's address.
+//! in any order, and a lost list cannot give one customer another's address. A list can be
+//! out of date, so the book has the last word on whether a token was taken away.
 
 use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
@@ -10,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::order_log::{Damage, Item};
+use headwater_book::{Action, Request, short_hash};
 use headwater_files::{Readers, replace};
 use headwater_format::{Address, HeadId};
 use headwater_http::access::Grant;
@@ -91,6 +93,13 @@ impl SubAccount {
     pub fn token_scope(&self) -> Option<Scope> {
         self.token.map(|it| if it.may_pay { Scope::Pay } else { Scope::Read })
     }
+
+    /// About the id that is cancelled to take its token away. That cannot precede the token.
+    pub fn revocation(&self, action: Action) -> Option<Request> {
+        let name = u128::from_be_bytes(short_hash("revoked token", &self.token?.hash));
+        let created_at_ms = (action == Action::Look).then_some(self.changed_ms);
+        Some(Request { created_at_ms, ..Request::new(format!("token.{name:032x}"), action) })
+    }
 }
 
 /// A sub-account's token creates only ids that start with this, so that it takes nobody else's.
@@ -156,14 +165,19 @@ impl SubAccounts {
         self.join(vec![Change { account, subs }])
     }
 
-    pub fn set_token(&self, address: Address, token: Option<(TokenId, Scope)>) -> Result<()> {
+    /// Returns what it was before.
+    pub fn set_token(
+        &self,
+        address: Address,
+        token: Option<(TokenId, Scope)>,
+    ) -> Result<SubAccount> {
         let mut log = self.log.lock().expect("nothing panics under the lock");
-        let changed_ms =
-            Time::now().0.max(self.get(address).map_or(0, |it| it.changed_ms.saturating_add(1)));
+        let before = self.get(address).unwrap_or_default();
+        let changed_ms = Time::now().0.max(before.changed_ms.saturating_add(1));
         let token =
             token.map(|(id, scope)| Issued { hash: id.to_bytes(), may_pay: scope >= Scope::Pay });
         let subs = vec![(address.number, SubAccount { changed_ms, token })];
-        self.write(&mut log, vec![Change { account: address.account(), subs }])
+        self.write(&mut log, vec![Change { account: address.account(), subs }]).map(|()| before)
     }
 
     pub fn join(&self, changes: Vec<Change>) -> Result<()> {
@@ -190,6 +204,12 @@ impl SubAccounts {
             Change { account: *account, subs: keys.iter().map(|it| (it.1, subs[&it.1])).collect() }
         };
         (page.chunk_by(|a, b| a.0 == b.0).map(change).collect(), count + page.len())
+    }
+
+    pub fn of_token(&self, token: TokenId) -> Option<SubAccount> {
+        let known = self.known();
+        let (index, number) = *known.by_token.get(&token)?;
+        Some(known.accounts[index as usize].1[&number])
     }
 
     pub fn grant(&self, token: TokenId) -> Option<Arc<Grant>> {

@@ -137,3 +137,36 @@ async fn a_changed_key_makes_no_new_account_in_the_next_head() {
     std::fs::write(home.join("wallet.toml"), toml::to_string(&config).unwrap()).unwrap();
     assert_fails(&home, "wallet init --after ../first/journal", &firm.account.to_string());
 }
+
+#[tokio::test]
+async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_keep() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    settle(&firm).await;
+    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    let asked = firm.call(Method::GET, "/v1/payments/asked", &Value::Null).await;
+    firm.process.stop().await.unwrap();
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let wallet = firm.serve("next", &config, after).await;
+    assert_eq!(wallet.pay("asked", 1).await["status"], "saved");
+    assert_eq!(asked["error"]["code"], "not_found", "{asked}");
+}
+
+mod known_issues {
+    use super::super::firm::init;
+    use super::*;
+
+    /// A head that has settled takes no link, so only that wallet's journal has the ending.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "known issue: paid after head_settled")]
+    async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_head() {
+        let (firm, config, _) = firm_of_two_heads().await;
+        let other = firm.serve("second", &firm.config, init).await;
+        settle(&firm).await;
+        assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+        assert_eq!(other.pay("elsewhere", 7).await["code"], "head_settled");
+        firm.process.stop().await.unwrap();
+        let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+        firm.serve("next", &config, after).await.pay("elsewhere", 7).await;
+        assert!(paid_in_next_head(&firm).await == 0, "known issue: paid after head_settled");
+    }
+}

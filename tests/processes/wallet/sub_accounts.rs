@@ -216,6 +216,80 @@ async fn a_million_fit_in_memory_and_pass_to_a_standby_with_their_tokens() {
         assert!(peak_kib.parse::<u64>().unwrap() < 1 << 20, "{status}");
     }
     firm.process.kill();
+    standby.status_when(|it| it["role"] == "paying").await;
     let own = checker(&standby, text(&token["token"]));
     assert_eq!(own.call("/v1/sub-accounts/{sub}", &last, &Value::Null).await["sub"], COUNT);
+}
+
+/// Opens sub-account 7 with money in it, and makes its token.
+async fn customer(firm: &Firm) -> Value {
+    open(firm, [7]).await;
+    firm.net.pay(member(0), Output::new(50, firm.account.sub_account(7))).await.unwrap();
+    firm.call(Method::POST, "/v1/sub-accounts/7/token", &json!({ "scope": "pay" })).await
+}
+
+async fn assert_is_refused(wallet: &Service, made: &Value) {
+    wallet.status_when(|it| it["role"] == "paying").await;
+    let (token, id) = (text(&made["token"]), format!("{}1", text(&made["id_prefix"])));
+    let (api, order) = (checker(wallet, token), wallet.order(&id, 5));
+    for (method, path) in [(Method::POST, "/v1/payments"), (Method::GET, "/v1/statement")] {
+        let reply = api.send(method, path, token, order.to_string()).await;
+        api.assert_error(reply, (401, "unauthorized"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_was_taken_away_does_not_work_at_a_standby_that_missed_it() {
+    let firm = Firm::start(FUNDS).await;
+    let (made, mut config) = (customer(&firm).await, firm.config.clone());
+    let (url, target) = fixed_url().await;
+    target.send_replace(firm.url.lock().unwrap().clone());
+    config["partner"] = json!({ "url": url, "token_file": "../token" });
+    let standby = firm.serve("second", &config, init).await;
+    let has_it = |it: &Value| it["token_scope"] == "pay";
+    standby.until(Method::GET, "/v1/sub-accounts/7", &Value::Null, has_it).await;
+    standby.process.kill();
+    firm.until(Method::DELETE, "/v1/sub-accounts/7/token", &Value::Null, |it| it["sub"] == 7).await;
+    target.send_replace(super::firm::dead_url().await);
+    firm.process.kill();
+    standby.crash().await;
+    assert_is_refused(&standby, &made).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_was_replaced_does_not_come_back_with_a_backup() {
+    let firm = Firm::start(FUNDS).await;
+    let (made, list) = (customer(&firm).await, firm.home.join("journal/sub-accounts"));
+    let (backup, scope) = (std::fs::read(&list).unwrap(), json!({ "scope": "read" }));
+    firm.until(Method::POST, "/v1/sub-accounts/7/token", &scope, |it| it["token"].is_string())
+        .await;
+    firm.process.kill();
+    // A journal that has read none of the book, as the oldest backup would be.
+    let restore = |home: &std::path::Path| {
+        init(home);
+        std::fs::write(home.join("journal/sub-accounts"), backup).unwrap();
+    };
+    assert_is_refused(&firm.serve("restored", &firm.config, restore).await, &made).await;
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    #[should_panic(expected = "known issue: a token that the other wallet never saw")]
+    async fn a_token_is_taken_away_by_a_wallet_that_never_saw_it() {
+        let (firm, null) = (Firm::start(FUNDS).await, Value::Null);
+        let made = customer(&firm).await;
+        firm.process.kill();
+        let other = firm.serve("second", &firm.config, init).await;
+        open(&other, [7]).await;
+        other.until(Method::DELETE, "/v1/sub-accounts/7/token", &null, |it| it["sub"] == 7).await;
+        other.process.kill();
+        firm.crash().await;
+        firm.status_when(|it| it["role"] == "paying").await;
+        let token = text(&made["token"]);
+        let api = checker(&firm, token);
+        let reply = api.send(Method::GET, "/v1/statement", token, String::new()).await;
+        assert!(!reply.1.contains("lines"), "known issue: a token that the other wallet never saw");
+    }
 }

@@ -185,7 +185,9 @@ impl<R: Rows> Engine<R> {
         let from = task.order.as_ref().map(|it| it.from);
         match () {
             _ if must_wait => Some(self.refusal_to_wait()),
-            _ if doubt.is_some() || self.has_ended() => doubt,
+            _ if doubt.is_some() => doubt,
+            // A look records nothing, so it gets no ending: a service's must hold in the next head.
+            _ if self.has_ended() && (!is_look || self.is_command) => None,
             _ if is_look => Some(Refusal::NotFound),
             _ => from
                 .and_then(|it| self.bar_of(it))

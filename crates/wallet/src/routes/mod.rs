@@ -3,6 +3,7 @@
 mod lists;
 mod metrics;
 mod orders;
+mod revocations;
 mod statement;
 mod status;
 mod sub_accounts;
@@ -34,6 +35,8 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let reads = orders::reads().merge(lists::incoming_routes());
     let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
     let orders = orders::routes().merge(sub_accounts::routes());
+    let unrevoked = map_request_with_state(service.clone(), revocations::refuse_revoked);
+    let [orders, reads] = [orders, reads].map(|it| it.route_layer(unrevoked.clone()));
     let [whole, orders, reads, partners] =
         [whole, orders, reads, sub_accounts::changes()].map(|it| it.layer(in_head.clone()));
     let all = status::open_routes()

@@ -333,7 +333,7 @@ impl ServiceState {
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.
-    async fn settle(
+    pub(super) async fn settle(
         &self,
         grant: &Grant,
         requests: &[Request],

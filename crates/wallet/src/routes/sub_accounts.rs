@@ -8,9 +8,10 @@ use axum::{Extension, Json, extract::State};
 use headwater_book::{Refusal, Standing};
 use headwater_client::api::ErrorCode;
 use headwater_format::{Address, HeadAddress};
+use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_http::{Scope, Token};
+use headwater_http::{Scope, Token, TokenId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
@@ -111,7 +112,7 @@ async fn make_token(
     }
     let token = Token::generate();
     let id = token.id();
-    change(&service, move |all| all.set_token(address, Some((id, scope)))).await?;
+    replace_token(&service, &grant, address, Some((id, scope))).await?;
     Ok(Json(json!({ "token": token.secret(), "scope": scope, "id_prefix": id_prefix(address) })))
 }
 
@@ -124,15 +125,28 @@ async fn remove_token(
     let (name, account) = service.whole_account(&grant, query.account.as_deref())?;
     let address = account.sub_account(sub.get());
     service.require_open(address)?;
-    change(&service, move |all| all.set_token(address, None)).await?;
+    replace_token(&service, &grant, address, None).await?;
     Ok(Json(service.show_sub(name, address)))
 }
 
-/// A standby refuses it, so that it takes effect at once where payments are made.
-async fn change(
+/// The book comes first, so that a request which fails finds the old token when it is sent again.
+async fn replace_token(
     service: &Arc<ServiceState>,
-    change: impl FnOnce(&SubAccounts) -> anyhow::Result<()> + Send + 'static,
+    grant: &Grant,
+    address: Address,
+    token: Option<(TokenId, Scope)>,
 ) -> Result<()> {
+    service.revoke(grant, service.sub_accounts.get(address).unwrap_or_default()).await?;
+    let replaced = change(service, move |all| all.set_token(address, token)).await?;
+    // Another request may have made one meanwhile.
+    service.revoke(grant, replaced).await
+}
+
+/// A standby refuses it, so that it takes effect at once where payments are made.
+async fn change<T: Send + 'static>(
+    service: &Arc<ServiceState>,
+    change: impl FnOnce(&SubAccounts) -> anyhow::Result<T> + Send + 'static,
+) -> Result<T> {
     if service.inspect(|wallet| wallet.standing()).await? == Standing::StandingBy {
         return Err(explain_refusal("", &Refusal::StandingBy).into());
     }
