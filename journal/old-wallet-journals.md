@@ -48,3 +48,9 @@ connections. The new wallet took over the journal of 0.1.0, which was killed wit
 | With marks and held entries | 4,982 | 5.6 | 9.1 |
 
 After a kill, its first payment took 16 ms. With an empty journal it answered after 1.7 s, having read back 80,000 payments.
+
+## A journal that had met an unlisted sweep
+
+Release 0.7.0 kept an unlisted former address's ids apart, and refused them. The import drops those, and reads the sweep again from history.
+But the journal still vouched for that history if it was gone, so the sweep was never seen, and a real journal of 0.7.0 paid an old id again.
+Such a journal now vouches for nothing at that address, and older orders are refused as `pruned`. The cost is that a stranger's sweep, if never dismissed under 0.7.0, makes orders need a `created_at` too.

@@ -28,7 +28,7 @@ class Receiver(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def tell(story: Story, webhook_port: int) -> None:
+def tell(story: Story, webhook_port: int, is_unlisted: bool) -> None:
     net, home = story.net, story.root / "wallet"
     config, old = home / "wallet.toml", story.addresses["desk"]
 
@@ -64,6 +64,18 @@ def tell(story: Story, webhook_port: int) -> None:
     owner = config.read_text().split('"')[-2]
     new = net.run(f"address {owner} {key} --plain")["address"]
     net.run(f"sweep --from {old} --to {new} --key ../wallet/desk.key", "acme")
+    if is_unlisted:
+        config.write_text(config.read_text().replace("desk.key", "new.key"))
+        shutil.rmtree(home / "journal")
+        net.run("wallet init", "wallet")
+        story.serve_wallet()
+        story.order("new-1", 13, "saved")
+        pay_in(new, "posted")
+        stop_once_posted("posted")
+        net.kill(*FIRMS)
+        story.facts |= {"members": []}
+        story.keep_ledger("open")
+        return
     pay_in(old, "thief", 100)
     config.write_text(config.read_text().replace("desk.key", "new.key") + f'former = ["{old}"]\n')
     story.serve_wallet()
@@ -84,6 +96,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
+    parser.add_argument("--unlisted", action="store_true", help="never list the former address")
     args = parser.parse_args()
     receiver = HTTPServer(("127.0.0.1", 0), Receiver)
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
@@ -91,7 +104,7 @@ def main() -> None:
         story = Story(Network(args.binary.resolve(), Path(folder)), is_format_2=False)
         try:
             story.open_head(None)
-            tell(story, receiver.server_port)
+            tell(story, receiver.server_port, args.unlisted)
         finally:
             story.net.kill()
         Path(folder, "facts.json").write_text(json.dumps(story.facts, indent=1))

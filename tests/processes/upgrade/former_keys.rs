@@ -8,6 +8,7 @@ use super::fixture::{Files, Upgraded};
 use super::open::Wallet;
 use crate::support::{member, run, text};
 use crate::wallet::feeds::{Shop, names};
+use crate::wallet::liar::{Liar, Lie};
 
 /// `change` gets the wallet's configuration.
 async fn upgrade(change: impl FnOnce(&mut toml::Table)) -> Result<(Upgraded, Shop)> {
@@ -156,4 +157,21 @@ async fn a_sweep_that_is_disowned_stops_nothing() -> Result<()> {
     configure(&old, |config| _ = config.insert("disowned".into(), vec![sweep].into()))?;
     let wallet = Wallet::start(&old, "new-journal").await?;
     wallet.get("/v1/status", |it| it["role"] == "paying").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_journal_that_met_an_unlisted_sweep_vouches_for_no_history_that_is_gone() -> Result<()> {
+    let old = Upgraded::start_on(Files::unpack_file("f4c8fd9-unlisted.tar.xz")?, "open").await?;
+    old.net.start_members()?;
+    old.net.wait_until_all_saving().await?;
+    configure(&old, |config| _ = config.remove("webhook"))?;
+    let [before, _, after] = &old.facts().payments[..] else { panic!("it has three orders") };
+    let forgetful = Liar::start(&old.net).await;
+    forgetful.tell(Lie::Pruned(after.snapshot.unwrap()));
+    let wallet = Wallet::start_at(&old, "journal", forgetful.url.clone()).await?;
+    let resent = wallet.order(before.order.as_ref().unwrap()).await?;
+    assert_eq!(resent["error"]["code"], "pruned", "{resent}");
+    assert_eq!(wallet.order(after.order.as_ref().unwrap()).await?["transfer"], json!(after.id));
+    assert_eq!(old.net.balance(member(1)).await?, 100_001 + 11 + 13);
+    Ok(())
 }

@@ -123,13 +123,17 @@ pub struct Wallet {
 
 impl Wallet {
     pub async fn start(old: &Upgraded, journal: &str) -> Result<Self> {
+        Self::start_at(old, journal, old.net.plan().member(member(0)).api_url()).await
+    }
+
+    pub async fn start_at(old: &Upgraded, journal: &str, member_url: String) -> Result<Self> {
         let path = old.files.path("wallet/wallet.toml");
         let mut config: toml::Table = std::fs::read_to_string(&path)?.parse()?;
         let token_file = old.net.folder(member(0)).join("token");
         config.insert("ledger".into(), old.net.plan().ledger_url().into());
         config["journal"] = journal.into();
         config["api"]["listen"] = "127.0.0.1:0".into();
-        config["members"][0]["url"] = old.net.plan().member(member(0)).api_url().into();
+        config["members"][0]["url"] = member_url.into();
         config["members"][0]["token_file"] = token_file.display().to_string().into();
         std::fs::write(&path, config.to_string())?;
         let arguments = ["--json", "wallet", "serve", "--config", path.to_str().unwrap()];

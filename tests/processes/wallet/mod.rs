@@ -11,7 +11,7 @@ mod incoming;
 mod joining;
 mod journals;
 mod keys;
-mod liar;
+pub mod liar;
 mod lies;
 mod limits;
 mod names;

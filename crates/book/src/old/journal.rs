@@ -208,18 +208,20 @@ impl<R: Rows> Import<R> {
             let cursor =
                 bookmark.cursor.as_deref().and_then(|it| it.split('.').next()?.parse().ok());
             let read = cursor.unwrap_or(0u64).saturating_sub(1);
-            // A sweep from an address that the user has yet to list must be read again.
-            let is_sound = |notes: &&Notes| {
-                notes.skimmed.get(&address).is_none_or(|it| it[1] == 0)
-                    && notes.swept_in.get(&address).is_none_or(|it| it.is_disjoint(&notes.unlisted))
-            };
+            // A sweep from an address that the user has yet to list must be read again. If its history
+            // is gone, the ids from before it are in doubt.
+            let has_all_ids = notes.as_ref().is_none_or(|notes| {
+                notes.swept_in.get(&address).is_none_or(|it| it.is_disjoint(&notes.unlisted))
+            });
+            let is_sound =
+                |it: &&Notes| has_all_ids && it.skimmed.get(&address).is_none_or(|it| it[1] == 0);
             let sound = notes.as_ref().filter(is_sound).filter(|_| self.is_whole && read > 0);
             let progress = self.progress(address);
             let memos = &mut progress.memos;
             let fate = if sound.is_some() { Fate::Unspent } else { Fate::Unknown };
             let earmark = |(entry, (id, output))| (entry, Earmark { id, output, fate });
             memos.earmarks.extend(bookmark.earmarks.into_iter().map(earmark));
-            if is_known {
+            if is_known && has_all_ids {
                 memos.known_through = bookmark.known_through.max(read);
                 memos.lacked_until_ms = old.gone_until_ms;
                 memos.held = bookmark.held.map(BTreeSet::from_iter);
