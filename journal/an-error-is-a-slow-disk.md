@@ -52,3 +52,21 @@ Each needs errors that strike some reads and spare others, which the simulator's
 | A start read its log, but neither `identity` nor the three parts that it samples. Nothing then showed whose history it was, so all of it was renamed `foreign-*`, and the status told the operator to move it away. A node retries until its log reads, so a flaky path gives it many chances. | The log's opening names the head too. A part that gives errors is never renamed, as it is checked when it is first opened. |
 | One look-up during read errors deleted every file of history's index. We had reasoned that an index costs only time. But until it is whole again, each unknown id gets `not_here_yet`, and with an object store that means downloading all history. | The file leaves the index and stays on the disk. The page that failed is tried again, while the index is also made again, and whichever finishes first wins. |
 | A load asked afterwards whether a checkpoint had given errors, and the job that tries files again could take it back in between. The load then dropped the log, or set the sound checkpoint aside. The simulator runs each job whole, and 26 starts of a real node missed the window. Two threads hit it within 1,000 loads. | A checkpoint is set aside by the error's own kind. A load that would drop the log fails if any checkpoint has come back meanwhile. A lock around the load was rejected, because a fetched checkpoint comes back by another way. |
+
+## Damage that a load meets
+
+**The problem.** A load that met a bad checksum still started the log afresh from the checkpoint, and fetched the rounds afterwards. That dropped every sound round after the damage. History keeps only what a round applied, so no peer can catch up from it.
+Two simulated cases showed a loss, though a sound copy of every round existed. In one, the peer came back with an old disk. In the other, each of two members had one flipped bit, in different rounds. The head never saved again, and in the second case a close left the node `closing`, without the final state.
+Random faults had missed it, because the simulator always keeps one member whole.
+
+| Option | Result |
+|---|---|
+| Always fail the load, and wait for stand-ins | Not built. A node greets nobody until it has loaded. If only it had the damaged round's certificate, no peer could send that round. |
+| Wait only if the rounds that were cut off are saved | Chosen, as every member has then held their certificates. A start also keeps the later run of the newest segment, if that has saved rounds. This alone mended the old disk, but not the two flipped bits. |
+| Also make stand-ins of the sound rounds before the damage | Chosen. The log starts after its damage, so each member had forgotten just what the other needed. They are checked as a peer's are, since a segment may have rounds that were replaced. |
+
+**A wrong guess.** We first waited only if a saved round came after the damage. That failed 1 of 8 placings of the two bits: a member with damage in its last round dropped the earlier ones that its peer needed. All 12 placings pass now.
+
+**Not mended.** Once the head has settled, a load still drops the log, because only a loaded node fills in history, which may be its one way to the final state. If both members have damage, and one sees the settlement before the other is back, both can stay `closing`. That happened in 3 of 6 placings.
+
+**Tests.** `damaged_logs` in `crates/sim`.

@@ -20,6 +20,7 @@ mod payments;
 mod record;
 mod recover;
 mod rest;
+mod salvage;
 mod scan;
 mod search;
 mod segment;

@@ -341,14 +341,17 @@ impl Recovery {
         run.drop_spans(last.map_or(0, |last| last + 1));
     }
 
-    /// The newest run that a state can be rebuilt from, or failing that the newest.
+    /// The newest run that has saved rounds or that a state can be rebuilt from, or failing that
+    /// the newest. A peer with an old disk may have the rounds before it, but not those.
     fn choose_run(&mut self, checkpoints: &[CheckpointRef]) -> Spans {
         let can_be_replayed = |run: &Spans| {
             let mut states = checkpoints.iter().map(|checkpoint| checkpoint.number).chain([0]);
             states.any(|state| (run.rounds.start..=run.rounds.end).contains(&(state + 1)))
         };
-        let chosen = self.runs.iter().rfind(|run| can_be_replayed(run)).or(self.runs.last());
-        let chosen = chosen.cloned().unwrap_or(Spans::starting_at(1));
+        let saved = self.facts.holds.iter().map(|hold| hold.number).min().unwrap_or(0);
+        let has_saved = |run: &Spans| run.rounds.start <= saved.min(run.certified);
+        let chosen = self.runs.iter().rfind(|run| has_saved(run) || can_be_replayed(run));
+        let chosen = chosen.or(self.runs.last()).cloned().unwrap_or(Spans::starting_at(1));
         for run in self.runs.iter().filter(|run| **run != chosen && !run.rounds.is_empty()) {
             let (first, last) = (run.rounds.start, run.rounds.end - 1);
             self.repairs.push(format!("dropped rounds {first} to {last}, cut off by damage"));

@@ -3,6 +3,7 @@
 //! They have files of their own, so the log is mended without dropping any of it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +35,10 @@ pub(crate) struct StandIns {
     files: Mutex<BTreeMap<FileId, bool>>,
     /// A replay reads one file's rounds in a row.
     last_read: Mutex<Option<(FileId, Arc<[FetchedRound]>)>>,
+    /// Held by whoever writes the draft.
+    drafting: Mutex<()>,
+    /// Where the log started when its cut-off rounds were last salvaged.
+    pub salvaged_below: AtomicU64,
 }
 
 fn name_of((first, last): FileId) -> String {
@@ -122,6 +127,7 @@ impl Database {
         self.shared.config.require_room(disk)?;
         let body = encode(rounds);
         let bytes = [&checksum(id.0, id.1, &body).to_le_bytes()[..], &body].concat();
+        let _alone = self.shared.stand_ins.drafting.lock();
         write_in_steps(&*disk.create(DRAFT)?, 0, &bytes)?;
         disk.rename(DRAFT, &name_of(id))?;
         disk.sync_directory()?;

@@ -99,6 +99,7 @@ impl Executor {
         &mut self,
         checkpoint: u64,
         only_certified: bool,
+        saved: u64,
         settled: Option<u64>,
         out: &mut Outbox,
     ) {
@@ -118,6 +119,7 @@ impl Executor {
                 through,
                 checkpoint,
                 only_certified,
+                saved,
                 settled,
             });
         }

@@ -60,7 +60,8 @@ fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
 /// It goes past its size only by one round, unless it `must_end_certified`.
 pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) -> io::Result<Found> {
     let (mut rounds, mut bytes) = (Vec::new(), 0);
-    for number in from..=db.certified().unwrap_or(0) {
+    // Stand-ins are of use to a peer even if they do not lead up to the log.
+    for number in from..=db.certified().unwrap_or(db.rounds().start - 1) {
         let read = db.replayable(number).and_then(|round| Ok((round, db.certificate(number)?)));
         let fetched = match read {
             Ok((Some(round), certificate)) => FetchedRound { certificate, ..round },
@@ -114,7 +115,11 @@ pub(crate) fn verify(
 }
 
 /// Whether all members certified these rounds, with exactly these inputs.
-fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&Onward>) -> bool {
+pub(super) fn are_certified(
+    manifest: &Manifest,
+    rounds: &[FetchedRound],
+    onward: Option<&Onward>,
+) -> bool {
     let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
     let has_its_inputs = |FetchedRound { header, inputs, .. }: &FetchedRound| {
         inputs.digest() == header.inputs && inputs.parcels.iter().all(Parcel::matches_seal)

@@ -10,6 +10,7 @@ use headwater_format::{
 use headwater_state::{Pages, State, recall_checks};
 use headwater_store::{Database, FetchedRound, is_damage};
 
+use super::fetch::are_certified;
 use super::open_rounds::made_after;
 use crate::evidence::Unmade;
 use crate::message::MAX_LISTED_CERTIFICATES;
@@ -54,6 +55,20 @@ pub(crate) struct Loaded {
 }
 
 impl Loaded {
+    /// Fails if damage has cut off rounds that were `saved`. They are then fetched, because a fresh
+    /// log would drop sound ones that no peer may have any more. Unsaved ones are not waited for: a
+    /// peer may lack their certificates until this member has loaded, and greets it.
+    pub fn keeping_saved(self, from: Source, checkpoint: u64, saved: u64) -> io::Result<Self> {
+        let Source { db, manifest, .. } = from;
+        let must_wait = self.needs_rebase && db.rounds().start <= saved + 1;
+        let lacking = db.lacking_rounds(checkpoint).filter(|_| must_wait);
+        let Some(Range { start, end }) = lacking else { return Ok(self) };
+        let Self { troubles, .. } = { self };
+        db.salvage_rounds(start, |rounds| are_certified(manifest, rounds, None))?;
+        let causes: String = troubles.iter().map(|trouble| format!("; {trouble}")).collect();
+        Err(io::Error::other(format!("damage has cut off rounds {start} to {}{causes}", end - 1)))
+    }
+
     pub fn with_open_rounds(mut self, from: Source, settled: Option<u64>) -> io::Result<Self> {
         let header = self.state.header();
         if settled == Some(header.number) {

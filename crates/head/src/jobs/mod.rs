@@ -109,6 +109,7 @@ pub(crate) enum Task {
         through: u64,
         checkpoint: u64,
         only_certified: bool,
+        saved: u64,
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
     },
@@ -292,13 +293,22 @@ impl Job {
                 let awaits_store = db.is_downloading() || db.downloads_ended() != ended;
                 Finished::Lookup { read, found, awaits_store }
             }
-            Task::Load { manifest, hash_seed, through, checkpoint, only_certified, settled } => {
+            Task::Load {
+                manifest,
+                hash_seed,
+                through,
+                checkpoint,
+                only_certified,
+                saved,
+                settled,
+            } => {
                 db.read_again();
                 let through = through.min(load::last_to_load(db, only_certified));
                 let from = load::Source { db, manifest: &manifest, hash_seed };
                 let loaded = match settled {
                     Some(last) => load::load_final(from, through, last, checkpoint),
-                    None => load::load(from, through, checkpoint),
+                    None => load::load(from, through, checkpoint)
+                        .and_then(|it| it.keeping_saved(from, checkpoint, saved.min(through))),
                 };
                 let loaded = loaded.and_then(|it| it.with_open_rounds(from, settled));
                 Finished::Loaded(loaded.map(Box::new))

@@ -24,7 +24,8 @@ impl Member {
         // A follower's uncertified rounds may be replaced at any moment, also while they are read.
         let only_certified = self.role.voter().is_none();
         let settled = keeper.ledger.final_certificate().map(|last| last.number());
-        keeper.executor.load_if_wanted(checkpoint, only_certified, settled, &mut keeper.out);
+        let saved = keeper.votes.holds().logged_as_saved();
+        keeper.executor.load_if_wanted(checkpoint, only_certified, saved, settled, &mut keeper.out);
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
             return self.on_behind();
         }

@@ -109,7 +109,7 @@ impl Holds {
     }
 
     /// What the full set on disk shows to be saved.
-    pub(super) fn logged_as_saved(&self) -> u64 {
+    pub fn logged_as_saved(&self) -> u64 {
         self.full_set.iter().map(|hold| hold.number).min().unwrap_or(0)
     }
 

@@ -4,6 +4,7 @@ mod accounts;
 mod answers;
 mod assertions;
 mod closers;
+mod damaged_logs;
 mod disputes;
 mod endpoints;
 mod excuses;

@@ -67,14 +67,21 @@ fn with_two_segments(mut world: World) -> Verdict<World> {
 
 #[test]
 fn a_file_that_never_reads_again_is_fetched_from_peers_and_nothing_is_dropped() -> Verdict {
-    for kind in ["checkpoint-", "log-"] {
+    for (kind, opens) in
+        [("checkpoint-", true), ("checkpoint-", false), ("log-", true), ("log-", false)]
+    {
         let world =
             if kind == "log-" { with_no_checkpoint(Setup::default()) } else { with_checkpoint() };
         let mut world = with_two_segments(world?)?;
         let mut all = files(&world, kind);
         let unreadable = all.remove(if kind == "log-" { 0 } else { all.len() - 1 });
         world.restart(0)?;
-        world.nodes[0].disk.fail_to_read(Some(&unreadable));
+        match opens {
+            true => world.nodes[0].disk.fail_to_read(Some(&unreadable)),
+            false => {
+                world.nodes[0].disk.fail_to_open(Some((&unreadable, ErrorKind::PermissionDenied)))
+            }
+        }
         world.run_us(20_000_000)?;
         assert_eq!(world.status_of(0)?.condition, Condition::Saving, "{kind}");
         assert!(files(&world, kind).contains(&unreadable) && files(&world, "aside-").is_empty());
@@ -196,7 +203,7 @@ fn a_member_whose_log_has_failed_signs_again_once_the_disk_works() -> Verdict {
     world.run_blocks(2)?;
     world.inject_for(Fault::WriteErrors { node: 0 }, 30_000_000)?;
     world.reply_to(0, headwater_head::Request::Postpone { blocks: 1 })?;
-    assert!(world.status_of(0)?.halted.is_some());
+    assert!(world.status_of(0)?.halted.is_some_and(|why| why.contains("its log")));
     world.run_us(60_000_000)?;
     assert_eq!(world.status_of(0)?.halted, None);
     world.trade(6)

@@ -22,7 +22,7 @@ fn log_bytes(world: &World, node: usize) -> u64 {
     world.nodes[node].db().expect("the node is up").log_bytes()
 }
 
-fn rot_every(disk: &FakeDisk, signature: &[u8; 64]) {
+pub fn rot_every(disk: &FakeDisk, signature: &[u8; 64]) {
     for name in disk.list().unwrap() {
         let file = disk.open(&name).unwrap();
         let bytes = file.read_vec(0, file.size().unwrap() as usize).unwrap();
@@ -249,7 +249,7 @@ fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
         world.inject_for(Fault::LoseData { node: 1, damage: Damage::Wipe }, 1)?;
         world.run_blocks(3)?;
     }
-    assert!(world.paths.count("damaged round fetched again") > 0);
+    assert!(world.paths.count("damage found while running, and repaired") > 0);
     world.trade(2)
 }
 

@@ -32,6 +32,15 @@ fn a_start_that_cannot_read_the_newest_segment_changes_nothing() {
     assert_eq!((facts.best.unwrap().number(), facts.is_damaged), (2, false));
 }
 
+/// Release 0.7 set aside a segment that gave errors, and went on without it.
+#[test]
+fn a_segment_that_was_set_aside_gives_its_certificate_to_a_later_start() {
+    let (disk, newest) = rested();
+    disk.rename(&newest, &format!("aside-{newest}")).unwrap();
+    let (_, db, facts) = open_fake(&disk, StoreConfig::default());
+    assert_eq!((db.certified(), facts.best.unwrap().number()), (Some(1), 2));
+}
+
 #[test]
 fn a_lost_end_is_not_hidden_by_errors_of_the_file_that_would_show_it() {
     let (disk, newest) = rested();
