@@ -63,6 +63,19 @@ An ordered index of all plain addresses would cost every head a tree operation f
 
 A first comparison showed 0.45 µs more. It was wrong: the two builds had different compiler settings, and one inlined less.
 
+The main job shows no cost. These are runs of `busy-head.toml`, cut to 20 s at 20,000/s, with the `quick` profile on 32 EPYC cores without AVX-512. The commit was `5836ab84`, and the host was busy in the first pair.
+
+| Three runs, in turn | 0.7.0 | Format 3 |
+|---|---|---|
+| p50, ms | 52.1, 24.0, 19.1 | 48.4, 21.7, 19.0 |
+| p99, ms | 105.2, 42.0, 40.3 | 87.9, 37.7, 34.9 |
+| CPU for each transfer at each member, µs | 64.1, 70.0, 69.7 | 61.9, 69.8, 69.4 |
+
+That is no gain either, because format 3 always ran second while the host grew quieter.
+
+`busy-head-faults.toml` had a clean audit in three runs of three on that commit, and missed its limits on time. Its p99 was 313, 108 and 69 ms against 10. The backlogs of its two pauses were saved after
+1,061, 679 and 706 ms, and after 1,254, 987 and 4,485 ms, against 250. The last came with 288 refusals, and was not traced. 0.7.0 was not run beside these.
+
 ## Reaching version 3
 
 Seals have a version, and a round takes the highest. An image has the version of its round, because members may have proposed a pending checkpoint's digest before the upgrade.
