@@ -69,4 +69,4 @@ Random faults had missed it, because the simulator always keeps one member whole
 
 **Not mended.** Once the head has settled, a load still drops the log, because only a loaded node fills in history, which may be its one way to the final state. If both members have damage, and one sees the settlement before the other is back, both can stay `closing`. That happened in 3 of 6 placings.
 
-**Tests.** `damaged_logs` in `crates/sim`.
+**Tests.** `damaged_logs` in `crates/sim`. A group's node now seldom drops its log: 1 of 833 random worlds reaches that path, against 3 of 333 before. So a script there reaches it, and the first seeds no longer have to.

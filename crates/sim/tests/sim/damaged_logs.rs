@@ -4,6 +4,7 @@ use headwater_format::Terms;
 use headwater_head::Condition;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World};
 
+use crate::groups::{cut_off, grouped, setup};
 use crate::restarts::rot_every;
 use crate::script::Script;
 
@@ -87,6 +88,31 @@ fn members_with_damage_in_different_rounds_mend_each_other() -> Verdict {
         }
     }
     Ok(())
+}
+
+/// The node does not know the round as saved, so its load starts the log afresh.
+#[test]
+fn a_follower_that_drops_its_log_for_a_damaged_open_round_starts_again() -> Verdict {
+    let (mut world, leader, [node, mate]) = grouped(setup())?;
+    let db = world.nodes[node].db().expect("it is up").clone();
+    let (open, payment) = (db.rounds().end, world.payment());
+    world.send_transfer(leader, &payment);
+    while db.rounds().end == open {
+        world.run_us(20)?;
+    }
+    let struck = db.round(open).unwrap().unwrap().inputs.parcels[0].signature.0;
+    cut_off(&mut world, node, &[leader, mate])?;
+    world.crash(node, false);
+    // A new segment, so that the damage is not at the log's end.
+    let (disk, head) = (world.nodes[node].disk.clone(), world.heads[0].id);
+    let (mut log, ..) =
+        headwater_store::open(std::sync::Arc::new(disk), head, world.setup.store).unwrap();
+    log.append(&[headwater_store::Record::Publish(0)]).unwrap();
+    rot_every(&world.nodes[node].disk, &struck);
+    world.start(node)?;
+    world.run_blocks(2)?;
+    assert!(world.paths.count("group: a running node found its log damaged") > 0);
+    world.heal_and_finish()
 }
 
 mod known_issues {

@@ -38,14 +38,13 @@ const PATHS: &[&str] = &[
     "stopped signing: the log failed",
 ];
 
-const GROUP_PATHS: [&str; 12] = [
+const GROUP_PATHS: [&str; 11] = [
     "ending: a group closes after a stall",
     "ending: a group exits on two nodes",
     "group: a close was postponed",
     "group: a leader was deposed",
     "group: a node was replaced",
     "group: a pair took the third node back",
-    "group: a running node found its log damaged",
     "group: handed over for the ledger",
     "group: recovered after losing its data",
     "group: several leaders failed at once",
