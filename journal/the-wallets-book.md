@@ -70,3 +70,9 @@ and the rest is new: adoption, the next head, sub-accounts, whole batches and `v
 
 With no signing and no disk, in a test build on a busy machine, the engine's thread took 16 µs for a payment from one account, and 34 µs when each came from
 another of a million sub-accounts, or of 100,000 accounts. A purse takes about 2 KiB: 200,000 of them made 450 MB, so it now keeps 110,000. No speed work has been done.
+
+## A second payment that was the simulator's fault
+
+Seed 536,978 paid an id twice. The first guess was a pending id that stayed in its queue because its link was read while the wallet was still adopting. But the trace showed the ending
+written to the cache, and then missing from it. The simulator had cut the disk's power, and let time pass for a change of book before it restarted the wallet. So the engine ran on
+with rows gone from under it, which no real power cut does. The cut now ends the engine at once.

@@ -223,6 +223,8 @@ impl Story {
         match trouble {
             Trouble::Restarts | Trouble::NarrowCommands | Trouble::StaleFiles => {
                 if world.dice.percent(40) {
+                    // Time may pass before the restart, and no process outlives a power cut.
+                    world.wallets[wallet].engine = None;
                     world.wallets[wallet].disk.0.borrow_mut().lose_power(&mut world.dice);
                 }
                 if trouble == Trouble::NarrowCommands {
