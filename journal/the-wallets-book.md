@@ -76,3 +76,6 @@ another of a million sub-accounts, or of 100,000 accounts. A purse takes about 2
 Seed 536,978 paid an id twice. The first guess was a pending id that stayed in its queue because its link was read while the wallet was still adopting. But the trace showed the ending
 written to the cache, and then missing from it. The simulator had cut the disk's power, and let time pass for a change of book before it restarted the wallet. So the engine ran on
 with rows gone from under it, which no real power cut does. The cut now ends the engine at once.
+
+Seed 671,523 was the engine's fault. While it ended old earmarks, one address sent it back to reading, and it went on to link for the next address. The assertion that a link follows
+only a chain that is known whole stopped it. Going back to reading now ends that step.

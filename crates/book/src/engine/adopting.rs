@@ -177,7 +177,8 @@ impl<R: Rows> Engine<R> {
                 // If they are still unspent after that, the listing has left them out.
                 self.preparation.swept.remove(&account);
                 self.preparation.unread.push((source, false));
-                (self.stage, is_done) = (Stage::ReadingListed, false);
+                self.stage = Stage::ReadingListed;
+                return Ok(false);
             }
         }
         Ok(is_done)
