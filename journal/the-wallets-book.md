@@ -79,3 +79,9 @@ with rows gone from under it, which no real power cut does. The cut now ends the
 
 Seed 671,523 was the engine's fault. While it ended old earmarks, one address sent it back to reading, and it went on to link for the next address. The assertion that a link follows
 only a chain that is known whole stopped it. Going back to reading now ends that step.
+
+## Open: four seeds between 500,000 and 750,000
+
+Each has lost history and a lying member, and none is understood yet. In seed 646,260 a new wallet pays an id, and a replayed, unlinked payment of the old wallet then pays it again.
+In seeds 618,010, 717,131 and 745,077 an id that had ended is called `head_settled` after the settlement. All four have commands or journals that were swapped, and the last three have commands that list one account.
+They are in `known_issues` of the simulator's wallet tests.

@@ -122,3 +122,21 @@ caught_by_seeds! {
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }
+
+/// Each of these worlds has history that is gone, and a member that lies.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "paid twice")]
+    fn a_replayed_payment_of_an_old_wallet_pays_no_id_again_behind_lost_history() {
+        simulate_wallets(646_260).verdict.unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: ")]
+    fn no_id_that_ended_behind_lost_history_is_called_settled() {
+        let fails = |seed| simulate_wallets(seed).verdict.is_err();
+        assert!(![618_010, 717_131, 745_077].into_iter().any(fails), "known issue: W2 is broken");
+    }
+}
