@@ -7,6 +7,8 @@ use headwater_head::Request;
 use headwater_ledger::{Config, Flood};
 use headwater_sim::{EXIT_SLACK_BLOCKS, Fork, Setup, Verdict, World};
 
+use crate::mutants::assert_script_catches;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Case {
     Cooperative,
@@ -107,6 +109,11 @@ const CASES: [Case; 8] = [
 #[test]
 fn twelve_heads_leave_at_once_within_the_bound() -> Verdict {
     CASES.into_iter().try_for_each(|case| run(case, 12, 3))
+}
+
+#[test]
+fn a_flood_that_outbids_contests_stops_the_window() {
+    assert_script_catches("window-runs-in-flood", || run(Case::DearFlood, 12, 3));
 }
 
 #[test]

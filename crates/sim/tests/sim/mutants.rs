@@ -75,7 +75,6 @@ caught_by_seeds! {
     trust_fetched_rounds: "trust-fetched-rounds",
     vote_after_close: "vote-after-close",
     vote_before_hearing_peers: "vote-before-hearing-peers",
-    window_runs_in_flood: "window-runs-in-flood",
 }
 
 fn read_sources(folder: &Path, sources: &mut String) {
