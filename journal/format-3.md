@@ -92,6 +92,18 @@ The other kinds cannot be narrowed in this way, as a payment of 0.4.0 looks like
 Two gaps were found after the first version was done. The ledger is upgraded first, and any stranger could then deposit to a sub-account of a head that still ran 0.7.0.
 Its nodes could decode no view, and so contest no close. Such deposits are now listed only to nodes that ask as 0.8.0 does. And the ledger's faucet could grant another asset, which a head would have credited as the coin.
 
+## An old node's `rejected`
+
+A node of 0.7.0 answers new bytes with `rejected`, `undecodable`. The libraries passed that on as final, so a caller could pay afresh while the first transfer could still be saved after the upgrade.
+
+| Rule | Verdict |
+|---|---|
+| Send new bytes only after seeing a certificate of version 3 | The first plan, and not enough. A group signs version 3 with two of its three nodes, and the third still says `undecodable` by itself when it has no leader (`without_leader` in 0.7.0). A limited token cannot read certificates either. |
+| Ask the node for its release first | The next request may fail over to another node. |
+| Never believe `undecodable` of bytes that the library can decode | Chosen. It holds for each answer, whichever node gives it, and costs no request. An old node does nothing with bytes that it cannot read, so sending them is harmless. |
+
+A stream's receiver has tags, and not the bytes. So a node names its format in the handshake, and a stream that names none cannot call anything `undecodable`.
+
 ## Open: a withdrawal to an address whose key was replaced
 
 A `Rekey` holds only in its head. A withdrawal to that address lands on the main ledger, where the address's first key still spends it. A model tester found this by reading,

@@ -18,7 +18,6 @@ and two other readers found those as strict. The reproductions that changed a ke
 - A wallet whose member lies about two signed chains can call a withdrawal paid.
 - A pending child waits until it expires if its unlogged parent is rejected only at another member, or if its input was made only in a replaced round.
 - A load still drops the log for damage in an unsaved round, or for a round that does not replay.
-- The libraries do not wait for a version 3 certificate before they sign for a sub-account, and a node of 0.7.0 calls such bytes `rejected`.
 - A proof that a record is absent shows a neighbour's unsalted path, so a guess at that one account can be tested.
 - A token that is taken away after the head has settled is only in that wallet's journal.
 

@@ -7,6 +7,15 @@ import { fromJson } from "./json.js";
 import type { Nodes, Reply, Sending } from "./nodes.js";
 import { Answer, ErrorBody } from "./replies.js";
 
+// This library sends only what it can decode, so a node that cannot is older than those bytes.
+const UPGRADING: Answer = {
+  outcome: "refused",
+  final: false,
+  code: "upgrading",
+  can_retry: true,
+  message: "the node cannot read this transfer until it is upgraded; send it again later",
+};
+
 export interface Call extends Sending {
   query?: Record<string, string | number | null | undefined>;
 }
@@ -59,7 +68,7 @@ function read<S extends z.ZodType>(shape: S, { ok, status, text }: Reply): z.out
     const code = Object.is(shape, Answer) && (reply as { code?: string }).code;
     if (code === "history_gone") throw new LacksHistory("pruned", reply);
     if (code === "not_here_yet") throw new LacksHistory(code, reply);
-    return reply;
+    return code === "undecodable" ? ({ ...UPGRADING } as z.output<S>) : reply;
   } catch (cause) {
     if (!(cause instanceof Invalid)) throw cause;
     throw new Unreachable(`the reply (HTTP ${status}) is not Headwater's: check the URL`, {

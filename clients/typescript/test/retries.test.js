@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 
-import { addressOf, Client, keep, SecretKey, Transfer } from "headwater-client";
+import { addressOf, Client, keep, SecretKey, subAccount, Transfer } from "headwater-client";
 
 const key = SecretKey.generate();
 const address = addressOf(key.public);
@@ -61,6 +61,24 @@ test("a refused transfer is not sent again sooner than advised", async (context)
   const { client, requests } = await scripted(context, [busy]);
   const { last } = await client.deliver(transfer, { timeoutMs: 59_000 });
   assert.deepEqual([last.retry_after_ms, requests.length], [60_000, 1]);
+});
+
+test("new bytes wait for the upgrade of a node that cannot read them", async (context) => {
+  const bare = { ...body, outputs: [], valid_from: null, valid_until: null };
+  for (const fields of [
+    { outputs: [{ ...outputs[0], address: subAccount(address, 1) }] },
+    { outputs: [{ ...outputs[0], asset: 1 }] },
+    { operation: { link: { book: address, from: address, note: new Uint8Array() } } },
+    { operation: { rekey: { account: address, key: null, book: null } } },
+  ]) {
+    const sent = Transfer.sign({ ...bare, ...fields }, key);
+    const unread = answer("rejected", { code: "undecodable", id: undefined });
+    const saved = answer("saved", { snapshot: 7, id: sent.id });
+    const { client } = await scripted(context, [unread, unread, saved]);
+    const { outcome, code, final, can_retry } = await client.submit(sent);
+    assert.deepEqual([outcome, code, final, can_retry], ["refused", "upgrading", false, true]);
+    assert.equal((await client.deliver(sent)).snapshot, 7);
+  }
 });
 
 test("giving up is undecided", async (context) => {

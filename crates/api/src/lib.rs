@@ -36,3 +36,5 @@ pub const HEAD_HEADER: &str = "headwater-head";
 pub const MAX_WAIT_MS: u64 = 60_000;
 /// The most items that a request may ask for.
 pub const MAX_LIMIT: usize = 1000;
+/// On a WebSocket's handshake: the newest format that the node reads. Releases before 0.8.0 omit it.
+pub const FORMAT_HEADER: &str = "headwater-format";

@@ -15,6 +15,7 @@ use reqwest::{Method, RequestBuilder, header};
 use serde::de::DeserializeOwned;
 
 use crate::nodes::{Fetched, Nodes, REPLY_TIMEOUT};
+use crate::old_nodes::{believed, needs_version_3};
 use crate::{Error, sizes};
 
 /// Cheap to clone; clones share connections, and which node they use.
@@ -119,7 +120,8 @@ impl Client {
             .header(header::CONTENT_TYPE, BINARY)
             .body(transfer.to_vec());
         let Fetched { reply, has_open_copy } = self.answer(request).await?;
-        let reply = (reply.answer(), advised(reply.retry_after_ms.unwrap_or(0)));
+        let answer = believed(reply.answer(), || needs_version_3(transfer));
+        let reply = (answer, advised(reply.retry_after_ms.unwrap_or(0)));
         Ok(Fetched { reply, has_open_copy })
     }
 

@@ -4,6 +4,7 @@ mod client;
 mod error;
 mod journal;
 mod nodes;
+mod old_nodes;
 pub mod service;
 mod sizes;
 mod stream;

@@ -10,6 +10,7 @@ use headwater_http::failover::Cause;
 pub use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::websocket::{self, Socket};
 use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
+use reqwest::header::HeaderMap;
 use reqwest::{Method, Request, RequestBuilder, Response, StatusCode};
 
 use crate::{Error, sizes};
@@ -87,10 +88,11 @@ impl Nodes {
         self.exchange(request, read).await
     }
 
-    pub async fn open_socket(&self, request: RequestBuilder) -> Result<Socket, Error> {
-        let accept = |node, response| async move {
+    pub async fn open_socket(&self, request: RequestBuilder) -> Result<(HeaderMap, Socket), Error> {
+        let accept = |node, response: Response| async move {
+            let headers = response.headers().clone();
             let accepted = websocket::accept(response, READ_BUFFER_BYTES).await;
-            Ok(accepted.map_err(|error| Node::broken(&node, error.into()))?)
+            Ok((headers, accepted.map_err(|error| Node::broken(&node, error.into()))?))
         };
         Ok(self.exchange(websocket::request(request), accept).await?.reply)
     }

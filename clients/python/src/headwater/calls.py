@@ -17,6 +17,14 @@ from .nodes import Nodes, Request
 from .replies import Answer, ErrorBody
 
 _Reply = TypeVar("_Reply", bound=Model)
+# This library sends only what it can decode, so a node that cannot is older than those bytes.
+_UPGRADING = Answer(
+    outcome="refused",
+    final=False,
+    code="upgrading",
+    can_retry=True,
+    message="the node cannot read this transfer until it is upgraded; send it again later",
+)
 
 
 class Connected:
@@ -98,6 +106,8 @@ def _read(model: type[_Reply], status: int, data: bytes) -> _Reply:
         raise Unreachable(message) from error
     if isinstance(reply, Answer) and reply.code in ("history_gone", "not_here_yet"):
         raise _LacksHistory(reply)
+    if isinstance(reply, Answer) and reply.code == "undecodable":
+        return cast(_Reply, _UPGRADING)
     return reply
 
 

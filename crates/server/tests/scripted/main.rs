@@ -5,6 +5,7 @@ mod failover;
 mod following;
 mod idle_frames;
 mod masking;
+mod old_nodes;
 mod outages;
 mod refusing;
 mod rig;
