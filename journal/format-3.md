@@ -104,10 +104,20 @@ A node of 0.7.0 answers new bytes with `rejected`, `undecodable`. The libraries 
 
 A stream's receiver has tags, and not the bytes. So a node names its format in the handshake, and a stream that names none cannot call anything `undecodable`.
 
-## Open: a withdrawal to an address whose key was replaced
+## A withdrawal to an address whose key was replaced
 
-A `Rekey` holds only in its head. A withdrawal to that address lands on the main ledger, where the address's first key still spends it. A model tester found this by reading,
-and `a_withdrawal_pays_nothing_that_a_replaced_key_can_spend` shows it. Payouts at a close, and `withdraw` with no `--to`, pay the owner, and are safe.
+A `Rekey` holds only in its head. A withdrawal to that address landed on the main ledger, where the address's first key still spends it. A model tester found this by reading.
+Payouts at a close, and `withdraw` with no `--to`, pay the owner, and were safe.
 
-Two rules would end it, and either changes format 3. A round could skip such a withdrawal. That answer rests on a key, so it is not final, and a wallet would then have to link the order as `failed`.
-Or the head could pay the owner's plain address in its place. That needs no new answer, but all that matches a paid withdrawal with its output must learn it. Neither has been built.
+| Option | Verdict |
+|---|---|
+| Skip such a withdrawal | That answer rests on a key, so it is not final. Every wallet would need a way to end the order, and a payee could fail a stranger's whole list. |
+| Pay every withdrawal to the owner alone | It needs no state, and covers other heads too. But it changes what the transfers of existing programs mean, for users who never replace a key. |
+| Pay the owner with the present key | That makes an address that nobody has asked for or watches, with another hot key. |
+| Pay the owner alone if the key is replaced | Chosen. It needs no new answer, and a close pays the same address. |
+| Also rewrite the unpaid list at a `Rekey` | The ledger may have paid from an earlier certificate, and would then refuse all later ones. |
+
+I expected much code to match a paid withdrawal with its output. Only the model and the promise checker do. Wallets, commands and the API follow its number, and compare unpaid lists.
+
+The other way for the head to send money there is a refund. An owner who rescued what was at the address by depositing it would have had it refunded to the thief.
+So `deposit` applies the same rule, `Account::payable`, to a proven record. The ledger found a payer's tagged deposits by their refund address, and now takes its owner's too, or an id could be deposited twice.

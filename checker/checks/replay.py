@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
-from ..client.codec import ZERO_HASH, Json, owner_of
+from ..client.codec import ZERO_HASH, Json, address_of, owner_of
 from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id, rekey_body, tip_id, transfer_id
 from ..record import Record
@@ -177,6 +177,13 @@ class Truth:
         chain.append(transfer)
         return spent == due
 
+    def _payable(self, address: str) -> str:
+        """The main ledger pays the owner alone while the address's key is replaced."""
+        if not (chain := self.rekeys.get(address)):
+            return address
+        owner, key = owner_of(address), self.bodies[chain[-1]]["operation"]["rekey"]["key"]
+        return address if address == address_of(owner, key) else address_of(owner)
+
     def _apply(self, header: Json, transfer: str) -> str | None:
         number, body = header["number"], self.bodies.get(transfer)
         self.saved_in.setdefault(transfer, number)
@@ -206,7 +213,7 @@ class Truth:
         for at, out in enumerate(body["outputs"]):
             if out.get("to_main_ledger"):
                 amount, reference = int(out["amount"]), out.get("reference", "")
-                self.withdrawals.append(out)
+                self.withdrawals.append(out | {"address": self._payable(out["address"])})
                 self._withdrawn += amount
                 self.movements.append(Movement(number, transfer, "withdrawal", out["address"], amount, "", reference))
             else:

@@ -18,7 +18,7 @@ use crate::output::Output;
 
 /// Give an account another key in this head, as when its key is stolen.
 ///
-/// Its address, money, sub-accounts, feed and ids stay, and the old key can do nothing more. It is always safe to run again.
+/// Its address, money, sub-accounts, feed and ids stay, and the old key can do nothing more in the head. It is always safe to run again.
 #[derive(clap::Args)]
 pub struct Args {
     /// The account's address.
@@ -146,6 +146,12 @@ fn report(
         out.progress(
             "this account's first key is its owner, and can still spend. If that key is stolen, \
              pay all that the account has to a new one at once",
+        );
+    }
+    if account.account.is_some_and(|first| Some(first) != key) {
+        out.progress(
+            "new withdrawals to this address pay its owner alone. The old key can still spend \
+             what is at the address on the main ledger, or already on its way there: move that",
         );
     }
     out.result(

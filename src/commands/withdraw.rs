@@ -26,6 +26,7 @@ pub struct Args {
     #[arg(value_parser = amount, required_unless_present = "follow")]
     amount: Option<u64>,
     /// The main-ledger address to pay [default: the owner of --from, with no account key].
+    /// If the head has replaced its key, its owner alone is paid.
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
     /// Return once it is saved in the head. The members see to its payment.

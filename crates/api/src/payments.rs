@@ -113,7 +113,8 @@ pub enum PaymentKind {
     },
     /// Out: all that the transfer took from the address. The lists are the whole transfer's.
     Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
-    /// The main ledger pays `address`. It changes no balance: the payers' `Spent` covers it.
+    /// The main ledger pays `address`, or its owner alone if the head had replaced its key.
+    /// It changes no balance: the payers' `Spent` covers it.
     Withdrawal {
         number: u64,
         #[serde_as(as = "Hex")]

@@ -30,6 +30,12 @@ impl Account {
     pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
         address.owner == *key || self.key.as_ref() == Some(key)
     }
+
+    /// Where the main ledger is to pay `address`, whose record this must be. The ledger knows no
+    /// records, so the key in an address spends there for ever, even if it has been replaced.
+    pub fn payable(&self, address: Address) -> Address {
+        if self.key == address.account { address } else { Address::owner_only(address.owner) }
+    }
 }
 
 /// The owner's word on who else can spend from an account, in one head.

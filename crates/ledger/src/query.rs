@@ -238,7 +238,7 @@ impl Ledger {
     }
 
     /// The deposits, on the chain or on their way there, that `from` has signed, that would be refunded
-    /// to it, and whose last witness is `tag`.
+    /// to it or to its owner, and whose last witness is `tag`.
     pub fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Vec<Arc<Transfer>> {
         let ids = (tag, DepositId::default())..=(tag, TransferId([u8::MAX; 32]));
         let made = self.state.tagged_deposits.range(ids).filter_map(|(_, id)| {
@@ -247,11 +247,12 @@ impl Ledger {
         });
         let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
         let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
+        let refunds = [*from, Address::owner_only(from.owner)];
         let is_wanted = |transfer: &&Arc<Transfer>| {
             let operation = transfer.body.operation.as_deref();
             transfer.witnesses.last().is_some_and(|last| last.key == tag)
                 && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
-                && matches!(operation, Some(Operation::Deposit(terms)) if terms.refund == *from)
+                && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
         };
         made.chain(queued).chain(returning).filter(is_wanted).cloned().collect()
     }

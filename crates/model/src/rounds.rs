@@ -209,7 +209,9 @@ impl Model {
             if output.to_main_ledger {
                 let number = self.withdrawals.len();
                 self.withdrawn_in.extend(lane.map(|lane| (number, (lane, self.height))));
-                self.withdrawals.push(output.entry());
+                let (mut paid, key) = (output.entry(), self.record(output.address).key);
+                paid.address.account.take_if(|first| Some(*first) != key);
+                self.withdrawals.push(paid);
                 self.totals.count_withdrawal(output.amount);
             } else {
                 self.add(

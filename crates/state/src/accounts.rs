@@ -43,6 +43,10 @@ impl Records {
         }
     }
 
+    pub fn payable(&self, to: Address) -> Address {
+        if mutant("withdraw-to-replaced-keys") { to } else { self.or_initial(&to).payable(to) }
+    }
+
     /// Whether its first input is the present tip of its book, or key entry of its account.
     pub fn is_next(&self, head: HeadId, body: &Body) -> bool {
         let Some(account) = body.chained_account() else { return false };

@@ -169,7 +169,8 @@ impl State {
             if is_shared {
                 self.withdrawal_lanes.add(lane, &self.header);
             }
-            self.funding.withdraw(output.entry(), &mut self.header);
+            let address = self.accounts.records().payable(output.address);
+            self.funding.withdraw(Entry { address, ..output.entry() }, &mut self.header);
         }
         spent.iter().for_each(|&(slot, _)| self.book.spend(slot));
         Ok(())

@@ -213,7 +213,7 @@ async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer,
         if let Some(error) = failure {
             return Err(error).context("nothing was deposited");
         }
-        let Order { manifest, purse, entry, .. } = order;
+        let Order { client, manifest, purse, entry, .. } = order;
         if let Some(lost) = lost.take() {
             view =
                 purse.view_for_retry(u128::from(entry.amount) + u128::from(lost.body.fee)).await?;
@@ -221,7 +221,8 @@ async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer,
         let tip = view.tip.height;
         let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
         let locking = async {
-            let draft = purse.draft(manifest, *entry, heights, args.payer.id(), &view).await?;
+            let terms = (*entry, purse.refund(client, manifest).await?);
+            let draft = purse.draft(manifest, terms, heights, args.payer.id(), &view).await?;
             let transfer = purse.signed(draft);
             anyhow::Ok((purse.lock(&transfer, &journal).await?, transfer))
         };
@@ -264,8 +265,9 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
         _ => {
             let valid_until = view.tip.height + u64::from(args.valid_blocks);
             let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
+            let terms = (order.entry, purse.refund(&order.client, &order.manifest).await?);
             let draft =
-                purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await?;
+                purse.draft(&order.manifest, terms, heights, args.payer.id(), &view).await?;
             journal.iter().try_for_each(|journal| journal.record(&draft.clone().into()))?;
             draft
         }

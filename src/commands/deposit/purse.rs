@@ -85,11 +85,26 @@ impl Purse {
         self.views.client()
     }
 
+    /// Where a new deposit's refund goes: back here, unless the head has replaced this address's key.
+    pub async fn refund(&self, client: &Client, manifest: &Manifest) -> Result<Address> {
+        if self.address.account.is_none() {
+            return Ok(self.address);
+        }
+        let proven = Verifier::new(manifest.clone(), None, false).record(client, self.address).await;
+        proven.map(|it| it.record.payable(self.address)).or_else(|error| match error.downcast_ref() {
+            // It is no account of this token's, or the head has no records yet.
+            Some(Error::Api(ApiError { code: ErrorCode::Forbidden | ErrorCode::NotReady, .. })) => {
+                Ok(self.address)
+            }
+            _ => Err(error),
+        })
+    }
+
     /// A new deposit, still unsigned, which a block can take up to `valid_until`.
     pub async fn draft(
         &self,
         manifest: &Manifest,
-        entry: Entry,
+        (entry, refund): (Entry, Address),
         (valid_until, deadline): (u64, u64),
         id: Option<&str>,
         view: &HeadView,
@@ -98,7 +113,7 @@ impl Purse {
         ensure!(entry.amount >= least, "this head takes no deposit below {least}");
         ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
         ensure!(!view.shows_close(), "the head has closed");
-        let deposit = Deposit { head, entries: vec![entry], refund: self.address, deadline };
+        let deposit = Deposit { head, entries: vec![entry], refund, deadline };
         let fee = self.fee.unwrap_or(bid(view, entry.amount.min(manifest.terms.dispute_fee)));
         let mut transfer =
             self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
@@ -160,7 +175,9 @@ impl Purse {
 
     pub fn pays_for(&self, transfer: &Transfer) -> bool {
         let operation = transfer.body.operation.as_deref();
-        matches!(operation, Some(Operation::Deposit(it)) if it.refund == self.address)
+        let refunds = [self.address, Address::owner_only(self.address.owner)];
+        matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
+            && !self.former_tags.iter().any(|(_, tag)| transfer.is_witnessed_by(tag))
     }
 
     /// Unchanged if the key is offline, or the deposit is a former address's.
@@ -174,7 +191,12 @@ impl Purse {
     pub async fn offer(&self, deposit: &Transfer) -> Result<Offered, LedgerError> {
         let all = self.own_tag.map(|it| (self.address, it)).into_iter();
         let all = all.chain(self.former_tags.iter().copied());
-        let others: Vec<_> = all.filter(|it| !deposit.is_witnessed_by(&it.1)).collect();
+        let operation = deposit.body.operation.as_deref();
+        let is_shown = |(payer, tag): &(Address, PublicKey)| {
+            deposit.is_witnessed_by(tag)
+                && matches!(operation, Some(Operation::Deposit(it)) if it.refund == *payer)
+        };
+        let others: Vec<_> = all.filter(|it| !is_shown(it)).collect();
         self.ledger().offer_unless_tagged(deposit, &others).await
     }
 

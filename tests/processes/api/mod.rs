@@ -7,6 +7,7 @@ mod books;
 mod offline;
 pub mod openapi;
 mod paying;
+mod replaced_keys;
 mod sub_accounts;
 
 use std::path::PathBuf;

@@ -318,18 +318,20 @@ fn random_bytes_that_look_like_an_earmark_stop_only_a_transfer_that_looks_like_a
     assert_eq!(skipped, [2, 3].map(|at| (at, Invalid::OldMemo)));
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The main ledger knows no records, so there an address's first key spends for ever.
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_withdrawal_pays_nothing_that_a_replaced_key_can_spend() {
-        let mut head = Head::new(1_000);
-        head.run(head.rekey(Some(SECOND), None, 0), &[OWNER]).unwrap();
-        let output = Output { to_main_ledger: true, ..Output::new(5, account()) };
-        let _ = head.run(Body::new(vec![head.coins[0]], vec![output]), &[SECOND]);
-        let is_exposed = |it: &Entry| it.address.is_spendable_by(&key(FIRST).public());
-        assert!(!head.state.unpaid().iter().any(is_exposed), "known issue: the old key is paid");
+/// The main ledger knows no records, so there an address's first key spends for ever.
+#[test]
+fn a_withdrawal_pays_nothing_that_a_replaced_key_can_spend() {
+    let (mut head, owner) = (Head::new(1_000), Address::owner_only(key(OWNER).public()));
+    let output = Output { to_main_ledger: true, ..Output::new(5, account()) };
+    for (coin, next_key) in [Some(SECOND), None, Some(FIRST), None].into_iter().enumerate() {
+        head.run(Body::new(vec![head.coins[coin]], vec![output.clone()]), &[OWNER]).unwrap();
+        head.run(head.rekey(next_key, None, coin as u32), &[OWNER]).unwrap();
     }
+    assert_eq!(head.state.unpaid(), [account(), owner, owner, account()].map(|to| Entry::new(5, to)));
+}
+
+#[test]
+fn a_withdrawal_to_a_replaced_key_is_noticed() {
+    let test = a_withdrawal_pays_nothing_that_a_replaced_key_can_spend;
+    assert!(with_mutant("withdraw-to-replaced-keys", test).is_none());
 }
