@@ -866,16 +866,24 @@ components:
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
     AccountProof:
       type: object
-      required: [record, siblings, salt]
+      required: [record, forks, salt]
       properties:
         record: { oneOf: [{ $ref: "#/components/schemas/Account" }, { type: "null" }] }
-        neighbour:
+        leaf:
           type: object
-          required: [path, record]
+          required: [index, salt, proof]
           properties:
-            path: { $ref: "#/components/schemas/Bytes32" }
-            record: { $ref: "#/components/schemas/Bytes32" }
-        siblings: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+            index: { $ref: "#/components/schemas/Count" }
+            salt: { $ref: "#/components/schemas/Bytes32" }
+            proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+        forks:
+          type: array
+          items:
+            type: object
+            required: [salt, sibling]
+            properties:
+              salt: { $ref: "#/components/schemas/Bytes32" }
+              sibling: { $ref: "#/components/schemas/Bytes32" }
         salt: { $ref: "#/components/schemas/Bytes32" }
     Account:
       type: object

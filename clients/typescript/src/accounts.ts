@@ -8,15 +8,18 @@ import { ensure } from "./errors.js";
 import { accountsDigest, type Header, type ShownHeader } from "./header.js";
 import { fromJson, Hex32, toJson, U32 } from "./json.js";
 import { NO_LINK } from "./links.js";
-import { EMPTY, parent } from "./merkle.js";
+import { EMPTY, merkleRoot } from "./merkle.js";
 import type { Manifest } from "./proofs.js";
 import { SavedHeader, verifyChain, verifySaved } from "./receipt.js";
 import { HASH, hashOf, KEY, option, PAIR } from "./wire.js";
 
-const PATH_BITS = 256;
+const LEAF_PARTS = 65;
 const NOT_PROVEN = "that snapshot does not have that record for the account";
-const PATH = P.tuple([HASH, ADDRESS]);
 const ACCOUNT = P.struct({ key: option(KEY), rekeys: P.U32LE, book: option(ADDRESS), last: HASH });
+const SIDE = P.tuple([HASH, ADDRESS]);
+const MARK = P.tuple([HASH, P.bool]);
+const RECORD = P.tuple([HASH, ADDRESS, ACCOUNT]);
+const FORK = P.tuple([HASH, HASH, HASH]);
 
 const Account = z.object({
   key: Hex32.nullable(),
@@ -29,8 +32,8 @@ export type Account = z.output<typeof Account>;
 
 export const AccountProof = z.object({
   record: Account.nullable(),
-  neighbour: z.object({ path: Hex32, record: Hex32 }).optional(),
-  siblings: z.array(Hex32),
+  leaf: z.object({ index: U32, salt: Hex32, proof: z.array(Hex32) }).optional(),
+  forks: z.array(z.object({ salt: Hex32, sibling: Hex32 })),
   salt: Hex32,
 });
 export type AccountProof = z.output<typeof AccountProof>;
@@ -66,7 +69,7 @@ export function verifyAccountProof(
   if (proven === undefined) {
     ensure(proof.record === null, "BadAccountProof", NOT_PROVEN);
   } else {
-    const root = rootOf(proof, hashOf("account", PATH, [header.head, account]));
+    const root = rootOf(proof, account);
     ensure(hashOf("accounts", PAIR, [proof.salt, root]) === proven, "BadAccountProof", NOT_PROVEN);
   }
   // This holds for as long as the head has no record.
@@ -75,26 +78,30 @@ export function verifyAccountProof(
   return { ...record, book: record.book && tidyAddress(record.book) };
 }
 
-function rootOf({ record, neighbour, siblings }: AccountProof, path: string): string {
-  ensure(siblings.length <= PATH_BITS && !(record && neighbour), "BadAccountProof", NOT_PROVEN);
-  const turnsOf = (hash: string) => BigInt(`0x${hash}`) >> BigInt(PATH_BITS - siblings.length);
-  const turns = turnsOf(path);
-  let node = EMPTY;
-  if (record !== null) {
-    // The hash does not cover a head that an address names.
-    const isPlain = record.book === null || parseAddress(record.book).head === undefined;
-    ensure(isPlain, "BadAccountProof", NOT_PROVEN);
-    node = hashOf("account leaf", PAIR, [path, hashOf("account record", ACCOUNT, record)]);
-  } else if (neighbour !== undefined) {
-    ensure(
-      neighbour.path !== path && turnsOf(neighbour.path) === turns,
-      "BadAccountProof",
-      NOT_PROVEN,
-    );
-    node = hashOf("account leaf", PAIR, [neighbour.path, neighbour.record]);
-  }
-  for (const [height, sibling] of siblings.entries()) {
-    node = (turns >> BigInt(height)) & 1n ? parent(sibling, node) : parent(node, sibling);
+const goesRight = (salt: string, account: string): boolean =>
+  hashOf("account side", SIDE, [salt, account]) >= "8";
+
+function rootOf(proof: AccountProof, account: string): string {
+  let node = endOf(proof, account);
+  for (const { salt, sibling } of proof.forks) {
+    const [left, right] = goesRight(salt, account) ? [sibling, node] : [node, sibling];
+    node = hashOf("account fork", FORK, [salt, left, right]);
   }
   return node;
+}
+
+function endOf({ record, leaf }: AccountProof, account: string): string {
+  if (leaf === undefined) {
+    ensure(record === null, "BadAccountProof", NOT_PROVEN);
+    return EMPTY;
+  }
+  // The hash does not cover a head that an address names.
+  const isPlain = !record?.book || parseAddress(record.book).head === undefined;
+  ensure(isPlain, "BadAccountProof", NOT_PROVEN);
+  const part = record
+    ? hashOf("account record", RECORD, [leaf.salt, account, record])
+    : hashOf("account mark", MARK, [leaf.salt, !goesRight(leaf.salt, account)]);
+  const end = merkleRoot(part, leaf.index, LEAF_PARTS, leaf.proof);
+  ensure(end !== undefined, "BadAccountProof", NOT_PROVEN);
+  return end;
 }

@@ -1,8 +1,7 @@
 //! The rules of keys and books, as docs/format.md states them.
 
 use headwater_format::{
-    Account, Address, EntryId, Hash, Neighbour, Operation, Transfer, account_path, goes_right,
-    merkle,
+    Account, Address, EntryId, Hash, Operation, RecordLeaf, Transfer, fork_hash, goes_right,
 };
 
 use crate::Model;
@@ -31,6 +30,9 @@ impl Model {
 
     pub(crate) fn change_records(&mut self, lane: usize, transfer: &Transfer) {
         for account in self.named_by(transfer).unwrap_or_default().1 {
+            if !self.records.contains_key(&account) {
+                self.leaves.push(RecordLeaf::new(account, self.inputs, &transfer.witnesses));
+            }
             let (record, _) =
                 self.records.entry(account).or_insert((Account::initial(&account), lane));
             if let Some(rekey) = transfer.body.rekey() {
@@ -48,18 +50,16 @@ impl Model {
 
     /// None before version 3.
     pub fn accounts_root(&self) -> Option<Hash> {
-        let leaves = self.records.iter().map(|(account, (record, _))| Neighbour {
-            path: account_path(self.head, account),
-            record: record.digest(),
-        });
-        (self.version == 3).then(|| root(leaves.collect(), 0))
+        (self.version == 3).then(|| self.root(&self.leaves, 0))
     }
-}
 
-fn root(leaves: Vec<Neighbour>, depth: usize) -> Hash {
-    if leaves.len() < 2 {
-        return leaves.first().map(Neighbour::leaf).unwrap_or_default();
+    fn root(&self, leaves: &[RecordLeaf], depth: usize) -> Hash {
+        if leaves.len() < 2 {
+            return leaves.first().map(|it| it.hash(&self.record(it.account))).unwrap_or_default();
+        }
+        let salt = leaves[0].fork_salt(depth);
+        let (right, left): (Vec<_>, _) =
+            leaves.iter().partition(|it| goes_right(&salt, &it.account));
+        fork_hash(&salt, [left, right].map(|side| self.root(&side, depth + 1)))
     }
-    let (right, left) = leaves.iter().partition(|leaf| goes_right(&leaf.path, depth));
-    merkle::parent(&root(left, depth + 1), &root(right, depth + 1))
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Account, Address, DepositId, Entry, EntryId, EventKind, Flaw, HeadEvent, HeadId, Invalid,
-    Manifest, PublicKey, RoundInputs, RoundResults, Seal, SealVersion, Transfer, Venue,
+    Account, Address, DepositId, Entry, EntryId, EventKind, Flaw, Hash, HeadEvent, HeadId, Invalid,
+    Manifest, PublicKey, RecordLeaf, RoundInputs, RoundResults, Seal, SealVersion, Transfer, Venue,
     check_shape, decode, sealed_version,
 };
 
@@ -28,6 +28,10 @@ pub struct Model {
     pub(crate) height: u64,
     pub(crate) head: HeadId,
     pub(crate) version: u8,
+    /// The digest of the last round's inputs.
+    pub(crate) inputs: Hash,
+    /// Of the records, oldest first.
+    pub(crate) leaves: Vec<RecordLeaf>,
     /// The lane that each entry is charged to, if any is.
     pub(crate) charged: BTreeMap<EntryId, usize>,
     /// By number, the lane and the height of each withdrawal of a version 2 round.
@@ -50,6 +54,8 @@ impl Model {
             height: 0,
             head: manifest.head_id(),
             version: 1,
+            inputs: Hash::default(),
+            leaves: Vec::new(),
             records: BTreeMap::new(),
             charged: BTreeMap::new(),
             withdrawn_in: BTreeMap::new(),
@@ -76,6 +82,7 @@ impl Model {
             self.height = self.height.max(seal.final_height.saturating_sub(MAX_HEIGHT_LAG));
         }
         self.version = self.version.max(sealed_version(seals));
+        self.inputs = inputs.digest();
         inputs.events.iter().for_each(|event| self.take_in(event));
         let (mut results, lanes) = (RoundResults::default(), inputs.parcels.len());
         for lane in (0..lanes).map(|turn| (inputs.number as usize + turn) % lanes) {

@@ -6,27 +6,27 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    Account, AccountProof, Address, Body, EntryId, HeadId, Header, HeaderVersion, Neighbour,
-    TransferId, account_path, decode, encode,
+    Account, AccountProof, Address, Body, EntryId, Hash, HeadId, Header, HeaderVersion, RecordLeaf,
+    Transfer, TransferId, decode, encode,
 };
 use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
 
 use self::tree::Tree;
 use crate::image::{Pieces, damaged};
-use crate::slab::Slab;
 
 /// In every piece of an image but the last. So many fit in the size of the other pieces.
-const PIECE_RECORDS: u32 = 512;
+const PIECE_RECORDS: u32 = 256;
 
-/// The records after some round. A copy costs nothing, and later rounds leave it as it is.
+/// The records after some round, each with its leaf's number.
+/// A copy costs nothing, and later rounds leave it as it is.
 #[derive(Clone, Default)]
-pub struct Records(HashTrieMapSync<Address, Account>);
+pub struct Records(HashTrieMapSync<Address, (Account, u32)>);
 
 impl Records {
     pub fn get(&self, address: &Address) -> Option<Account> {
         // Most heads' traffic would otherwise hash an address for nothing.
-        if self.0.is_empty() { None } else { self.0.get(&address.account()).copied() }
+        if self.0.is_empty() { None } else { self.0.get(&address.account()).map(|it| it.0) }
     }
 
     pub fn or_initial(&self, address: &Address) -> Account {
@@ -58,13 +58,10 @@ impl Records {
     }
 }
 
+#[derive(Default)]
 pub struct Accounts {
-    head: HeadId,
     records: Records,
-    oldest_first: Slab<Address>,
-    /// As of the end of the last round.
     tree: Tree,
-    changed: Vec<Address>,
     /// The records of the frozen image, and how many of them have been listed.
     frozen: Option<(Records, u32)>,
 }
@@ -80,65 +77,51 @@ impl RecordCount {
 }
 
 impl Accounts {
-    pub fn new(head: HeadId) -> Self {
-        let (records, oldest_first, tree, changed, frozen) = Default::default();
-        Self { head, records, oldest_first, tree, changed, frozen }
-    }
-
     pub fn records(&self) -> &Records {
         &self.records
     }
 
     pub fn count(&self) -> u64 {
-        self.oldest_first.len().into()
+        self.tree.len().into()
     }
 
-    /// For a transfer that has passed every check.
-    pub fn apply(&mut self, id: TransferId, body: &Body) {
-        for account in body.accounts() {
-            let before = self.records.get(&account);
-            let after =
-                body.record_after(id, &account, before.unwrap_or(Account::initial(&account)));
-            if before != Some(after) {
-                self.set(account, after);
+    /// For a transfer that has passed every check, in a round with the digest `inputs`.
+    pub fn apply(&mut self, id: TransferId, transfer: &Transfer, inputs: Hash) {
+        for account in transfer.body.accounts() {
+            let found = self.records.0.get(&account).copied();
+            let (before, leaf) = found.unwrap_or_else(|| {
+                let leaf = RecordLeaf::new(account, inputs, &transfer.witnesses);
+                (Account::initial(&account), self.tree.insert(leaf))
+            });
+            let after = (transfer.body.record_after(id, &account, before), leaf);
+            if found != Some(after) {
+                self.records.0.insert_mut(account, after);
+                self.tree.mark_changed(leaf);
             }
         }
     }
 
-    fn set(&mut self, account: Address, record: Account) {
-        self.records.0.insert_mut(account, record);
-        if self.records.0.size() as u64 > self.count() {
-            self.oldest_first.push(account);
-        }
-        self.changed.push(account);
-    }
-
-    /// Hashes each changed record, and each node above one, once.
     pub fn close_round(&mut self, header: &mut Header) {
-        let mut changed = std::mem::take(&mut self.changed);
-        changed.sort_unstable();
-        changed.dedup();
-        let leaf = |account: &Address| Neighbour {
-            path: account_path(self.head, account),
-            record: self.records.0[account].digest(),
-        };
-        self.tree.update(changed.iter().map(leaf).collect());
         if let HeaderVersion::V3 { accounts, .. } = &mut header.version {
-            *accounts = self.tree.root();
+            *accounts = self.tree.root(&|account| self.records.0[account].0);
         }
     }
 
     /// `header` is that of the last round.
     pub fn proof(&self, address: &Address, header: &Header) -> AccountProof {
-        let (end, siblings) = self.tree.follow(&account_path(self.head, address));
-        let record = self.records.get(address);
-        let neighbour = end.filter(|_| record.is_none());
-        AccountProof { record, neighbour, siblings, salt: header.accounts_salt() }
+        let (end, forks) = self.tree.follow(address);
+        let leaf = end.map(|it| it.open(&self.records.0[&it.account].0, address));
+        AccountProof {
+            record: self.records.get(address),
+            leaf,
+            forks,
+            salt: header.accounts_salt(),
+        }
     }
 
     pub fn freeze(&mut self) -> RecordCount {
         self.frozen = Some((self.records.clone(), 0));
-        RecordCount(self.oldest_first.len())
+        RecordCount(self.tree.len())
     }
 
     pub fn thaw(&mut self) {
@@ -148,18 +131,22 @@ impl Accounts {
     pub fn next_piece(&mut self) -> Option<Vec<u8>> {
         let (records, listed) = self.frozen.as_mut()?;
         let end = (records.0.size() as u32).min(*listed + PIECE_RECORDS);
-        let accounts = (std::mem::replace(listed, end)..end).map(|at| self.oldest_first[at]);
-        let piece: Vec<_> = accounts.map(|it| (it, records.0[&it])).collect();
+        let leaves = (std::mem::replace(listed, end)..end).map(|at| self.tree.leaf(at));
+        let piece: Vec<_> = leaves.map(|it| (it, records.0[&it.account].0)).collect();
         (!piece.is_empty()).then(|| encode(&piece))
     }
 
     pub fn load(&mut self, count: RecordCount, pieces: &mut Pieces) -> io::Result<()> {
         for _ in 0..count.pieces() {
             let piece = pieces.next().ok_or_else(|| damaged("it is cut short"))??;
-            let listed: Vec<_> = decode(&piece).map_err(|_| damaged("a record is malformed"))?;
-            listed.into_iter().for_each(|(account, record): (Address, _)| {
-                self.set(account.account(), record);
-            });
+            let listed: Vec<(RecordLeaf, Account)> =
+                decode(&piece).map_err(|_| damaged("a record is malformed"))?;
+            for (leaf, record) in listed {
+                if leaf.account.is_sub_account() || self.records.get(&leaf.account).is_some() {
+                    return Err(damaged("an account has two records"));
+                }
+                self.records.0.insert_mut(leaf.account, (record, self.tree.insert(leaf)));
+            }
         }
         Ok(())
     }

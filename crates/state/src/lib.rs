@@ -59,7 +59,7 @@ impl State {
         Self {
             header: Header::first(manifest),
             book: Book::new(manifest, hash_seed),
-            accounts: Accounts::new(manifest.head_id()),
+            accounts: Accounts::default(),
             records_made: RecordsMade::default(),
             funding: Funding::default(),
             withdrawal_lanes: WithdrawalLanes::default(),

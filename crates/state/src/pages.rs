@@ -63,24 +63,23 @@ impl Pages {
                 }
             }
         }
-        let height = round.header.ledger_height;
-        let is_applied =
-            round.transfers.iter().all(|it| self.apply(&it.transfer, height).is_some());
         self.header = round.header.clone();
+        let is_applied = round.transfers.iter().all(|it| self.apply(&it.transfer).is_some());
         self.book.close_round(&mut self.header);
         self.accounts.close_round(&mut self.header);
         self.book.forget_pages_below(self.header.number);
         is_applied && self.header == round.header
     }
 
-    fn apply(&mut self, transfer: &Transfer, height: u64) -> Option<()> {
+    fn apply(&mut self, transfer: &Transfer) -> Option<()> {
         check_shape(transfer, Venue::Head).ok()?;
         let mut slots = Vec::new();
         let find = |id: &EntryId| self.book.find(id).inspect(|it| slots.push(it.0)).map(|it| it.1);
         let record = |it: &_| self.accounts.records().or_initial(it);
-        check_spend_in_head(transfer, self.header.head, height, find, record).ok()?;
+        check_spend_in_head(transfer, self.header.head, self.header.ledger_height, find, record)
+            .ok()?;
         let (id, outputs) = (transfer.id(), transfer.body.outputs.iter().enumerate());
-        self.accounts.apply(id, &transfer.body);
+        self.accounts.apply(id, transfer, self.header.inputs);
         for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
             let id = EntryId::of_output(id, index);
             self.book.add(&id, output.amount, &output.address, Charge::NONE);

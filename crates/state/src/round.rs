@@ -158,7 +158,7 @@ impl State {
             return Err(Invalid::TooManyRecords);
         }
         self.records_made[lane] += new_records;
-        self.accounts.apply(id, body);
+        self.accounts.apply(id, &sound.transfer, self.header.inputs);
         let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
         for (index, (id, output)) in sound.staying().enumerate() {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.

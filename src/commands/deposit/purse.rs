@@ -12,6 +12,7 @@ use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, OfferError, Offered, Views,
 };
+use headwater_wallet::Verifier;
 use tokio::time::{Duration, sleep};
 
 use crate::commands::prepared::add_witness;
@@ -90,13 +91,17 @@ impl Purse {
         if self.address.account.is_none() {
             return Ok(self.address);
         }
-        let proven = Verifier::new(manifest.clone(), None, false).record(client, self.address).await;
-        proven.map(|it| it.record.payable(self.address)).or_else(|error| match error.downcast_ref() {
-            // It is no account of this token's, or the head has no records yet.
-            Some(Error::Api(ApiError { code: ErrorCode::Forbidden | ErrorCode::NotReady, .. })) => {
-                Ok(self.address)
+        let proven =
+            Verifier::new(manifest.clone(), None, false).record(client, self.address).await;
+        proven.map(|it| it.record.payable(self.address)).or_else(|error| {
+            match error.downcast_ref() {
+                // It is no account of this token's, or the head has no records yet.
+                Some(Error::Api(ApiError {
+                    code: ErrorCode::Forbidden | ErrorCode::NotReady,
+                    ..
+                })) => Ok(self.address),
+                _ => Err(error),
             }
-            _ => Err(error),
         })
     }
 

@@ -16,8 +16,9 @@ async fn withdrawals_and_refunds_go_to_the_owner_alone_and_an_id_still_deposits_
     let withdraw = format!("withdraw 90000 --to {desk} {payer}");
     let before = run(&folder, &withdraw);
     run(&folder, &format!("rekey {desk} --no-key --key funds.key {node}"));
-    for (report, address) in [(before, desk), (run(&folder, &format!("{withdraw} --id w")), owner)] {
-        let entries = net.ledger().all_entries(&address).await.unwrap();
+    for (report, address) in [(before, desk), (run(&folder, &format!("{withdraw} --id w")), owner)]
+    {
+        let entries = net.ledger_client().unwrap().all_entries(&address).await.unwrap();
         assert!(entries.iter().any(|it| it.id.to_string() == text(&report["withdrawal"]["entry"])));
     }
 
@@ -25,6 +26,7 @@ async fn withdrawals_and_refunds_go_to_the_owner_alone_and_an_id_still_deposits_
     run(&folder, &format!("{deposit} --journal first --prepare d.json"));
     let prepared: Value = read_json(&folder.join("d.json")).unwrap();
     assert!(prepared.to_string().contains(&format!(r#""refund":"{owner}""#)));
-    let [first, second] = ["first", "second"].map(|it| run(&folder, &format!("{deposit} --journal {it}")));
+    let [first, second] =
+        ["first", "second"].map(|it| run(&folder, &format!("{deposit} --journal {it}")));
     assert_eq!(first["id"], second["id"]);
 }

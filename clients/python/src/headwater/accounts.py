@@ -4,14 +4,14 @@ from pydantic import Field
 
 from . import merkle, wire
 from .address import Address
-from .errors import require
+from .errors import Invalid, require
 from .header import Header, PublicHeader
 from .model import U32, AddressField, Hex32, Model
 from .proofs import Manifest
 from .receipt import SavedHeader
 from .transfer import NO_LINK
 
-_PATH_BITS = 256
+_LEAF_PARTS = 65
 _NOT_PROVEN = "that snapshot does not have that record for the account"
 
 
@@ -29,15 +29,27 @@ class Account(Model):
         return cls(key=Address(address).account, rekeys=0, book=None, last=NO_LINK)
 
 
-class Neighbour(Model):
-    path: Hex32
-    record: Hex32
+class Opening(Model):
+    """One part of a leaf: its record, or a mark that tells its account from another."""
+
+    index: U32
+    salt: Hex32
+    proof: tuple[Hex32, ...]
+
+
+class Fork(Model):
+    salt: Hex32
+    sibling: Hex32
+
+
+def _goes_right(salt: str, account: Address) -> bool:
+    return wire.hash_of("account side", wire.ACCOUNT_SIDE, [salt, account.fields]) >= "8"
 
 
 class AccountProof(Model):
     record: Account | None
-    neighbour: Neighbour | None = Field(default=None, exclude_if=lambda it: it is None)
-    siblings: tuple[Hex32, ...]
+    leaf: Opening | None = Field(default=None, exclude_if=lambda it: it is None)
+    forks: tuple[Fork, ...]
     salt: Hex32
 
     def verify(self, header: Header | PublicHeader, address: str) -> Account:
@@ -47,33 +59,35 @@ class AccountProof(Model):
         if proven is None:
             require(self.record is None, "BadAccountProof", _NOT_PROVEN)
         else:
-            path = wire.hash_of("account", wire.ACCOUNT_PATH, [header.head, account.fields])
-            digest = wire.hash_of("accounts", wire.NODE, [self.salt, self._root(path)])
+            digest = wire.hash_of("accounts", wire.NODE, [self.salt, self._root(account)])
             require(digest == proven, "BadAccountProof", _NOT_PROVEN)
         return self.record or Account.initial(account)
 
-    def _root(self, path: str) -> str:
-        depth = len(self.siblings)
-        require(
-            depth <= _PATH_BITS and not (self.record and self.neighbour),
-            "BadAccountProof",
-            _NOT_PROVEN,
-        )
-        turns, node = int(path, 16) >> _PATH_BITS - depth, merkle.EMPTY
-        if self.record is not None:
-            # The hash does not cover a head that an address names.
-            book = self.record.book
-            require(book is None or book.head is None, "BadAccountProof", _NOT_PROVEN)
-            record = wire.hash_of("account record", wire.ACCOUNT, self.record.model_dump())
-            node = wire.hash_of("account leaf", wire.NODE, [path, record])
-        elif other := self.neighbour:
-            is_beside = other.path != path and int(other.path, 16) >> _PATH_BITS - depth == turns
-            require(is_beside, "BadAccountProof", _NOT_PROVEN)
-            node = wire.hash_of("account leaf", wire.NODE, [other.path, other.record])
-        for height, sibling in enumerate(self.siblings):
-            is_right = turns >> height & 1
-            node = merkle.parent(sibling, node) if is_right else merkle.parent(node, sibling)
+    def _root(self, account: Address) -> str:
+        node = self._end(account)
+        for fork in self.forks:
+            is_right = _goes_right(fork.salt, account)
+            sides = [fork.sibling, node] if is_right else [node, fork.sibling]
+            node = wire.hash_of("account fork", wire.ACCOUNT_FORK, [fork.salt, *sides])
         return node
+
+    def _end(self, account: Address) -> str:
+        leaf, record = self.leaf, self.record
+        if leaf is None:
+            require(record is None, "BadAccountProof", _NOT_PROVEN)
+            return merkle.EMPTY
+        if record is None:
+            other_side = not _goes_right(leaf.salt, account)
+            part = wire.hash_of("account mark", wire.ACCOUNT_MARK, [leaf.salt, other_side])
+        else:
+            # The hash does not cover a head that an address names.
+            require(record.book is None or record.book.head is None, "BadAccountProof", _NOT_PROVEN)
+            fields = [leaf.salt, account.fields, record.model_dump()]
+            part = wire.hash_of("account record", wire.ACCOUNT_RECORD, fields)
+        end = merkle.root_from_proof(part, leaf.index, _LEAF_PARTS, leaf.proof)
+        if end is None:
+            raise Invalid("BadAccountProof", _NOT_PROVEN)
+        return end
 
 
 class AccountReceipt(SavedHeader):

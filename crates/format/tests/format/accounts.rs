@@ -234,20 +234,18 @@ fn a_sub_account_survives_its_text_with_and_without_a_head() {
     }
 }
 
-pub fn tree_leaves() -> Vec<Neighbour> {
-    let leaf = |(account, record): (Address, Account)| Neighbour {
-        path: account_path(header().head, &account),
-        record: record.digest(),
-    };
-    records().into_iter().map(leaf).collect()
+/// Each as if a transfer with no witness had made it, in snapshot 7.
+pub fn tree_leaves() -> Vec<RecordLeaf> {
+    records().iter().map(|it| RecordLeaf::new(it.0, header().inputs, &[])).collect()
 }
 
-fn root(leaves: &[Neighbour], depth: usize) -> Hash {
+fn root(leaves: &[RecordLeaf], depth: usize) -> Hash {
     if leaves.len() < 2 {
-        return leaves.first().map(Neighbour::leaf).unwrap_or_default();
+        return leaves.first().map(|it| it.hash(&record(&it.account).unwrap())).unwrap_or_default();
     }
-    let (right, left): (Vec<_>, Vec<_>) = leaves.iter().partition(|it| goes_right(&it.path, depth));
-    merkle::parent(&root(&left, depth + 1), &root(&right, depth + 1))
+    let salt = leaves[0].fork_salt(depth);
+    let (right, left): (Vec<_>, _) = leaves.iter().partition(|it| goes_right(&salt, &it.account));
+    fork_hash(&salt, [left, right].map(|side| root(&side, depth + 1)))
 }
 
 /// Snapshot 7, with `records()`.
@@ -275,24 +273,24 @@ pub fn with_asset(withdrawn: u128) -> Header {
 }
 
 pub fn proof(account: &Address) -> AccountProof {
-    let (path, mut near, mut siblings) =
-        (account_path(header().head, account), tree_leaves(), Vec::new());
+    let (mut near, mut forks) = (tree_leaves(), Vec::new());
     while near.len() > 1 {
-        let (depth, far): (_, Vec<_>);
-        depth = siblings.len();
-        (near, far) =
-            near.iter().partition(|it| goes_right(&it.path, depth) == goes_right(&path, depth));
-        siblings.insert(0, root(&far, depth + 1));
+        let (salt, far): (_, Vec<_>);
+        salt = near[0].fork_salt(forks.len());
+        (near, far) = near
+            .iter()
+            .partition(|it| goes_right(&salt, &it.account) == goes_right(&salt, account));
+        forks.insert(0, AccountFork { salt, sibling: root(&far, forks.len() + 1) });
     }
-    let (record, neighbour) = (record(account), near.pop().filter(|it| it.path != path));
-    AccountProof { record, neighbour, siblings, salt: header_v3().accounts_salt() }
+    let leaf = near.pop().map(|it| it.open(&record(&it.account).unwrap(), account));
+    AccountProof { record: record(account), leaf, forks, salt: header_v3().accounts_salt() }
 }
 
 /// Each with the address that it is checked for.
 pub fn proofs() -> Vec<Case<(Address, AccountProof), BadAccountProof>> {
     let stranger = |has_neighbour: bool| {
         let mut all = (50..=255).map(|seed| address(seed, None));
-        all.find(|it| proof(it).neighbour.is_some() == has_neighbour).expect("some path ends so")
+        all.find(|it| proof(it).leaf.is_some() == has_neighbour).expect("some path ends so")
     };
     let case = |name, address, expected, change| {
         Case::new(name, (address, proof(&address)), expected, change)
@@ -306,10 +304,12 @@ pub fn proofs() -> Vec<Case<(Address, AccountProof), BadAccountProof>> {
         lie("another record", |(_, it)| it.record = record(&closed())),
         lie("another account's proof", |(_, it)| *it = proof(&closed())),
         lie("a record left out", |(_, it)| it.record = None),
-        lie("a record passed off as a neighbour", |(_, it)| {
-            (it.record, it.neighbour) = (None, tree_leaves().pop());
+        lie("a record passed off as another's", |(_, it)| {
+            let (own, record) = (tree_leaves().pop().unwrap(), it.record.take().unwrap());
+            it.leaf = Some(own.open(&record, &closed()));
         }),
-        lie("a record and a neighbour", |(_, it)| it.neighbour = Some(tree_leaves()[0])),
+        lie("a record with no leaf", |(_, it)| it.leaf = None),
+        lie("a fork with another salt", |(_, it)| it.forks[0].salt = Hash::default()),
         lie("another salt", |(_, it)| it.salt = Hash::default()),
     ]
 }

@@ -164,9 +164,9 @@ fn accounts() {
         json!({ "owner": it.owner, "account": it.account, "number": it.number, "bytes": bytes(&it),
             "text": it, "named": it.named(head) })
     });
-    let records = accounts::records().into_iter().map(|(address, record)| {
-        json!({ "address": address, "record": record, "bytes": bytes(&record), "digest": record.digest(),
-            "path": account_path(head, &address), "key_entry": EntryId::of_key(head, &address, record.rekeys),
+    let records = accounts::records().into_iter().zip(accounts::tree_leaves()).map(|((address, record), leaf)| {
+        json!({ "address": address, "record": record, "bytes": bytes(&record), "leaf": leaf.hash(&record),
+            "key_entry": EntryId::of_key(head, &address, record.rekeys),
             "tip": EntryId::of_tip(head, &address, record.last) })
     });
     let (valid, invalid): (Vec<_>, _) =

@@ -1,19 +1,23 @@
 //! The Merkle tree over the records, as `docs/format.md` defines it. Leaves change, and never go.
 
-use headwater_format::{Hash, Neighbour, goes_right, merkle};
+use headwater_format::{Account, AccountFork, Address, Hash, RecordLeaf, fork_hash, goes_right};
 
 use crate::slab::Slab;
 
-#[derive(Default)]
+const ROOT: u32 = 0;
+
 pub struct Tree {
-    top: Subtree,
-    forks: Slab<[Subtree; 2]>,
-    leaves: Slab<Neighbour>,
+    /// A node comes after its parent, and right after its left sibling.
+    nodes: Slab<Node>,
+    /// Oldest first, each with its node.
+    leaves: Slab<(RecordLeaf, u32)>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Subtree {
+struct Node {
     hash: Hash,
+    is_stale: bool,
+    parent: u32,
     shape: Shape,
 }
 
@@ -22,55 +26,97 @@ enum Shape {
     #[default]
     Empty,
     Leaf(u32),
-    Fork(u32),
+    Fork {
+        salt: Hash,
+        left: u32,
+    },
+}
+
+impl Default for Tree {
+    fn default() -> Self {
+        let mut nodes = Slab::default();
+        nodes.push(Node::default());
+        Self { nodes, leaves: Slab::default() }
+    }
 }
 
 impl Tree {
-    pub fn root(&self) -> Hash {
-        self.top.hash
+    pub fn len(&self) -> u32 {
+        self.leaves.len()
     }
 
-    /// No two of them have the same path.
-    pub fn update(&mut self, mut leaves: Vec<Neighbour>) {
-        leaves.sort_unstable_by_key(|leaf| leaf.path);
-        self.top = self.put(self.top, 0, &leaves);
+    pub fn leaf(&self, number: u32) -> &RecordLeaf {
+        &self.leaves[number].0
     }
 
-    /// The `leaves` are sorted, and all belong in this subtree.
-    fn put(&mut self, subtree: Subtree, depth: usize, leaves: &[Neighbour]) -> Subtree {
-        let fork = match (subtree.shape, leaves) {
-            (_, []) => return subtree,
-            (Shape::Empty, &[only]) => {
-                return Subtree { hash: only.leaf(), shape: Shape::Leaf(self.leaves.push(only)) };
-            }
-            (Shape::Leaf(slot), &[only]) if self.leaves[slot].path == only.path => {
-                self.leaves[slot] = only;
-                return Subtree { hash: only.leaf(), ..subtree };
-            }
-            (Shape::Fork(fork), _) => fork,
-            (Shape::Empty, _) => self.forks.push(Default::default()),
-            (Shape::Leaf(slot), _) => {
-                let mut sides = <[Subtree; 2]>::default();
-                sides[usize::from(goes_right(&self.leaves[slot].path, depth))] = subtree;
-                self.forks.push(sides)
-            }
-        };
-        let parts = leaves.split_at(leaves.partition_point(|it| !goes_right(&it.path, depth)));
-        let [left, right] = self.forks[fork];
-        let sides = [self.put(left, depth + 1, parts.0), self.put(right, depth + 1, parts.1)];
-        self.forks[fork] = sides;
-        Subtree { hash: merkle::parent(&sides[0].hash, &sides[1].hash), shape: Shape::Fork(fork) }
-    }
-
-    /// The leaf at which this path ends, if any, and the siblings from there up.
-    pub fn follow(&self, path: &Hash) -> (Option<Neighbour>, Vec<Hash>) {
-        let (mut shape, mut siblings) = (self.top.shape, Vec::new());
-        while let Shape::Fork(fork) = shape {
-            let side = usize::from(goes_right(path, siblings.len()));
-            shape = self.forks[fork][side].shape;
-            siblings.push(self.forks[fork][1 - side].hash);
+    /// Its account must have no leaf yet. Returns its number.
+    pub fn insert(&mut self, leaf: RecordLeaf) -> u32 {
+        let (mut depth, mut at) = self.path(&leaf.account).enumerate().last().unwrap_or_default();
+        while let Shape::Leaf(older) = self.nodes[at].shape {
+            let salt = self.leaf(older).fork_salt(depth);
+            let [left, _] =
+                [(); 2].map(|()| self.nodes.push(Node { parent: at, ..Node::default() }));
+            self.nodes[at].shape = Shape::Fork { salt, left };
+            self.place(older, left + u32::from(goes_right(&salt, &self.leaf(older).account)));
+            (depth, at) = (depth + 1, left + u32::from(goes_right(&salt, &leaf.account)));
         }
-        siblings.reverse();
-        (if let Shape::Leaf(slot) = shape { Some(self.leaves[slot]) } else { None }, siblings)
+        let number = self.leaves.push((leaf, at));
+        self.place(number, at);
+        number
+    }
+
+    fn place(&mut self, number: u32, at: u32) {
+        (self.nodes[at].shape, self.leaves[number].1) = (Shape::Leaf(number), at);
+        self.mark_changed(number);
+    }
+
+    pub fn mark_changed(&mut self, number: u32) {
+        let mut at = self.leaves[number].1;
+        while !std::mem::replace(&mut self.nodes[at].is_stale, true) {
+            at = self.nodes[at].parent;
+        }
+    }
+
+    /// Hashes each changed record, and each node above one, once.
+    pub fn root(&mut self, record: &impl Fn(&Address) -> Account) -> Hash {
+        self.rehash(ROOT, record)
+    }
+
+    fn rehash(&mut self, at: u32, record: &impl Fn(&Address) -> Account) -> Hash {
+        if std::mem::take(&mut self.nodes[at].is_stale) {
+            self.nodes[at].hash = match self.nodes[at].shape {
+                Shape::Empty => Hash::default(),
+                Shape::Leaf(number) => self.leaf(number).hash(&record(&self.leaf(number).account)),
+                Shape::Fork { salt, left } => {
+                    fork_hash(&salt, [left, left + 1].map(|side| self.rehash(side, record)))
+                }
+            };
+        }
+        self.nodes[at].hash
+    }
+
+    /// The leaf at which this account's path ends, if any, and the forks from there up.
+    pub fn follow(&self, account: &Address) -> (Option<&RecordLeaf>, Vec<AccountFork>) {
+        let (mut end, mut forks, mut below) = (None, Vec::new(), ROOT);
+        for at in self.path(account).collect::<Vec<_>>().into_iter().rev() {
+            match self.nodes[at].shape {
+                Shape::Empty => {}
+                Shape::Leaf(number) => end = Some(self.leaf(number)),
+                Shape::Fork { salt, left } => {
+                    let sibling = self.nodes[left + u32::from(below == left)].hash;
+                    forks.push(AccountFork { salt, sibling });
+                }
+            }
+            below = at;
+        }
+        (end, forks)
+    }
+
+    /// Its nodes, from the root down.
+    fn path(&self, account: &Address) -> impl Iterator<Item = u32> {
+        std::iter::successors(Some(ROOT), |&at| match self.nodes[at].shape {
+            Shape::Fork { salt, left } => Some(left + u32::from(goes_right(&salt, account))),
+            _ => None,
+        })
     }
 }

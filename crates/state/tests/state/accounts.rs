@@ -1,5 +1,7 @@
 //! Keys, books and sub-accounts.
 
+use std::collections::BTreeSet;
+
 use headwater_format::*;
 use headwater_mutants::with_mutant;
 use headwater_state::{Objection, OwnLane, State, check_transfers};
@@ -208,7 +210,7 @@ fn an_image_has_the_records_of_its_round_whatever_runs_while_it_is_written() {
         let Some(piece) = busy.next_piece() else { break };
         pieces.push(piece);
     }
-    assert_eq!((pieces.len(), count), (5, 5));
+    assert_eq!((pieces.len(), count), (7, 7));
     assert_eq!(pieces, image(&mut still));
     let mut restored = restore(&manifest, 3, &pieces).unwrap();
     for round in rounds {
@@ -219,6 +221,32 @@ fn an_image_has_the_records_of_its_round_whatever_runs_while_it_is_written() {
     assert!(restore(&manifest, 3, &pieces).is_err());
 }
 
+fn leaf_of(account: &Address, made_in: &Header) -> RecordLeaf {
+    let witness = Witness { key: account.owner, signature: Signature::default() };
+    RecordLeaf::new(*account, made_in.inputs, &[witness])
+}
+
+/// Whoever guesses a stranger's account, record and transfer can build a head that differs only
+/// in its seals' salts. Nothing in a proof may tell that the guess was right.
+#[test]
+fn a_proof_has_no_hash_that_a_right_guess_at_other_accounts_would_give() {
+    let hashes = |salt| {
+        let mut head = Head::new(1_000);
+        let bind = |number| unsigned(binding(head.id, number, NONE), [made_up_key(number)]);
+        let version = SealVersion::V3(Salt([salt; 16]));
+        let mut inputs = sealed_in(version, empty_round(head.state.header(), 0));
+        fill_lane(&mut inputs, 0, &(0..5).map(bind).collect::<Vec<_>>());
+        head.state.replay(inputs);
+        let accounts = (0..20).map(|it| Address::owner_only(made_up_key(it)));
+        let proofs =
+            accounts.map(|it| AccountProof { record: None, ..head.state.account_proof(&it) });
+        let bytes = encode(&proofs.collect::<Vec<_>>());
+        bytes.windows(32).filter(|it| !it.contains(&0)).map(Vec::from).collect::<BTreeSet<_>>()
+    };
+    let (shown, guessed) = (hashes(1), hashes(2));
+    assert!(shown.len() > 40 && shown.is_disjoint(&guessed));
+}
+
 #[test]
 fn a_proof_holds_only_for_its_account_record_and_header() {
     let mut head = Head::new(1_000);
@@ -227,17 +255,16 @@ fn a_proof_holds_only_for_its_account_record_and_header() {
     let header = head.state.header().clone();
     let accounts: Vec<_> = (0..80).map(|it| Address::owner_only(made_up_key(it))).collect();
     let proofs: Vec<_> = accounts.iter().map(|it| head.state.account_proof(it)).collect();
-    assert!(proofs[40..].iter().any(|it| it.neighbour.is_some()));
-    assert!(proofs[40..].iter().any(|it| it.neighbour.is_none()));
+    assert!(proofs[40..].iter().any(|it| it.leaf.is_some()));
+    assert!(proofs[40..].iter().any(|it| it.leaf.is_none()));
     for (account, own) in accounts.iter().zip(&proofs).take(40) {
         let record = own.verify_under(&header, account).unwrap().unwrap();
-        let as_neighbour =
-            Neighbour { path: account_path(head.id, account), record: record.digest() };
+        let as_neighbour = leaf_of(account, &header).open(&record, &other());
         let lies = [
             AccountProof { record: None, ..own.clone() },
-            AccountProof { record: None, neighbour: Some(as_neighbour), ..own.clone() },
+            AccountProof { record: None, leaf: Some(as_neighbour), ..own.clone() },
             AccountProof { record: Some(Account { rekeys: 1, ..record }), ..own.clone() },
-            AccountProof { siblings: vec![Hash::default(); 257], ..own.clone() },
+            AccountProof { forks: own.forks[1..].to_vec(), ..own.clone() },
         ];
         for lie in lies.iter().chain(proofs.iter().filter(|it| *it != own)) {
             assert_eq!(lie.verify_under(&header, account), Err(BadAccountProof));
@@ -327,7 +354,10 @@ fn a_withdrawal_pays_nothing_that_a_replaced_key_can_spend() {
         head.run(Body::new(vec![head.coins[coin]], vec![output.clone()]), &[OWNER]).unwrap();
         head.run(head.rekey(next_key, None, coin as u32), &[OWNER]).unwrap();
     }
-    assert_eq!(head.state.unpaid(), [account(), owner, owner, account()].map(|to| Entry::new(5, to)));
+    assert_eq!(
+        head.state.unpaid(),
+        [account(), owner, owner, account()].map(|to| Entry::new(5, to))
+    );
 }
 
 #[test]

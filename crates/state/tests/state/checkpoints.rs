@@ -102,7 +102,7 @@ fn the_image_format_is_pinned() {
         [SealVersion::V2, SealVersion::V3].map(|version| digest(version(Salt::default()))),
         [
             "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94",
-            "c6dd4ca327814a023c58af95b243b4818a45d76788040bdef7dc9566c4cba70c"
+            "0fb2658a796cfc6879b72cdcb131cec16f08bc7ca1c5be611b95667cb4de7ca7"
         ]
     );
 }
