@@ -14,11 +14,13 @@ async fn withdrawals_and_refunds_go_to_the_owner_alone_and_an_id_still_deposits_
     let (owner, old) = (net.address(member(0)), run(&folder, "keygen old.key"));
     let desk = Address { account: Some(text(&old["public_key"]).parse().unwrap()), ..owner };
     let withdraw = format!("withdraw 90000 --to {desk} {payer}");
+    let named = owner.named(super::accounts::manifest(&net).head_id());
     let before = run(&folder, &withdraw);
     run(&folder, &format!("rekey {desk} --no-key --key funds.key {node}"));
-    for (report, address) in [(before, desk), (run(&folder, &format!("{withdraw} --id w")), owner)]
+    for (report, address) in
+        [(before, desk), (run(&folder, &format!("{withdraw} --id w --from {named}")), owner)]
     {
-        let entries = net.ledger_client().unwrap().all_entries(&address).await.unwrap();
+        let entries = net.ledger_client().all_entries(&address).await.unwrap();
         assert!(entries.iter().any(|it| it.id.to_string() == text(&report["withdrawal"]["entry"])));
     }
 
