@@ -47,8 +47,7 @@ mod events;
 mod follower;
 mod grouped;
 mod keeper;
-#[cfg(test)]
-mod mixed_seals;
+mod old_rounds;
 mod recovery;
 #[cfg(test)]
 mod tests;

@@ -95,6 +95,10 @@ pub enum Message {
         until_ms: u64,
     },
     Clock(Clock),
+    /// The sender's log has the uncertified rounds up to this one with version 1 headers.
+    RanInVersion1 {
+        through: u64,
+    },
 }
 
 /// A member's word that each of its seals above round `sealed` will have this time or a later one.

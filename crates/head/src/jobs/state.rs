@@ -68,6 +68,8 @@ pub(crate) struct FullRound {
     pub events: Vec<HeadEvent>,
     /// In the order of execution.
     pub checked: Vec<Arc<CheckedChunk>>,
+    /// It keeps this header's version and height, as an earlier release has run it so.
+    pub pattern: Option<Header>,
 }
 
 pub(crate) struct Ran {
@@ -84,10 +86,13 @@ impl FullRound {
 
     /// No close can settle below `certified`, so the pages before it are of no more use.
     pub fn run(self, state: &mut State, certified: u64) -> Ran {
-        let Self { parcels, events, checked } = self;
+        let Self { parcels, events, checked, pattern } = self;
         let in_order: Vec<&Checked> = checked.iter().flat_map(|chunk| &chunk.transfers).collect();
         state.forget_pages_below(certified);
-        let round = Arc::new(state.execute(parcels, events, &in_order));
+        let round = Arc::new(match pattern {
+            None => state.execute(parcels, events, &in_order),
+            Some(header) => state.execute_again(parcels, events, &in_order, &header),
+        });
         Ran { executed: Executed::new(round, state), view: View::of(state), checked }
     }
 }

@@ -7,14 +7,15 @@ use headwater_format::{
     Certificate, Domain, Manifest, Parcel, Round, RoundInputs, Salt, Seal, SealVersion, SecretKey,
     decode,
 };
-use headwater_state::State;
+use headwater_state::{State, recall_checks};
 use headwater_store::{Database, FakeDisk, Record, StoreConfig};
 
-use super::*;
+use super::OldRounds;
 use crate::config::tests::two_members;
 use crate::incarnation::Incarnation;
 use crate::interface::Event;
 use crate::message::Message;
+use crate::{Config, Effect, Member, Now};
 
 /// Run by that release: nine random rounds in which the first member's seals have version 1, and
 /// then three with no such seal.
@@ -47,7 +48,15 @@ fn started_on(manifest: Manifest, rounds: &[Arc<Round>]) -> (Member, Database) {
 fn such_a_round_runs_as_it_did_under_that_release() {
     let (manifest, rounds) = stored();
     assert!(rounds[0].header.is_v1());
-    assert_eq!(State::new(&manifest, 0).replay(rounds[0].inputs.clone()), *rounds[0]);
+    let (mut state, mut old_rounds) = (State::new(&manifest, 0), OldRounds::default());
+    let greeting = OldRounds::greeting(&started_on(manifest, &rounds).0.keeper.votes);
+    assert_eq!(greeting, Some(Message::RanInVersion1 { through: 9 }));
+    old_rounds.on_told(9);
+    let (RoundInputs { parcels, events, .. }, checked) =
+        (rounds[0].inputs.clone(), recall_checks(&rounds[0].inputs));
+    let pattern = old_rounds.pattern(state.header(), &parcels).unwrap();
+    let checked: Vec<_> = checked.iter().collect();
+    assert_eq!(state.execute_again(parcels, events, &checked, &pattern), *rounds[0]);
 }
 
 #[test]
@@ -111,7 +120,10 @@ fn agrees(
             best: None,
         });
         let signature = signature(peer).filter(|_| signed_at == 0);
-        let start = [Message::Certificates(vec![first.clone()])].into_iter().chain(sealed);
+        let ran = (version == 1 && signers.contains(&peer))
+            .then_some(Message::RanInVersion1 { through: 1 });
+        let start =
+            ran.into_iter().chain([Message::Certificates(vec![first.clone()])]).chain(sealed);
         start.chain(signature).chain([Message::Synced { in_bulk: 0 }])
     };
 
@@ -170,14 +182,15 @@ fn a_round_has_the_version_that_the_newest_of_its_sealers_releases_gave_it() {
     assert!(agrees([OF_0_5; 2], 2, 0..3, 10) && agrees([SealVersion::V1; 2], 1, 0..3, 10));
 }
 
-mod known_issues {
-    use super::*;
+/// The round was open at three upgrades: from 0.4, from 0.5, and from 0.6 or 0.7.
+#[test]
+fn a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release() {
+    assert!(agrees([SealVersion::V1, OF_0_5], 2, 0..3, 0));
+    assert!(agrees([SealVersion::V1, OF_0_5], 2, 0..1, 10));
+}
 
-    /// The round was open at three upgrades: from 0.4, from 0.5, and from 0.6 or 0.7.
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release() {
-        let agrees = agrees([SealVersion::V1, OF_0_5], 2, 0..3, 0);
-        assert!(agrees, "known issue: the round gets another version");
-    }
+#[test]
+fn no_word_gives_version_1_to_a_round_that_no_release_ran_so() {
+    assert!(!agrees([SealVersion::V3(Salt::default()), SealVersion::V1], 1, 0..3, 0));
+    assert!(!agrees([OF_0_5, OF_0_5], 1, 0..3, 0));
 }
