@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Claim, Domain, HeadId, Manifest, Seal, SecretKey, Signature};
+use headwater_format::{HeadId, Manifest, SecretKey};
 pub use headwater_lookout::Now;
+pub use headwater_step::LinkId;
+use headwater_step::{MAX_OPEN_WEIGHT, Seat, weight};
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::Incarnation;
-use crate::lanes::{MAX_OPEN_WEIGHT, weight};
 
 pub struct Config {
     pub manifest: Manifest,
@@ -69,9 +70,6 @@ impl Tuning {
     }
 }
 
-/// Rises in the order in which connections were accepted or made.
-pub type LinkId = u64;
-
 /// What never changes while a process runs. Every module may read it.
 pub(crate) struct Identity {
     pub manifest: Arc<Manifest>,
@@ -100,9 +98,16 @@ impl Identity {
         self.manifest.members.len()
     }
 
-    pub fn is_sealed_by(&self, member: usize, seal: &Seal, signature: Signature) -> bool {
-        let (hash, key) = (seal.digest(self.head), self.manifest.members[member].keys.head);
-        Claim { domain: Domain::Seal, hash, key, signature }.is_valid()
+    pub fn seat(&self) -> Arc<Seat> {
+        Arc::new(Seat {
+            manifest: self.manifest.clone(),
+            head: self.head,
+            me: self.me,
+            key: self.key.clone(),
+            nonce: self.incarnation.nonce,
+            tick_us: self.tuning.tick_us,
+            relay_above_bytes_per_s: self.tuning.relay_above_bytes_per_s,
+        })
     }
 
     /// The other members.

@@ -5,7 +5,7 @@
 //! the member's state, so the order of events within a batch never matters.
 //!
 //! Each module keeps its state private, and uses none from a lower group of this list.
-//! `jobs` alone runs code from below, the intake's turns. It and `config` read limits of `lanes`.
+//! `jobs` alone runs code from below, the intake's turns.
 
 mod config;
 mod incarnation;
@@ -29,12 +29,12 @@ mod phase;
 mod barrier;
 mod executor;
 mod ledger;
+mod ports;
 
 mod votes;
 mod wire;
 
 mod evidence;
-mod lanes;
 
 mod intake;
 mod reads;
@@ -64,4 +64,4 @@ pub use retirements::Retirement;
 pub use sync::call_link;
 pub use sync::{Held, Mate, Target, called_on};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};
-pub use wire::BadMessage;
+pub use wire::{BadMessage, encode_slice};

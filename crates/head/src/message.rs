@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Standing;
-use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Chunk, Hash, Header, Hold, Parcel, Seal, Signature};
+pub(crate) use headwater_step::MAX_LISTED_CERTIFICATES;
+pub use headwater_step::{Announced, Offence, Slice};
 pub use headwater_store::FetchedRound;
 use headwater_store::{Offer, SkippedTransfer};
 
@@ -15,10 +16,6 @@ use crate::retirements::Retirement;
 
 /// Room for a fetched round in which every member's parcel is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
-pub(crate) const MAX_LISTED_CERTIFICATES: usize = 2 * MAX_OPEN_ROUNDS as usize;
-
-/// How a peer broke the protocol.
-pub type Offence = &'static str;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -119,33 +116,6 @@ impl Message {
                 | Self::Fetched { asked: Fetch::History { .. }, .. }
         )
     }
-}
-
-/// An author's word on one of its chunks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Announced {
-    pub hash: Hash,
-    pub bytes: u32,
-    pub transfers: u32,
-    /// The member that sends the bytes to the others: a relay, or the author.
-    pub sender: u8,
-}
-
-impl Announced {
-    pub fn new(chunk: &Chunk, hash: Hash, sender: usize) -> Self {
-        let (bytes, transfers) = (chunk.byte_len() as u32, chunk.count() as u32);
-        Self { hash, bytes, transfers, sender: sender as u8 }
-    }
-}
-
-/// The bytes of chunks that `author` announces, numbered from `first`.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Slice {
-    pub author: u8,
-    /// The receiver is to send them to the other members. Only the author may ask that.
-    pub is_to_pass_on: bool,
-    pub first: u64,
-    pub chunks: Vec<Chunk>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,6 +3,7 @@
 //! Invariant: no more records are durable than were appended.
 
 use headwater_format::Answer;
+use headwater_step::LogPosition;
 use headwater_store::Record;
 
 use crate::config::Now;
@@ -12,11 +13,6 @@ use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
 use crate::timing::{HUNG_LOOK_US, HUNG_LOOKS, LONGEST_SLEEP_US};
-
-/// A place in the log. Whatever a record backs must wait until its place is durable.
-/// The default is the start, and so stands for what an earlier process wrote.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct LogPosition(u64);
 
 pub(crate) struct Outbox {
     now: Now,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, Hold, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
+use headwater_step::LogPosition;
 
 use crate::barrier::Barrier;
 use crate::config::Identity;
@@ -19,7 +20,7 @@ use crate::jobs::Task;
 use crate::jobs::state::read_cost;
 use crate::jobs::verdicts::{Lookup, LookupResult};
 use crate::links::Links;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::request::{Failure, ReadValue, Reply, Request, Ticket};
 use crate::timing::{DOWNLOAD_LOOK_US, ROUND_AFTER_US};
 

@@ -7,11 +7,11 @@ use headwater_api::{
 use headwater_format::{Certificate, Phase as LedgerPhase, Refusal};
 use headwater_lookout::Lapse;
 use headwater_mutants::mutant;
+use headwater_step::Lanes;
 
 use crate::config::Identity;
 use crate::executor::Executor;
 use crate::intake::{IntakeStage, Refusing};
-use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::outbox::Outbox;

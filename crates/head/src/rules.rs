@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use headwater_mutants::assert_rule;
+use headwater_step::LogPosition;
 use headwater_store::Record;
 
 use crate::interface::Effect;
 use crate::message::Message;
 use crate::notice::Notice;
-use crate::outbox::LogPosition;
 use crate::request::{Reply, Ticket};
 
 #[derive(Default)]

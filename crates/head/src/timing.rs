@@ -16,26 +16,10 @@ pub fn backed_off_us(first_us: u64, failures: usize) -> u64 {
 
 // Rounds
 
-/// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
-/// longer. It is one step, not a slope, because members must find the same tick on their own.
-pub const DISTANT_ROUND_TRIP_US: u64 = 15_000;
-pub const DISTANT_TICK_US: u64 = 5_000;
-/// A peer cannot slow the tick without limit by answering pings late.
-pub const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
 /// A group's leader whose work has stood still for this long is replaced.
 pub const STUCK_US: u64 = 2_000_000;
 /// With nothing to do, a member still looks around this often.
 pub const LONGEST_SLEEP_US: u64 = 10_000_000;
-
-// Lanes that are passed on
-
-/// Bytes that come before their announcement are kept this long, and at most twice as long.
-pub const EARLY_BYTES_US: u64 = 1_000_000;
-/// Awaited chunks are looked over this often, plus the network's delay. Counting looks, not time,
-/// keeps a member that was itself paused from asking for bytes that wait in its sockets.
-pub const CHASE_US: u64 = 30_000;
-pub const RATE_WINDOW_US: u64 = 100_000;
-pub const RELAY_PASSED_OVER_US: u64 = 10_000_000;
 
 // Links
 

@@ -19,30 +19,27 @@ const SEALS_TAG: u8 = 19;
 /// Room for a full parcel, or a full list of certificates.
 const MOST_USUAL_BYTES: usize = 2 * MAX_PARCEL_BYTES;
 
-impl Slice {
-    /// The encoding of the message with this slice, in pieces.
-    pub fn encode_shared(&self) -> impl Iterator<Item = Bytes> {
-        let Self { author, is_to_pass_on, first, chunks } = self;
-        let start = encode(&(SLICE_TAG, author, is_to_pass_on, first, chunks.len() as u32));
-        let pieces = |it: &Chunk| [encode(&(it.byte_len() as u32)).into(), it.bytes().clone()];
-        std::iter::once(start.into()).chain(chunks.iter().flat_map(pieces))
-    }
+/// The encoding of the message with this slice, in pieces.
+pub fn encode_slice(slice: &Slice) -> impl Iterator<Item = Bytes> {
+    let Slice { author, is_to_pass_on, first, chunks } = slice;
+    let start = encode(&(SLICE_TAG, author, is_to_pass_on, first, chunks.len() as u32));
+    let pieces = |it: &Chunk| [encode(&(it.byte_len() as u32)).into(), it.bytes().clone()];
+    std::iter::once(start.into()).chain(chunks.iter().flat_map(pieces))
+}
 
-    fn decode_shared(message: &Bytes) -> Option<Self> {
-        let mut rest = message.strip_prefix(&[SLICE_TAG])?;
-        let (author, is_to_pass_on, first, count): (_, _, _, u32) =
-            <_>::deserialize(&mut rest).ok()?;
-        let next_chunk = |_| {
-            let length = u32::deserialize(&mut rest).ok()? as usize;
-            let bytes = rest.split_off(..length)?;
-            Chunk::from_bytes(match length * LEAST_SHARE >= message.len() {
-                true => message.slice_ref(bytes),
-                false => Bytes::copy_from_slice(bytes),
-            })
-        };
-        let chunks = (0..count).map(next_chunk).collect::<Option<_>>()?;
-        rest.is_empty().then_some(Self { author, is_to_pass_on, first, chunks })
-    }
+fn decode_slice(message: &Bytes) -> Option<Slice> {
+    let mut rest = message.strip_prefix(&[SLICE_TAG])?;
+    let (author, is_to_pass_on, first, count): (_, _, _, u32) = <_>::deserialize(&mut rest).ok()?;
+    let next_chunk = |_| {
+        let length = u32::deserialize(&mut rest).ok()? as usize;
+        let bytes = rest.split_off(..length)?;
+        Chunk::from_bytes(match length * LEAST_SHARE >= message.len() {
+            true => message.slice_ref(bytes),
+            false => Bytes::copy_from_slice(bytes),
+        })
+    };
+    let chunks = (0..count).map(next_chunk).collect::<Option<_>>()?;
+    rest.is_empty().then_some(Slice { author, is_to_pass_on, first, chunks })
 }
 
 impl Message {
@@ -51,7 +48,7 @@ impl Message {
         if bytes.len() > most_bytes(bytes) {
             return Err(BadMessage::TooLarge(bytes.len()));
         }
-        Ok(Slice::decode_shared(bytes).map_or_else(|| decode(bytes), |it| Ok(Self::Slice(it)))?)
+        Ok(decode_slice(bytes).map_or_else(|| decode(bytes), |it| Ok(Self::Slice(it)))?)
     }
 }
 
@@ -93,7 +90,7 @@ mod tests {
     #[test]
     fn large_chunks_are_shared_in_both_directions_and_small_ones_pin_nothing() {
         let sent = slice(&[10, 30_000]);
-        let pieces: Vec<_> = sent.encode_shared().collect();
+        let pieces: Vec<_> = encode_slice(&sent).collect();
         assert!(pieces.iter().any(|piece| piece.as_ptr() == sent.chunks[1].bytes().as_ptr()));
         let bytes = Bytes::from(pieces.concat());
         assert_eq!(bytes, encode(&Message::Slice(sent.clone())));

@@ -3,7 +3,7 @@
 use std::fs::{read_dir, read_to_string};
 use std::path::Path;
 
-const EXCEPTIONS_OF_THE_FIRST_ROW: [&str; 2] = ["intake", "lanes"];
+const EXCEPTIONS_OF_THE_FIRST_ROW: [&str; 1] = ["intake"];
 
 /// Each module with its row.
 fn table() -> Vec<(String, usize)> {

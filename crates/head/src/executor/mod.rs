@@ -16,6 +16,7 @@ use std::sync::Arc;
 use headwater_api::LaneRoom;
 use headwater_format::{CheckpointRef, Header, Page};
 use headwater_state::{Checked, State};
+use headwater_step::{Executed, LogPosition};
 use headwater_store::Record;
 use parking_lot::RwLock;
 
@@ -25,11 +26,10 @@ pub(crate) use self::said::Said;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
-use crate::jobs::load::Executed;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::timing::{DISK_RETRY_US, STUCK_US};
 
 /// How the state may be ahead of the view.

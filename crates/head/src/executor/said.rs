@@ -1,8 +1,7 @@
 //! What each member proposed in the newest executed round. A seal that has not run binds nobody.
 
 use headwater_format::Proposals;
-
-use crate::jobs::load::Executed;
+use headwater_step::Executed;
 
 #[derive(Default)]
 pub(crate) struct Said {

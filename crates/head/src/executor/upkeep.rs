@@ -1,10 +1,12 @@
 //! Runs the store's background work, and knows whether the log is over its limit.
 
+use headwater_step::LogPosition;
+
 use super::retry::Retry;
 use super::turns::DiskTurns;
 use crate::jobs::Task;
 use crate::jobs::upkeep::Upkeep;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::timing::{CHECKPOINT_RETRY_US, DISK_RETRY_US, UPKEEP_GAP_US};
 
 #[derive(Default)]

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
 use headwater_state::Checked;
+use headwater_step::{MAX_OPEN_WEIGHT, RoundSize};
 use headwater_store::Summary;
 
 use self::logged::Logged;
@@ -30,7 +31,6 @@ use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{MAX_OPEN_WEIGHT, RoundSize};
 use crate::outbox::Outbox;
 use crate::request::{Sender, Ticket};
 

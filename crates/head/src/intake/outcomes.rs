@@ -8,12 +8,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, Chunk, Invalid, Round};
 use headwater_state::Checked;
+use headwater_step::{CheckedChunk, Placed, SLICE_BYTES, weight};
 
 use super::logged::Logged;
 use super::screen::Screen;
-use crate::jobs::checks::CheckedChunk;
 use crate::jobs::verdicts::Question;
-use crate::lanes::{Placed, SLICE_BYTES, weight};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::Address;
 use headwater_state::Checked;
+use headwater_step::{RoundSize, STREAMS_PER_ROUND, weight};
 
 use crate::jobs::Task;
-use crate::lanes::{RoundSize, STREAMS_PER_ROUND, weight};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 

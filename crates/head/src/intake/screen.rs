@@ -10,8 +10,8 @@ use bytes::Bytes;
 use headwater_format::{Address, Answer, Invalid, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, Objection, OwnLane};
+use headwater_step::weight;
 
-use crate::lanes::weight;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 

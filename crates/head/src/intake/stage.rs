@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use headwater_format::Answer;
 use headwater_state::Checked;
+use headwater_step::{Lanes, LogPosition, Placed, RoundSize};
 use headwater_store::{Horizon, Summary};
 
 use super::{Intake, Promised, Refusing, Submission};
@@ -17,8 +18,7 @@ use crate::interface::Effect;
 use crate::jobs::state::SharedState;
 use crate::jobs::verdicts::{Asker, Question};
 use crate::jobs::{Job, Task};
-use crate::lanes::{Lanes, Placed, RoundSize};
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::request::Sender;
 
 pub(crate) enum Mail {

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 
 use headwater_format::{Answer, Refusal};
+use headwater_step::{MAX_OPEN_WEIGHT, weight};
 
 use super::Promised;
 use crate::evidence::Evidence;
 use crate::jobs::Task;
 use crate::jobs::verdicts::{Asker, Question};
-use crate::lanes::{MAX_OPEN_WEIGHT, weight};
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 use crate::timing::ASK_AGAIN_US;

@@ -1,23 +1,9 @@
 //! Checks the transfers that peers have streamed.
 
-use headwater_format::{Chunk, Hash};
+use headwater_format::Hash;
 use headwater_mutants::mutant;
-use headwater_state::{Checked, check_transfers};
-
-/// Names a chunk within this process.
-pub(crate) type ChunkId = u64;
-
-pub(crate) struct Unchecked {
-    pub id: ChunkId,
-    pub chunk: Chunk,
-    /// The hash that it must have, if its bytes came apart from their announcement.
-    pub announced: Option<Hash>,
-}
-
-pub(crate) struct CheckedChunk {
-    pub hash: Hash,
-    pub transfers: Vec<Checked>,
-}
+use headwater_state::check_transfers;
+use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 
 /// None for bytes that are not the announced ones. They cost no check of a signature.
 pub(super) fn check_chunks(chunks: &[Unchecked]) -> Vec<(ChunkId, Option<CheckedChunk>)> {

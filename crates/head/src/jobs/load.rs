@@ -4,10 +4,9 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use headwater_format::{
-    Certificate, CheckpointRef, DepositId, Entry, Manifest, Round, RoundInputs,
-};
+use headwater_format::{CheckpointRef, Manifest, Round, RoundInputs};
 use headwater_state::{Pages, State, recall_checks};
+use headwater_step::{Executed, LogEnd};
 use headwater_store::{Database, FetchedRound, is_damage};
 
 use super::fetch::are_certified;
@@ -18,30 +17,6 @@ use crate::notice::Notice;
 
 /// Rounds, or pieces of a checkpoint.
 const READ_AHEAD_ITEMS: usize = 16;
-
-/// A round, with the lists that its header names only by their hashes.
-pub(crate) struct Executed {
-    pub round: Arc<Round>,
-    pub unpaid: Vec<Entry>,
-    pub approved: Vec<DepositId>,
-}
-
-impl Executed {
-    /// `state` has just run `round`.
-    pub fn new(round: Arc<Round>, state: &State) -> Self {
-        Self { round, unpaid: state.unpaid(), approved: state.approved() }
-    }
-}
-
-/// What the log says of the rounds at the end of a loaded state.
-pub(crate) struct LogEnd {
-    pub certified: u64,
-    /// The newest certificates up to `certified`, rising.
-    pub certificates: Vec<Arc<Certificate>>,
-    /// The approved list of the last of those.
-    pub approved: Option<Vec<DepositId>>,
-    pub uncertified: Vec<Executed>,
-}
 
 pub(crate) struct Loaded {
     pub state: State,

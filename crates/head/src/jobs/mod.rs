@@ -22,10 +22,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, check_transfers};
+use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 use headwater_store::{Database, Horizon, SkippedTransfer};
 
 use self::checkpoint::Downloaded;
-use self::checks::{CheckedChunk, ChunkId, Unchecked};
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use headwater_format::Certificate;
 use headwater_state::{Checked, recall_checks};
+use headwater_step::{Executed, HEAVY_ROUND_TRANSFERS};
 
-use super::load::{Executed, read_ahead};
+use super::load::read_ahead;
 use super::state::{SharedState, View};
-use crate::lanes::HEAVY_ROUND_TRANSFERS;
 use crate::message::FetchedRound;
 
 pub(crate) struct Replayed {

@@ -8,12 +8,11 @@ use std::sync::Arc;
 use headwater_api::LaneRoom;
 use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Room, State};
+use headwater_step::{CheckedChunk, Executed};
 use headwater_store::Database;
 use parking_lot::{RwLock, RwLockWriteGuard};
 
 use super::checkpoint::Pieces;
-use super::checks::CheckedChunk;
-use super::load::Executed;
 use crate::request::{ReadValue, Request};
 
 const MAX_PAGE_ITEMS: usize = 1_000;

@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use headwater_format::{Certificate, DepositId, HeadView, decode, encode};
 use headwater_guard::{Guard, Knowledge};
+use headwater_step::LogPosition;
 use headwater_store::{Record, Summary};
 
 use super::view::LedgerView;
 use crate::interface::Effect;
 use crate::notice::CloseReason;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::request::Failure;
 use crate::timing::CLOSE_GRACE_US;
 

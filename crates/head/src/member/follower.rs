@@ -182,8 +182,10 @@ impl Member {
         let Keeper { executor, votes, life, links, out, .. } = &mut self.keeper;
         for (executed, view, certificate) in rounds {
             let logged_at = executor.on_ran(&executed, view, out);
-            votes.on_executed(executed, logged_at, out);
-            certificate.into_iter().for_each(|it| votes.adopt(it, life, links, out));
+            votes.tally.on_executed(executed, logged_at, out);
+            certificate
+                .into_iter()
+                .for_each(|it| votes.tally.adopt(it, life.is_closing(), links, out));
         }
         if has_diverged {
             self.on_diverged(self.keeper.executor.executed() + 1);

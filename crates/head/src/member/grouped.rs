@@ -149,7 +149,7 @@ impl Member {
         let reached = outlook.certified.filter(is_level).filter(|_| !outlook.is_busy)?;
         let rounds = log.rounds(reached + 1..=u64::MAX)?;
         self.keeper.take_facts(log.facts());
-        self.keeper.votes.copy_holds(&log.facts().holds);
+        self.keeper.votes.tally.copy_holds(&log.facts().holds);
         if !mutant("lead-without-the-logged-rounds") {
             self.start_logged(rounds);
         }
@@ -162,7 +162,7 @@ impl Member {
             // Its peers may have had another version of that round from a leader in between.
             self.load_again();
         }
-        self.keeper.votes.save_as_logged(&mut self.keeper.out);
+        self.keeper.votes.tally.save_as_logged(&mut self.keeper.out);
         let voter = Voter::new(&self.keeper.identity, Some(Term { number, ..Term::default() }));
         self.change_role(Role::Voter(Box::new(voter)), facts);
         let keeper = &mut self.keeper;
@@ -198,7 +198,7 @@ impl Member {
         if keeper.life.is_caught_up() && !keeper.life.is_settled() {
             keeper.life.begin_catching_up();
         }
-        keeper.identity.peers().for_each(|peer| keeper.votes.on_new_link(peer));
+        keeper.identity.peers().for_each(|peer| keeper.votes.tally.on_new_link(peer));
         keeper.links = Links::new(keeper.identity.clone()).knowing(facts);
         keeper.reads = Reads::new(keeper.identity.clone());
         let earlier = keeper.intake.promised().clone();
@@ -212,7 +212,9 @@ impl Member {
         keeper.out.set_now(now);
         match (news, &mut self.role) {
             (GroupNews::Logged, Role::Follower(follower)) => follower.has_new_facts = true,
-            (GroupNews::SyncedHolds(holds), Role::Follower(_)) => keeper.votes.copy_holds(&holds),
+            (GroupNews::SyncedHolds(holds), Role::Follower(_)) => {
+                keeper.votes.tally.copy_holds(&holds)
+            }
             (GroupNews::Rewound { last }, _) if keeper.executor.last_logged() > last => {
                 self.load_again();
             }
@@ -283,7 +285,7 @@ impl Member {
         Outlook {
             certified,
             best: votes.certificates().best(),
-            own: votes.certificates().own(life),
+            own: votes.certificates().own(life.is_closing()),
             history: self.keeper.filling.held(),
             tip: ledger.block_us().map(|block_us| Tip { height: ledger.tip(), block_us }),
             is_closing: life.is_closing(),

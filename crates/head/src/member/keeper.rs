@@ -9,6 +9,7 @@ use std::sync::Arc;
 use headwater_guard::{Guard, Knowledge};
 use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
+use headwater_step::Lanes;
 use headwater_store::Summary;
 
 use super::voter::Voter;
@@ -17,7 +18,6 @@ use crate::evidence::Evidence;
 use crate::executor::{DiskTurns, Executor, StoreUpkeep};
 use crate::intake::{IntakeStage, Progress};
 use crate::interface::Effect;
-use crate::lanes::Lanes;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message};
@@ -220,8 +220,8 @@ impl Keeper {
     }
 
     pub fn save_as_logged(&mut self) {
-        self.votes.save_as_logged(&mut self.out);
-        self.votes.save(&mut self.out);
+        self.votes.tally.save_as_logged(&mut self.out);
+        self.votes.tally.save(&mut self.out);
     }
 
     /// A voter asks its peers, and a follower its mates. Its log must not get ahead of a leader's,
@@ -356,7 +356,7 @@ impl Keeper {
         self.executor.with_pages(head.map(|head| &head.certificate.header), |page| {
             let knows = Knowledge {
                 best: certificates.best().map(Arc::as_ref),
-                own: certificates.own(&self.life).map(Arc::as_ref),
+                own: certificates.own(self.life.is_closing()).map(Arc::as_ref),
                 publish: self.votes.least_to_publish(),
                 would_publish: self.upkeep.header_to_sync,
                 first: certificates.first(),
@@ -372,7 +372,7 @@ impl Keeper {
     pub fn check_invariants(&self) {
         self.out.check_invariants();
         self.links.check_invariants();
-        self.votes.check_invariants();
+        self.votes.tally.check_invariants();
         self.ledger.check_invariants();
         match self.life.phase() {
             Phase::Loading => assert!(!self.executor.is_loaded(), "a loaded state is put to use"),

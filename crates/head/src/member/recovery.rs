@@ -4,6 +4,7 @@
 
 use std::io;
 
+use headwater_step::Outranked;
 use headwater_store::Record;
 
 use super::keeper::Keeper;
@@ -13,7 +14,6 @@ use crate::jobs::load::Loaded;
 use crate::jobs::upkeep::Upkeep;
 use crate::notice::{Halt, Notice};
 use crate::sync::{Conflict, Verified, replay};
-use crate::votes::Outranked;
 
 impl Member {
     /// A member votes only once it has loaded its state, heard from every peer on a fresh link, and
@@ -55,7 +55,12 @@ impl Member {
         let Some(newest) = keeper.executor.header().filter(|_| is_level) else { return };
         keeper.life.finish_catching_up();
         keeper.votes.on_caught_up(&mut keeper.out);
-        keeper.votes.log_missing_certificate(newest, &keeper.life, &keeper.links, &mut keeper.out);
+        keeper.votes.tally.log_missing_certificate(
+            newest,
+            keeper.life.is_closing(),
+            &keeper.links,
+            &mut keeper.out,
+        );
         keeper.out.notify(Notice::Recovered { round: newest.number });
         voter.on_caught_up(keeper);
     }
@@ -91,7 +96,7 @@ impl Member {
         keeper.upkeep.on_loaded();
         keeper.mending.forget_lacking();
         keeper.out.rules.on_found(loaded.log_end.certified);
-        keeper.votes.on_loaded(loaded.log_end, number, &mut keeper.out);
+        keeper.votes.tally.on_loaded(loaded.log_end, number, &mut keeper.out);
         keeper.life.begin_catching_up();
         keeper.intake.promised().set_left_out(loaded.unmade);
     }
@@ -139,9 +144,12 @@ impl Member {
     pub(super) fn certify(&mut self) {
         let keeper = &mut self.keeper;
         let may_skip = keeper.has_heard_everyone() || keeper.ledger.final_certificate().is_some();
-        if let Err(by) =
-            keeper.votes.certify(may_skip, &keeper.life, &keeper.links, &mut keeper.out)
-        {
+        if let Err(by) = keeper.votes.tally.certify(
+            may_skip,
+            keeper.life.is_closing(),
+            &keeper.links,
+            &mut keeper.out,
+        ) {
             self.give_way(by);
         }
         self.keeper.drop_taken_events();
@@ -150,7 +158,7 @@ impl Member {
     /// Brings state and history to the snapshot that the head finally settled on.
     pub(super) fn settle(&mut self) {
         let Keeper { executor, votes, life, ledger, reads, filling, out, .. } = &mut self.keeper;
-        votes.on_ended(ledger.last_snapshot(), out);
+        votes.tally.on_ended(ledger.last_snapshot(), out);
         let (Some(last), Some(own)) = (ledger.final_certificate(), executor.header()) else {
             return;
         };
@@ -172,7 +180,7 @@ impl Member {
             life.settle();
             out.notify(Notice::Settled { snapshot });
             reads.forget_values();
-            votes.mark_saved(snapshot, out);
+            votes.tally.mark_saved(snapshot, out);
         }
     }
 
@@ -198,7 +206,7 @@ impl Member {
         keeper.out.notify(Notice::Reloading);
         keeper.life.begin_loading();
         keeper.executor.unload(through);
-        keeper.votes.on_unloaded();
+        keeper.votes.tally.on_unloaded();
         keeper.out.poll_again();
     }
 

@@ -9,6 +9,7 @@ use headwater_format::{
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::{self, TestHead};
 use headwater_lookout::Sighting;
+use headwater_step::LogEnd;
 use headwater_store::{FakeDisk, StoreConfig};
 
 use super::*;
@@ -17,7 +18,6 @@ use crate::config::tests::{process, two_members};
 use crate::config::{Identity, LinkId};
 use crate::incarnation::{Incarnation, Succession};
 use crate::interface::Event;
-use crate::jobs::load::LogEnd;
 use crate::jobs::{Job, Task};
 use crate::links::Links;
 use crate::message::Message;
@@ -196,8 +196,12 @@ fn a_member_left_with_a_checkpoint_of_its_newest_round_logs_that_certificate_aga
     let (mut votes, mut out) = (Votes::new(identity.clone(), &summary, false), Outbox::new(at(0)));
     let (life, links) = (Lifecycle::new(false), Links::new(identity));
     let (certified, (certificates, approved, uncertified)) = (best.number(), Default::default());
-    votes.on_loaded(LogEnd { certified, certificates, approved, uncertified }, certified, &mut out);
-    votes.log_missing_certificate(&best.header, &life, &links, &mut out);
+    votes.tally.on_loaded(
+        LogEnd { certified, certificates, approved, uncertified },
+        certified,
+        &mut out,
+    );
+    votes.tally.log_missing_certificate(&best.header, life.is_closing(), &links, &mut out);
     out.on_durable(1);
     assert_eq!(votes.certificates().newest_durable(u64::MAX, &out), Some(certified));
 }

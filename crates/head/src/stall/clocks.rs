@@ -6,12 +6,13 @@
 //!
 //! Invariant: a word is in the log before it is given, and binds every later process and leader.
 
+use headwater_step::LogPosition;
 use headwater_store::{Record, Summary};
 
 use crate::ledger::LedgerClock;
 use crate::links::Links;
 use crate::message::{Clock, Message};
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::timing::PING_AGAIN_US;
 
 pub(crate) struct Clocks {

@@ -2,11 +2,11 @@
 
 use headwater_api::{Debt, Owed};
 use headwater_mutants::mutant;
+use headwater_step::Lanes;
 
 use super::{Finding, OwedProposals, Stalls};
 use crate::config::Identity;
 use crate::executor::Executor;
-use crate::lanes::Lanes;
 use crate::ledger::{Duties, LedgerClock, LedgerView};
 use crate::outbox::Outbox;
 use crate::reads::Reads;
@@ -51,7 +51,7 @@ impl Debts<'_> {
         let (signing, parcels) = (self.votes.signing(), self.lanes.parcels());
         let next = self.executor.executed() + 1;
         match what {
-            Owed::Hold => self.votes.is_hold_owed_by(peer),
+            Owed::Hold => self.votes.tally.is_hold_owed_by(peer),
             Owed::OneSeal => self.finding(peer) == Some(Finding::Guilty),
             Owed::Signature => signing.oldest().is_some_and(|it| !signing.has_signature(it, peer)),
             Owed::Seal => parcels.is_owed_by(next, peer),

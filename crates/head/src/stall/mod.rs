@@ -11,6 +11,8 @@ mod standings;
 mod steps;
 mod versions;
 
+use headwater_step::Lanes;
+
 use clocks::Clocks;
 pub(crate) use clocks::OwnWord;
 pub(crate) use closers::Closers;
@@ -24,7 +26,6 @@ pub(crate) use versions::Finding;
 use versions::Versions;
 
 use crate::config::Identity;
-use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::outbox::Outbox;
 use crate::timing::PATIENCE_US;

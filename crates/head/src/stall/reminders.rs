@@ -33,7 +33,7 @@ impl Reminders {
         let due_us = since_us.max(holds.saved_us()) + delay_us + PATIENCE_US;
         if out.reached_or_wake(due_us) && !mutant("no-passing-on") {
             let mut is_owed = |peer: usize| {
-                votes.is_hold_owed_by(peer)
+                votes.tally.is_hold_owed_by(peer)
                     && std::mem::replace(&mut self.passed_on[peer], certified) < certified
             };
             for peer in identity.peers().filter(|&it| !links.awaits_greeting(it) && is_owed(it)) {

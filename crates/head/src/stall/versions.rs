@@ -7,8 +7,9 @@
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Hash, Parcel, Round, Seal, Signature};
 use headwater_mutants::mutant;
+use headwater_step::Seat;
 
-use crate::config::{Identity, LinkId};
+use crate::config::LinkId;
 use crate::links::Links;
 use crate::message::Message;
 use crate::notice::Notice;
@@ -56,7 +57,7 @@ impl Versions {
         &mut self,
         (peer, shown): (usize, Vec<(Seal, Signature)>),
         round: &Round,
-        identity: &Identity,
+        seat: &Seat,
         links: &Links,
         out: &mut Outbox,
     ) {
@@ -68,10 +69,10 @@ impl Versions {
             return;
         }
         for (member, (own, other)) in round.inputs.parcels.iter().zip(&shown).enumerate() {
-            if member == identity.me || own.seal == other.0 {
+            if member == seat.me || own.seal == other.0 {
                 continue;
             }
-            let finding = judge(member, own, other, identity);
+            let finding = judge(member, own, other, seat);
             if finding == Some(Finding::Guilty) && self.found[member] != finding {
                 let offence = "it gave members different seals for one round";
                 out.notify(Notice::ProtocolBroken { peer: member, offence });
@@ -89,13 +90,13 @@ fn judge(
     author: usize,
     own: &Parcel,
     (other, signature): &(Seal, Signature),
-    identity: &Identity,
+    seat: &Seat,
 ) -> Option<Finding> {
-    if !identity.is_sealed_by(author, &own.seal, own.signature) {
+    if !seat.is_sealed_by(author, &own.seal, own.signature) {
         return Some(Finding::Guilty);
     }
     let is_one_run = (other.version.salt().is_some() && other.version == own.seal.version)
         || mutant("blame-resealing");
-    let is_signed = identity.is_sealed_by(author, other, *signature) || mutant("trust-shown-seals");
+    let is_signed = seat.is_sealed_by(author, other, *signature) || mutant("trust-shown-seals");
     is_signed.then_some(if is_one_run { Finding::Guilty } else { Finding::SealedAgain })
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, CheckpointRef, Hash, encoded_len};
 use headwater_mutants::mutant;
+use headwater_step::LogPosition;
 use headwater_store::checkpoint_digest;
 
 use super::sources::{Asked, Candidates, Chooser, Source};
@@ -20,7 +21,7 @@ use crate::jobs::checkpoint::Downloaded;
 use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
 use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::timing::{FETCH_TIMEOUT_US, LOST_REPLY_US, NEXT_SOURCE_US, backed_off_us};
 
 /// A certified round, and a checkpoint from which it can be reached.

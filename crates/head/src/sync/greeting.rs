@@ -2,8 +2,8 @@
 
 use headwater_format::{Chunk, Parcel};
 use headwater_mutants::mutant;
+use headwater_step::Lanes;
 
-use crate::lanes::Lanes;
 use crate::links::Links;
 use crate::message::Message;
 use crate::outbox::Outbox;

@@ -55,9 +55,11 @@ pub(crate) fn replay(
             }
             let replayed = executor.replay(round, &checked, out);
             let (executed, logged_at) = replayed.ok_or(Conflict::Diverged { round: number })?;
-            votes.on_executed(executed, logged_at, out);
+            votes.tally.on_executed(executed, logged_at, out);
         }
-        certificate.into_iter().for_each(|certificate| votes.adopt(certificate, life, links, out));
+        certificate
+            .into_iter()
+            .for_each(|certificate| votes.tally.adopt(certificate, life.is_closing(), links, out));
     }
     Ok(())
 }

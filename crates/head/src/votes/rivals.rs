@@ -7,10 +7,11 @@
 
 use headwater_format::{Hash, HeadView};
 use headwater_mutants::mutant;
+use headwater_step::Certificates;
+use headwater_step::LogPosition;
 
-use super::Certificates;
 use crate::jobs::Task;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 
 #[derive(Default)]
 pub(super) struct Rivals {

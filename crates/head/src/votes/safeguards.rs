@@ -34,8 +34,10 @@ impl Votes {
         }
         // One that was no news has not been verified.
         let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.manifest).is_ok();
-        self.certificates.count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
-        self.tower.on_reply(reply, self.certificates.own(life), out);
+        self.tally
+            .certificates
+            .count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));
+        self.tower.on_reply(reply, self.tally.certificates.own(life.is_closing()), out);
         true
     }
 
@@ -54,20 +56,20 @@ impl Votes {
 
     /// A mark goes out as soon as its round has run, so that both disks sync at the same time.
     pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
-        let certificates = &self.certificates;
+        let certificates = &self.tally.certificates;
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
-        let headers = self.signing.headers().filter(|_| may_mark);
-        self.tower.feed(certificates.own(life), headers, ledger.final_number(), out);
+        let headers = self.tally.signing.headers().filter(|_| may_mark);
+        self.tower.feed(certificates.own(life.is_closing()), headers, ledger.final_number(), out);
     }
 
     /// This member has signed, or may have signed, what its log lacks.
     pub fn on_data_lost(&mut self, out: &mut Outbox) {
-        self.loss.on_noticed(self.certificates.best_number(), out);
+        self.loss.on_noticed(self.tally.certificates.best_number(), out);
     }
 
     pub fn on_caught_up(&mut self, out: &mut Outbox) {
-        self.loss.on_caught_up(self.certificates.best_number(), out);
+        self.loss.on_caught_up(self.tally.certificates.best_number(), out);
     }
 
     /// The ledger must get a header with at least this number, to refuse what was signed before.
@@ -80,12 +82,12 @@ impl Votes {
     pub fn needs_round(&self, round: u64) -> bool {
         // Marked rounds were open before, though this process may not know what was saved then.
         let marked = self.tower.doubt().map(|doubt| doubt.through).max(self.tower.highest_mark());
-        let is_open = round <= self.holds.saved() + MAX_OPEN_ROUNDS;
+        let is_open = round <= self.tally.holds.saved() + MAX_OPEN_ROUNDS;
         Some(round) <= marked || (is_open && Some(round) <= self.loss.least_to_publish())
     }
 
     pub fn on_view(&mut self, view: &HeadView, life: &Lifecycle, links: &Links, out: &mut Outbox) {
-        self.rivals.on_view(view, &self.certificates);
+        self.rivals.on_view(view, &self.tally.certificates);
         if let Some(head) = &view.head {
             self.learn(Arc::new(head.certificate.clone()), life, links, out);
         }
@@ -101,7 +103,7 @@ impl Votes {
 
     /// The number of a certified header that is not on this member's chain, once.
     pub fn find_rival(&mut self, out: &mut Outbox) -> Option<u64> {
-        self.rivals.check(&self.certificates, out);
+        self.rivals.check(&self.tally.certificates, out);
         self.rivals.take_found()
     }
 }

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use headwater_format::{Certificate, Hash, decode, encode};
 use headwater_marks::{Contact, Doubt, Memory, Reply};
 use headwater_mutants::mutant;
+use headwater_step::LogPosition;
 use headwater_store::{Record, Summary};
 
 use crate::interface::Effect;
 use crate::notice::Notice;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 
 pub(crate) struct Tower {
     is_listed: bool,

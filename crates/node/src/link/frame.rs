@@ -22,7 +22,10 @@ pub fn frame(value: &impl BorshSerialize) -> Bytes {
 pub fn frame_pieces(message: &Message) -> impl Iterator<Item = Bytes> + use<> {
     let Message::Slice(slice) = message else { return vec![frame(message)].into_iter() };
     let length = encode(&(encoded_len(message) as u32));
-    std::iter::once(length.into()).chain(slice.encode_shared()).collect::<Vec<_>>().into_iter()
+    std::iter::once(length.into())
+        .chain(headwater_head::encode_slice(slice))
+        .collect::<Vec<_>>()
+        .into_iter()
 }
 
 pub async fn read_frame<T: BorshDeserialize>(

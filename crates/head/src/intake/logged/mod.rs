@@ -14,14 +14,14 @@ use foldhash::HashMap;
 use headwater_format::{Answer, Chunk, Hash, HeadId, Invalid, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
 use headwater_state::Checked;
+use headwater_step::{LogPosition, weight};
 use headwater_store::{Record, Skipped, SkippedTransfer, Summary};
 
 use self::orphans::Orphans;
 use self::review::Reviews;
 use super::Promised;
 use crate::jobs::verdicts::Question;
-use crate::lanes::weight;
-use crate::outbox::{LogPosition, Outbox};
+use crate::outbox::Outbox;
 use crate::request::Ticket;
 
 /// The log carries a mebibyte of them, and files only what a later record pushes out.

@@ -10,14 +10,26 @@ use headwater_format::{
     Certificate, Claim, DepositId, Domain, Entry, Hash, Header, Round, Signature,
 };
 use headwater_mutants::mutant;
+use headwater_state::State;
 
-use super::Tower;
 use super::ballot::{Ballot, Ballots, Vote};
-use crate::config::Identity;
-use crate::jobs::load::Executed;
-use crate::links::Links;
 use crate::message::Message;
-use crate::outbox::{LogPosition, Outbox};
+use crate::ports::{LogPosition, Out, Peers};
+use crate::seat::Seat;
+
+/// A round, with the lists that its header names only by their hashes.
+pub struct Executed {
+    pub round: Arc<Round>,
+    pub unpaid: Vec<Entry>,
+    pub approved: Vec<DepositId>,
+}
+
+impl Executed {
+    /// `state` has just run `round`.
+    pub fn new(round: Arc<Round>, state: &State) -> Self {
+        Self { round, unpaid: state.unpaid(), approved: state.approved() }
+    }
+}
 
 struct Uncertified {
     /// None for header 0.
@@ -45,16 +57,16 @@ impl Uncertified {
     }
 }
 
-pub(crate) struct Signing {
-    identity: Arc<Identity>,
+pub struct Signing {
+    seat: Arc<Seat>,
     rounds: VecDeque<Uncertified>,
     /// Peers' signatures as they came, by round and member. They may come before the round has run.
     received: BTreeMap<u64, [Option<Signature>; MAX_MEMBERS]>,
 }
 
 impl Signing {
-    pub(super) fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, rounds: VecDeque::new(), received: BTreeMap::new() }
+    pub(super) fn new(seat: Arc<Seat>) -> Self {
+        Self { seat, rounds: VecDeque::new(), received: BTreeMap::new() }
     }
 
     pub fn oldest(&self) -> Option<u64> {
@@ -79,7 +91,7 @@ impl Signing {
 
     /// Each with its header's number, rising.
     pub fn own_signatures(&self) -> impl Iterator<Item = (u64, Signature)> {
-        let me = self.identity.me;
+        let me = self.seat.me;
         self.rounds.iter().filter_map(move |it| Some((it.header.number, it.signatures[me]?)))
     }
 
@@ -106,7 +118,7 @@ impl Signing {
         });
     }
 
-    pub(super) fn forget_first(&mut self) {
+    pub fn forget_first(&mut self) {
         self.rounds.pop_front_if(|it| it.round.is_none());
     }
 
@@ -124,18 +136,23 @@ impl Signing {
     }
 
     /// Each one's number and hash, rising.
-    pub(super) fn headers(&self) -> impl Iterator<Item = (u64, Hash)> {
+    pub fn headers(&self) -> impl Iterator<Item = (u64, Hash)> {
         self.rounds.iter().map(|it| (it.header.number, it.hash))
     }
 
-    pub(super) fn sign_logged(&mut self, tower: &Tower, links: &Links, out: &mut Outbox) -> bool {
-        let Identity { me, key, .. } = &*self.identity;
+    pub fn sign_logged<O: Out>(
+        &mut self,
+        is_marked: impl Fn(u64, Hash, &O) -> bool,
+        links: &impl Peers,
+        out: &mut O,
+    ) -> bool {
+        let Seat { me, key, .. } = &*self.seat;
         let mut has_signed = false;
         for round in self.rounds.iter_mut().filter(|it| it.signatures[*me].is_none()) {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
             }
-            if !tower.lets_sign(round.header.number, round.hash, out) {
+            if !is_marked(round.header.number, round.hash, out) {
                 break;
             }
             let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));
@@ -159,7 +176,7 @@ impl Signing {
         let dropped =
             std::iter::from_fn(|| self.rounds.pop_front_if(|it| it.header.number <= number));
         match dropped.last().filter(|it| it.header.number == number) {
-            Some(round) => (round.signatures[self.identity.me].is_some(), Some(round.approved)),
+            Some(round) => (round.signatures[self.seat.me].is_some(), Some(round.approved)),
             None => (false, None),
         }
     }
@@ -167,11 +184,11 @@ impl Signing {
     /// For each round that lacks a checked signature, rising.
     pub(super) fn ballots(&self) -> impl Iterator<Item = Ballots> {
         let unchecked = |round: &Uncertified| {
-            let peers = self.identity.peers().filter(|&peer| round.signatures[peer].is_none());
+            let peers = self.seat.peers().filter(|&peer| round.signatures[peer].is_none());
             let (number, hash) = (round.header.number, round.hash);
             let ballot = |peer: usize| {
                 let signature = self.received.get(&number)?[peer]?;
-                let key = self.identity.manifest.members[peer].keys.head;
+                let key = self.seat.manifest.members[peer].keys.head;
                 let claim = Claim { domain: Domain::Header, hash, key, signature };
                 Some(Ballot { peer, vote: Vote::Header { number }, claim })
             };

@@ -3,7 +3,6 @@
 //! Invariant: a process seals each round once, and in order.
 
 mod chunks;
-mod pacing;
 mod parcels;
 mod receiving;
 mod round_size;
@@ -17,39 +16,32 @@ use std::sync::Arc;
 
 use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
 use headwater_format::{
-    Chunk, Domain, HeadEvent, Header, Parcel, Proposals, Round, Seal, SealVersion, Signature,
-    hash_of, lane_order, next_ledger_height,
+    Chunk, Domain, Parcel, Proposals, Round, Seal, SealVersion, Signature, hash_of, lane_order,
 };
 use headwater_mutants::mutant;
 
 use self::chunks::MAX_WEIGHT_UNDER_CHECK;
-pub(crate) use self::chunks::weight;
-use self::pacing::{Demand, Pacer, Progress};
-pub(crate) use self::parcels::{MAX_OPEN_WEIGHT, Parcels};
+pub use self::chunks::weight;
+pub use self::parcels::{MAX_OPEN_WEIGHT, Parcels};
 use self::receiving::Receiving;
 use self::round_size::good_batch;
-pub(crate) use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
+pub use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
 use self::routes::{Route, Routes};
-pub(crate) use self::sending::SLICE_BYTES;
+pub use self::sending::SLICE_BYTES;
 use self::sending::Sending;
-use crate::config::{Identity, Now};
-use crate::executor::Said;
-use crate::interface::Effect;
-use crate::jobs::Task;
-use crate::jobs::checks::{CheckedChunk, ChunkId};
-use crate::jobs::state::FullRound;
-use crate::ledger::{LedgerClock, LedgerView};
-use crate::links::Links;
+use crate::checks::{CheckedChunk, ChunkId};
 use crate::message::{Announced, Message, Offence, Slice};
-use crate::outbox::Outbox;
-use crate::votes::Votes;
+use crate::pacing::{Demand, Pacer, Progress};
+use crate::ports::{Effect, Out, Peers};
+use crate::seat::Seat;
+use crate::votes::Tally;
 
 /// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
 const BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 4;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
-pub(crate) const STREAMS_PER_ROUND: usize = 8;
+pub const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
 const OVERDUE_TICKS: u64 = 8;
 /// About as long to send as a connection for bulk data takes to open.
@@ -57,16 +49,23 @@ const LIGHT_GREETING_BYTES: usize = 8 * SLICE_BYTES;
 
 /// What a member's seals say besides their transfers.
 #[derive(Clone, Default)]
-pub(crate) struct Statement {
+pub struct Statement {
     pub final_height: u64,
     pub proposals: Proposals,
 }
 
 /// Where a round ran the next chunks that this member's intake had put in its lane.
-pub(crate) struct Placed {
+pub struct Placed {
     pub round: Arc<Round>,
     pub first_position: u32,
     pub chunks: usize,
+}
+
+pub struct WholeRound {
+    /// In the manifest's order.
+    pub parcels: Vec<Parcel>,
+    /// In the order of execution.
+    pub checked: Vec<Arc<CheckedChunk>>,
 }
 
 /// What is known of one member's lane.
@@ -80,8 +79,8 @@ struct Lane {
     is_reading_paused: bool,
 }
 
-pub(crate) struct Lanes {
-    identity: Arc<Identity>,
+pub struct Lanes {
+    seat: Arc<Seat>,
     parcels: Parcels,
     routes: Routes,
     sending: Sending,
@@ -102,14 +101,14 @@ pub(crate) struct Lanes {
 }
 
 impl Lanes {
-    pub fn new(identity: Arc<Identity>) -> Self {
-        let members = identity.members();
+    pub fn new(seat: Arc<Seat>) -> Self {
+        let members = seat.members();
         Self {
             parcels: Parcels::new(members),
-            routes: Routes::new(&identity),
-            sending: Sending::new(identity.me),
-            receiving: Receiving::new(identity.me, members),
-            pacer: Pacer::new(members, identity.tuning.tick_us),
+            routes: Routes::new(&seat),
+            sending: Sending::new(seat.me),
+            receiving: Receiving::new(seat.me, members),
+            pacer: Pacer::new(members, seat.tick_us),
             round_size: RoundSize::default(),
             sealed: 0,
             run_began_us: None,
@@ -117,8 +116,12 @@ impl Lanes {
             lanes: vec![Lane::default(); members],
             own_chunks: VecDeque::new(),
             unstreamed_since_us: None,
-            identity,
+            seat,
         }
+    }
+
+    pub fn seat(&self) -> &Seat {
+        &self.seat
     }
 
     pub fn parcels(&self) -> &Parcels {
@@ -153,12 +156,12 @@ impl Lanes {
 
     /// Notes what has begun to wait, and asks for what is late. A peer with too much under check
     /// has its bulk data left unread until half of that is done.
-    pub fn watch(&mut self, links: &Links, out: &mut Outbox) {
+    pub fn watch(&mut self, links: &impl Peers, out: &mut impl Out) {
         let now_us = out.now_us();
         let since =
             |known: Option<(u64, u64)>, id| known.filter(|it| it.0 == id).unwrap_or((id, now_us));
         self.open_round = self.parcels.lowest_round().map(|round| since(self.open_round, round));
-        for peer in self.identity.peers() {
+        for peer in self.seat.peers() {
             let lane = &mut self.lanes[peer];
             lane.tail_front = self.parcels.tail_front(peer).map(|id| since(lane.tail_front, id));
             let limit = MAX_WEIGHT_UNDER_CHECK >> usize::from(lane.is_reading_paused);
@@ -167,7 +170,7 @@ impl Lanes {
             {
                 lane.is_reading_paused = is_paused;
                 // What has been waiting for a fuller batch must be checked now.
-                out.poll_again();
+                out.wake_by(now_us);
                 out.push(Effect::Reading { link, is_paused });
             }
         }
@@ -224,16 +227,16 @@ impl Lanes {
     }
 
     pub fn extend_own(&mut self, chunk: Chunk, checked: Option<Arc<CheckedChunk>>) {
-        let id = self.parcels.chunks.add(self.identity.me, chunk, checked);
-        self.parcels.extend_tail(self.identity.me, id);
+        let id = self.parcels.chunks.add(self.seat.me, chunk, checked);
+        self.parcels.extend_tail(self.seat.me, id);
         self.own_chunks.push_back(id);
     }
 
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
-    pub fn stream_if_due(&mut self, links: &Links, out: &mut Outbox) {
+    pub fn stream_if_due(&mut self, links: &impl Peers, out: &mut impl Out) {
         let batch = self.round_size.share(STREAMS_PER_ROUND);
-        let waiting = self.parcels.unstreamed_transfers(self.identity.me, batch);
+        let waiting = self.parcels.unstreamed_transfers(self.seat.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
             let overdue_us = since_us + OVERDUE_TICKS * self.pacer.tick_us();
@@ -245,13 +248,12 @@ impl Lanes {
 
     /// Sends peers as much of this member's tail as they must take. A new link gets the same with
     /// its greeting.
-    pub fn stream(&mut self, links: &Links, out: &mut Outbox) {
+    pub fn stream(&mut self, links: &impl Peers, out: &mut impl Out) {
         self.unstreamed_since_us = None;
-        let ids: Vec<_> =
-            std::iter::from_fn(|| self.parcels.stream_next(self.identity.me)).collect();
+        let ids: Vec<_> = std::iter::from_fn(|| self.parcels.stream_next(self.seat.me)).collect();
         if !ids.is_empty() {
             let bytes = ids.iter().map(|&id| self.parcels.chunks.own(id).byte_len()).sum();
-            self.routes.on_streamed(self.identity.me, bytes, out.now_us());
+            self.routes.on_streamed(self.seat.me, bytes, out.now_us());
             let to_all = (self.routes.choose(bytes), None);
             self.sending.send(&ids, &self.parcels.chunks, to_all, &mut self.routes, links, out);
         }
@@ -259,12 +261,12 @@ impl Lanes {
 
     /// Whether a greeting with so many bytes of chunks would keep votes waiting.
     pub fn is_heavy_greeting(&self, bytes: usize) -> bool {
-        bytes > LIGHT_GREETING_BYTES || self.identity.tuning.relay_above_bytes_per_s == 0
+        bytes > LIGHT_GREETING_BYTES || self.seat.relay_above_bytes_per_s == 0
     }
 
     /// Sends a new link what the others have had of this member's tail.
-    pub fn stream_again(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
-        let (ids, chunks) = (self.parcels.streamed_tail(self.identity.me), &self.parcels.chunks);
+    pub fn stream_again(&mut self, peer: usize, links: &impl Peers, out: &mut impl Out) {
+        let (ids, chunks) = (self.parcels.streamed_tail(self.seat.me), &self.parcels.chunks);
         let is_heavy =
             self.is_heavy_greeting(ids.iter().map(|&id| chunks.own(id).byte_len()).sum());
         let route = if is_heavy { Route::Direct } else { Route::Inline };
@@ -274,7 +276,13 @@ impl Lanes {
         }
     }
 
-    pub fn on_want(&mut self, peer: usize, numbers: Vec<u64>, links: &Links, out: &mut Outbox) {
+    pub fn on_want(
+        &mut self,
+        peer: usize,
+        numbers: Vec<u64>,
+        links: &impl Peers,
+        out: &mut impl Out,
+    ) {
         self.sending.on_want(peer, numbers, &mut self.routes, links, out);
     }
 
@@ -300,8 +308,8 @@ impl Lanes {
         &mut self,
         peer: usize,
         slice: Slice,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) -> Result<(), Offence> {
         self.receiving.on_slice(peer, slice, &mut self.parcels, links, out)
     }
@@ -312,7 +320,7 @@ impl Lanes {
         peer: usize,
         seal: Seal,
         signature: Signature,
-        votes: &Votes,
+        votes: &Tally,
         now_us: u64,
     ) -> Result<(), Offence> {
         check_seal(&seal, votes)?;
@@ -328,10 +336,10 @@ impl Lanes {
         (peer, author): (usize, usize),
         parcel: Parcel,
         executed: u64,
-        votes: &Votes,
+        votes: &Tally,
     ) -> Result<Option<u64>, Offence> {
         check_seal(&parcel.seal, votes)?;
-        let (round, is_own) = (parcel.seal.round, author == self.identity.me);
+        let (round, is_own) = (parcel.seal.round, author == self.seat.me);
         if author != peer && !is_own {
             return Err("it passed on another member's parcel");
         }
@@ -343,7 +351,7 @@ impl Lanes {
             return Ok(None);
         }
         if is_own
-            && !(self.identity.is_sealed_by(author, &parcel.seal, parcel.signature)
+            && !(self.seat.is_sealed_by(author, &parcel.seal, parcel.signature)
                 && parcel.matches_seal())
         {
             return Err("it handed back a parcel that this member never sealed");
@@ -365,7 +373,7 @@ impl Lanes {
     }
 
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
-    pub fn check_chunks(&mut self, executed: u64, out: &mut Outbox) {
+    pub fn check_chunks(&mut self, executed: u64, out: &mut impl Out) {
         let waiting = self.parcels.chunks.unchecked_transfers();
         let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = || {
@@ -387,7 +395,7 @@ impl Lanes {
             transfers += next.chunk.count();
             chunks.push(next);
             if transfers >= batch || unchecked.peek().is_none() {
-                out.run(Task::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
+                out.push(Effect::CheckChunks { chunks: std::mem::take(&mut chunks), is_light });
                 transfers = 0;
             }
         }
@@ -396,46 +404,35 @@ impl Lanes {
     /// The next round that this member has not sealed. Parcels taken back from peers count as sealed.
     pub fn next_to_seal(&mut self, executed: u64) -> u64 {
         self.sealed = self.sealed.max(executed);
-        while self.parcels.has_parcel(self.sealed + 1, self.identity.me) {
+        while self.parcels.has_parcel(self.sealed + 1, self.seat.me) {
             self.sealed += 1;
         }
         self.sealed + 1
     }
 
     /// Whether to seal `round` now. If it is only too early, the member wakes in time.
-    pub fn should_seal(&self, round: u64, has_news: bool, votes: &Votes, out: &mut Outbox) -> bool {
-        if votes.needs_round(round) {
-            return true;
-        }
-        let saved = votes.holds().saved();
+    pub fn should_seal(
+        &self,
+        round: u64,
+        has_news: bool,
+        votes: &Tally,
+        out: &mut impl Out,
+    ) -> bool {
+        let saved = votes.holds.saved();
         if round > saved + MAX_OPEN_ROUNDS {
             return false;
         }
         if round <= self.parcels.highest_round() {
             return true;
         }
-        let demand = match self.parcels.tail_weight(self.identity.me) {
+        let demand = match self.parcels.tail_weight(self.seat.me) {
             BACKLOG_WEIGHT.. => Demand::Backlog,
             0 if !has_news => Demand::Nothing,
             _ => Demand::News,
         };
-        let durable = votes.certificates().newest_durable(u64::MAX, out).unwrap_or(saved);
+        let durable = votes.certificates.newest_durable(u64::MAX, out).unwrap_or(saved);
         let due_us = self.pacer.due_us(round, Progress { saved, durable }, demand, out.now_us());
         due_us.is_some_and(|due_us| out.reached_or_wake(due_us))
-    }
-
-    /// Whether this member has something to say that none of its seals has carried yet.
-    pub fn is_news(&self, statement: &Statement, ran: &Said, ledger: &LedgerView) -> bool {
-        let Statement { final_height, proposals: said } = self.said_by(self.identity.me);
-        let new = &statement.proposals;
-        ledger.has_event_above(*final_height)
-            || ledger.can_force_event(*final_height)
-            // Dead approvals leave the list only in a round with a later height.
-            || (ran.has_passed_over_deposit() && statement.final_height > *final_height)
-            || (new.end && !said.end)
-            || (new.checkpoint.is_some() && new.checkpoint != said.checkpoint)
-            || (new.deposits != said.deposits
-                && new.deposits.iter().any(|id| !said.deposits.contains(id)))
     }
 
     pub fn seal(
@@ -443,13 +440,13 @@ impl Lanes {
         round: u64,
         clock_ms: u64,
         statement: Statement,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) {
         assert_eq!(round, self.sealed + 1, "rounds are sealed once, and in order");
         self.stream(links, out);
-        let Identity { head, me, key, incarnation, .. } = &*self.identity;
-        let run = (incarnation.nonce, *self.run_began_us.get_or_insert(out.now_us()));
+        let Seat { head, me, key, nonce, .. } = &*self.seat;
+        let run = (nonce, *self.run_began_us.get_or_insert(out.now_us()));
         let seal = Seal {
             round,
             version: SealVersion::V3(hash_of("run", &(key.seal_salt(*head, round), run)).into()),
@@ -469,39 +466,22 @@ impl Lanes {
         self.stream(links, out);
     }
 
-    /// The round after `previous`, once all of it is in and checked. It stays here, for greetings,
-    /// until it has run. The error names a member whose chunks are not those that it sealed.
-    pub fn next_round(
-        &mut self,
-        previous: &Header,
-        ledger: &LedgerView,
-        now: Now,
-    ) -> Result<Option<FullRound>, usize> {
-        let (number, members) = (previous.number + 1, self.identity.members());
-        let Some(events) = self.events_after(previous, ledger) else { return Ok(None) };
-        let mut seals = (0..members).filter_map(|member| self.parcels.seal(number, member));
-        let is_early = seals.any(|seal| LedgerClock::is_ahead(ledger.clock(), seal, now));
-        Ok((self.parcels.is_whole(number)? && !is_early).then(|| FullRound {
+    /// Round `number`, once all of it is in and checked. It stays here, for greetings, until it has
+    /// run. The error names a member whose chunks are not those that it sealed.
+    pub fn whole_round(&mut self, number: u64) -> Result<Option<WholeRound>, usize> {
+        let members = self.seat.members();
+        Ok(self.parcels.is_whole(number)?.then(|| WholeRound {
             parcels: (0..members)
                 .filter_map(|member| self.parcels.parcel(number, member))
                 .collect(),
-            events,
-            pattern: None,
             checked: (lane_order(number, members))
                 .flat_map(|member| self.parcels.checked(number, member))
                 .collect(),
         }))
     }
 
-    /// The next round's ledger events, once its seals are in and the events known.
-    fn events_after(&self, previous: &Header, ledger: &LedgerView) -> Option<Vec<HeadEvent>> {
-        let seals = self.parcels.seals(previous.number + 1).filter(|_| !previous.last)?;
-        let height = next_ledger_height(previous.ledger_height, seals);
-        ledger.events_between(previous.ledger_height, height)
-    }
-
     pub fn on_executed(&mut self, round: &Arc<Round>) -> Placed {
-        let (me, number, parcels) = (self.identity.me, round.header.number, &round.inputs.parcels);
+        let (me, number, parcels) = (self.seat.me, round.header.number, &round.inputs.parcels);
         // A parcel that was taken back from peers has none of the intake's chunks.
         let own = self.parcels.chunk_ids(number, me).iter().zip(&self.own_chunks);
         let chunks = own.take_while(|(ran, waiting)| ran == waiting).count();
@@ -515,7 +495,7 @@ impl Lanes {
     }
 }
 
-fn check_seal(seal: &Seal, votes: &Votes) -> Result<(), Offence> {
+fn check_seal(seal: &Seal, votes: &Tally) -> Result<(), Offence> {
     if seal.proposals.deposits.len() > MAX_APPROVED {
         return Err("it proposed too many deposits");
     }

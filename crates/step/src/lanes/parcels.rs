@@ -8,11 +8,11 @@ use headwater_format::{Hash, Parcel, Seal, Signature};
 use headwater_mutants::mutant;
 
 use super::chunks::Chunks;
-use crate::jobs::checks::{CheckedChunk, ChunkId};
+use crate::checks::{CheckedChunk, ChunkId};
 use crate::message::Offence;
 
 /// The most that a member lets its clients have waiting.
-pub(crate) const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
+pub const MAX_OPEN_WEIGHT: usize = 48 * 1024 * 1024;
 /// The most that a member may have streamed and not sealed. It keeps the rest of its tail back.
 const MAX_STREAMED_WEIGHT: usize = 3 * MAX_PARCEL_BYTES;
 
@@ -31,7 +31,7 @@ struct Sealed {
     chunks: Vec<ChunkId>,
 }
 
-pub(crate) struct Parcels {
+pub struct Parcels {
     pub(super) chunks: Chunks,
     tails: Vec<Tail>,
     /// By round, then member. Only rounds that are not yet executed.
@@ -47,7 +47,7 @@ impl Parcels {
         }
     }
 
-    #[cfg(test)]
+    /// The transfers in all lanes that have yet to run.
     pub fn backlog(&self) -> usize {
         self.chunks.backlog()
     }
@@ -186,7 +186,7 @@ impl Parcels {
     }
 
     /// All the seals of `round`, once they are in.
-    pub fn seals(&self, round: u64) -> Option<impl Iterator<Item = &Seal>> {
+    pub fn seals(&self, round: u64) -> Option<impl Iterator<Item = &Seal> + Clone> {
         let parcels =
             self.rounds.get(&round).filter(|parcels| parcels.iter().all(Option::is_some))?;
         Some(parcels.iter().flatten().map(|sealed| &sealed.seal))

@@ -9,11 +9,11 @@ const LIGHT_TRANSFERS: usize = 12;
 /// Bytes bound the signatures, of which one transfer may have over a hundred.
 const LIGHT_BYTES: usize = 5 * 1024;
 /// With larger rounds, the member's own thread has time for nothing but votes.
-pub(crate) const HEAVY_ROUND_TRANSFERS: usize = 512;
+pub const HEAVY_ROUND_TRANSFERS: usize = 512;
 
 /// A moving average of the transfers in a round.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct RoundSize(usize);
+pub struct RoundSize(usize);
 
 impl RoundSize {
     pub(super) fn on_executed(&mut self, transfers: usize) {

@@ -9,15 +9,11 @@ use std::sync::Arc;
 
 use headwater_format::{Hash, Hold};
 use headwater_mutants::{assert_rule, mutant};
-use headwater_store::Record;
 
 use super::ballot::{Ballot, Ballots, Vote};
-use crate::config::Identity;
-use crate::interface::Effect;
-use crate::links::Links;
 use crate::message::Message;
-use crate::notice::Notice;
-use crate::outbox::{LogPosition, Outbox};
+use crate::ports::{Effect, LogPosition, Out, Peers, Record};
+use crate::seat::Seat;
 
 #[derive(Clone, Copy, Default)]
 struct MemberHolds {
@@ -33,8 +29,8 @@ fn is_on(hold: &Hold, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
     (hold.header.is_some() && hold.header == own_hash(hold.number)) || mutant("hold-by-number")
 }
 
-pub(crate) struct Holds {
-    identity: Arc<Identity>,
+pub struct Holds {
+    seat: Arc<Seat>,
     members: Vec<MemberHolds>,
     saved: u64,
     saved_us: u64,
@@ -50,10 +46,10 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
-    pub(super) fn new(identity: Arc<Identity>, full_set: Vec<Hold>) -> Self {
+    pub(super) fn new(seat: Arc<Seat>, full_set: Vec<Hold>) -> Self {
         Self {
-            members: vec![MemberHolds::default(); identity.members()],
-            identity,
+            members: vec![MemberHolds::default(); seat.members()],
+            seat,
             saved: 0,
             saved_us: 0,
             announced: None,
@@ -99,10 +95,10 @@ impl Holds {
 
     /// This member's headers may be about to change, so its peers' holds must be checked again.
     pub(super) fn on_unloaded(&mut self) {
-        self.identity.peers().for_each(|peer| self.members[peer].checked = None);
+        self.seat.peers().for_each(|peer| self.members[peer].checked = None);
     }
 
-    pub(super) fn on_loaded(&mut self, certified: u64, out: &mut Outbox) {
+    pub(super) fn on_loaded(&mut self, certified: u64, out: &mut impl Out) {
         self.unsaved_since_us = [(certified, out.now_us())].into();
         (self.saved, self.told) = (0, 0);
         self.untold.clear();
@@ -117,7 +113,7 @@ impl Holds {
         full_set.clone_into(&mut self.full_set);
     }
 
-    pub(super) fn on_executed(&mut self, number: u64, out: &mut Outbox) {
+    pub(super) fn on_executed(&mut self, number: u64, out: &mut impl Out) {
         self.unsaved_since_us.push_back((number, out.now_us()));
     }
 
@@ -139,10 +135,10 @@ impl Holds {
         &mut self,
         number: u64,
         hash: impl FnOnce() -> Option<Hash>,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) {
-        let Identity { head, me, key, .. } = &*self.identity;
+        let Seat { head, me, key, .. } = &*self.seat;
         let own = &mut self.members[*me].checked;
         if number > own.map_or(0, |hold| hold.number)
             && let Some(hash) = hash()
@@ -162,13 +158,13 @@ impl Holds {
         let ballot = |peer: usize| {
             let (hold, link) =
                 (hold_of(peer).filter(|it| is_on(it, &own_hash))?, self.members[peer].links);
-            let key = self.identity.manifest.members[peer].keys.head;
-            let claim = hold.claim(self.identity.head, key);
+            let key = self.seat.manifest.members[peer].keys.head;
+            let claim = hold.claim(self.seat.head, key);
             Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })
         };
         let is_unchecked =
             |&peer: &usize| hold_of(peer).is_none_or(|it| self.members[peer].checked != Some(it));
-        self.identity.peers().filter(is_unchecked).map(ballot).collect()
+        self.seat.peers().filter(is_unchecked).map(ballot).collect()
     }
 
     /// Returns false if a new link has voided the hold in the meantime.
@@ -193,21 +189,21 @@ impl Holds {
     }
 
     /// Keeps the holds that have just made snapshot `number` saved, for receipts.
-    pub(super) fn collect(&mut self, number: u64, out: &mut Outbox) {
+    pub(super) fn collect(&mut self, number: u64, out: &mut impl Out) {
         self.full_set = self.members.iter().filter_map(|member| member.checked).collect();
         let holders = self.full_set.iter().filter(|hold| hold.number >= number).count();
         assert_rule(holders == self.members.len(), "saving takes every member's hold");
         self.untold.push_back((number, out.append(Record::Holds(self.full_set.clone()))));
     }
 
-    pub(super) fn mark_saved(&mut self, number: u64, out: &Outbox) {
+    pub(super) fn mark_saved(&mut self, number: u64, out: &impl Out) {
         let saved = self.saved.max(number);
         (self.saved, self.saved_us) = (saved, out.now_us());
         self.unsaved_since_us.retain(|&(executed, _)| executed > saved);
     }
 
     /// A snapshot is saved all the same if its holds cannot be logged.
-    pub(super) fn tell_logged(&mut self, out: &mut Outbox) {
+    pub(super) fn tell_logged(&mut self, out: &mut impl Out) {
         let is_logged = |(_, at): &mut (u64, LogPosition)| {
             out.is_durable(*at) || out.cannot_write() || mutant("saved-before-sync")
         };
@@ -218,14 +214,14 @@ impl Holds {
     }
 
     /// Clients must be shown nothing above the `last` snapshot, whatever was announced.
-    pub(super) fn take_back_above(&mut self, last: u64, out: &mut Outbox) {
+    pub(super) fn take_back_above(&mut self, last: u64, out: &mut impl Out) {
         if self.announced > Some(last).max(self.taken_back) {
             self.taken_back = self.announced;
-            out.notify(Notice::Undone { snapshot: last });
+            out.push(Effect::Undone { snapshot: last });
         }
     }
 
-    pub(super) fn tell(&mut self, number: u64, out: &mut Outbox) {
+    pub(super) fn tell(&mut self, number: u64, out: &mut impl Out) {
         self.told = self.told.max(number);
         // A member that loads its state anew starts from an older snapshot.
         if self.announced < Some(self.told) {
@@ -238,16 +234,14 @@ impl Holds {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::Now;
-    use crate::config::tests::two_members;
+    use crate::rig::{Recorder, seat};
 
     #[test]
     fn what_was_announced_above_the_final_snapshot_is_taken_back_once() {
-        let mut holds = Holds::new(Arc::new(Identity::new(&two_members().0)), Vec::new());
-        let out = &mut Outbox::new(Now::default());
+        let mut holds = Holds::new(seat(2, 0), Vec::new());
+        let out = &mut Recorder::default();
         holds.tell(17, out);
         [u64::MAX, 17, 4, 4].into_iter().for_each(|last| holds.take_back_above(last, out));
-        let undone = Notice::Undone { snapshot: 4 };
-        assert!(matches!(&out.take_effects()[..], [_, Effect::Notice(it)] if *it == undone));
+        assert!(matches!(out.effects[..], [_, Effect::Undone { snapshot: 4 }]));
     }
 }

@@ -6,8 +6,12 @@
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 
-use crate::timing::{DISTANT_ROUND_TRIP_US, DISTANT_TICK_US, LONGEST_ROUND_TRIP_US};
-
+/// With a peer this far away, dozens of rounds overlap and queue behind each other, so each tick is
+/// longer. It is one step, not a slope, because members must find the same tick on their own.
+const DISTANT_ROUND_TRIP_US: u64 = 15_000;
+const DISTANT_TICK_US: u64 = 5_000;
+/// A peer cannot slow the tick without limit by answering pings late.
+const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
 /// Rounds that may be unsaved on a fast network while members have whole parcels waiting. Fewer
 /// would leave the workers, the member's thread and the disk idle in turn.
 const BACKLOG_WINDOW_ROUNDS: u64 = 8;
@@ -19,14 +23,14 @@ const LEAST_PONGS: u32 = 8;
 
 /// What a member has to seal.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Demand {
+pub enum Demand {
     Nothing,
     News,
     Backlog,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Progress {
+pub struct Progress {
     pub saved: u64,
     /// The newest certificate on this member's disk.
     pub durable: u64,
@@ -40,7 +44,7 @@ struct PeerPace {
     newest_seal: Option<(u64, u64)>,
 }
 
-pub(crate) struct Pacer {
+pub struct Pacer {
     base_tick_us: u64,
     peers: Vec<PeerPace>,
     has_groups: bool,

@@ -12,11 +12,14 @@ use headwater_mutants::mutant;
 use super::chunks::{Mismatch, Name, chunk_weight};
 use super::parcels::{MAX_OPEN_WEIGHT, Parcels};
 use super::sending::SLICE_BYTES;
-use crate::links::Links;
 use crate::message::{Announced, Message, Offence, Slice};
-use crate::outbox::Outbox;
-use crate::timing::{CHASE_US, EARLY_BYTES_US};
+use crate::ports::{Out, Peers};
 
+/// Bytes that come before their announcement are kept this long, and at most twice as long.
+const EARLY_BYTES_US: u64 = 1_000_000;
+/// Awaited chunks are looked over this often, plus the network's delay. Counting looks, not time,
+/// keeps a member that was itself paused from asking for bytes that wait in its sockets.
+const CHASE_US: u64 = 30_000;
 /// What one peer may have sent ahead of the announcements. More is dropped.
 const MAX_EARLY_WEIGHT: usize = MAX_PARCEL_BYTES;
 /// The most that is passed on beyond what lanes have put in rounds, in equal shares for each author.
@@ -111,8 +114,8 @@ impl Receiving {
         sender: usize,
         slice: Slice,
         parcels: &mut Parcels,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) -> Result<(), Offence> {
         let author = usize::from(slice.author);
         let is_peers = author != self.me && author < self.authors.len();
@@ -134,7 +137,7 @@ impl Receiving {
         Ok(())
     }
 
-    fn pass_on(&mut self, slice: &Slice, links: &Links, out: &mut Outbox) {
+    fn pass_on(&mut self, slice: &Slice, links: &impl Peers, out: &mut impl Out) {
         let (author, credit) =
             (usize::from(slice.author), CREDIT_WEIGHT / (self.authors.len() - 1));
         let used = &mut self.authors[author].used_credit;
@@ -206,8 +209,8 @@ impl Receiving {
         parcels: &mut Parcels,
         is_unread: impl Fn(usize) -> bool,
         delay_us: u64,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) {
         let next_us = out.now_us() + CHASE_US + delay_us;
         self.next_look_us =
@@ -240,7 +243,7 @@ impl Receiving {
         self.senders.iter_mut().for_each(|sender| sender.has_delivered = false);
     }
 
-    fn expire_early(&mut self, out: &mut Outbox) {
+    fn expire_early(&mut self, out: &mut impl Out) {
         let now_us = out.now_us();
         if self.next_expiry_us.is_some_and(|at_us| out.reached_or_wake(at_us)) {
             for sender in 0..self.senders.len() {

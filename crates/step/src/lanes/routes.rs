@@ -4,10 +4,11 @@
 
 use std::collections::VecDeque;
 
-use crate::config::Identity;
-use crate::links::Links;
-use crate::timing::{RATE_WINDOW_US, RELAY_PASSED_OVER_US};
+use crate::ports::Peers;
+use crate::seat::Seat;
 
+const RATE_WINDOW_US: u64 = 100_000;
+const RELAY_PASSED_OVER_US: u64 = 10_000_000;
 /// With fewer, passing a lane on takes little or nothing off the busiest upload.
 const LEAST_MEMBERS_TO_RELAY: usize = 4;
 /// More than this at once would keep the votes behind it waiting.
@@ -41,13 +42,13 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new(identity: &Identity) -> Self {
+    pub fn new(seat: &Seat) -> Self {
         Self {
-            me: identity.me,
-            relay_above_bytes_per_s: identity.tuning.relay_above_bytes_per_s,
-            rates: vec![Rate::default(); identity.members()],
+            me: seat.me,
+            relay_above_bytes_per_s: seat.relay_above_bytes_per_s,
+            rates: vec![Rate::default(); seat.members()],
             window_began_us: 0,
-            last_relay: identity.me,
+            last_relay: seat.me,
             passed_over: VecDeque::new(),
         }
     }
@@ -87,13 +88,13 @@ impl Routes {
     }
 
     /// Peers take turns.
-    pub fn next_relay(&mut self, links: &Links, now_us: u64) -> Option<usize> {
+    pub fn next_relay(&mut self, links: &impl Peers, now_us: u64) -> Option<usize> {
         self.passed_over.retain(|&(_, until_us)| now_us < until_us);
         let members = self.rates.len();
         self.last_relay =
             (1..=members).map(|it| (self.last_relay + it) % members).find(|&peer| {
                 let is_passed_over = self.passed_over.iter().any(|it| it.0 == peer);
-                links.is_linked(peer) && !links.awaits_greeting(peer) && !is_passed_over
+                links.greeted().any(|it| it.0 == peer) && !is_passed_over
             })?;
         Some(self.last_relay)
     }

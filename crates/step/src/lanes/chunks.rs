@@ -8,14 +8,14 @@ use std::sync::Arc;
 use headwater_format::limits::MAX_PARCEL_BYTES;
 use headwater_format::{Chunk, Hash};
 
-use crate::jobs::checks::{CheckedChunk, ChunkId, Unchecked};
+use crate::checks::{CheckedChunk, ChunkId, Unchecked};
 use crate::message::Announced;
 
 /// The most of one sender's bytes that jobs may have at once.
 pub(super) const MAX_WEIGHT_UNDER_CHECK: usize = 4 * MAX_PARCEL_BYTES;
 
 /// Bytes plus bookkeeping, so that a flood of tiny transfers meets the same limits as large ones.
-pub(crate) fn weight(bytes: usize, transfers: usize) -> usize {
+pub fn weight(bytes: usize, transfers: usize) -> usize {
     bytes + 256 * transfers
 }
 
@@ -87,7 +87,6 @@ impl Chunks {
         Self { loads: vec![Load::default(); members], ..Self::default() }
     }
 
-    #[cfg(test)]
     pub fn backlog(&self) -> usize {
         self.backlog
     }

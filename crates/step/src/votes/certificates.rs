@@ -7,13 +7,11 @@ use std::sync::Arc;
 
 use headwater_format::{Certificate, DepositId, Hash};
 use headwater_mutants::mutant;
-use headwater_store::{Record, Summary};
 
 use crate::message::MAX_LISTED_CERTIFICATES;
-use crate::outbox::{LogPosition, Outbox};
-use crate::phase::Lifecycle;
+use crate::ports::{LogPosition, Out, Record};
 
-pub(crate) struct Certificates {
+pub struct Certificates {
     /// The newest round in this member's log that is known to be certified.
     certified: u64,
     /// The log's certificates above the saved snapshot, each with its place there, and its hash.
@@ -31,15 +29,16 @@ pub(crate) struct Certificates {
 }
 
 impl Certificates {
-    pub(super) fn new(summary: &Summary) -> Self {
+    /// With the highest in the log, and number 0.
+    pub fn new(best: Option<Arc<Certificate>>, first: Option<Arc<Certificate>>) -> Self {
         Self {
             certified: 0,
             unsaved: VecDeque::new(),
-            ahead: summary.best.iter().map(|best| (best.number(), best.clone())).collect(),
-            best: summary.best.clone(),
-            own: summary.best.clone(),
+            ahead: best.iter().map(|best| (best.number(), best.clone())).collect(),
+            best: best.clone(),
+            own: best,
             learned_at: LogPosition::default(),
-            first: summary.first.clone(),
+            first,
             approved: None,
         }
     }
@@ -50,11 +49,11 @@ impl Certificates {
 
     /// The best, but for those that peers first showed after the close. Liars can show such ones
     /// one by one, to have a contest paid for each.
-    pub fn own(&self, life: &Lifecycle) -> Option<&Arc<Certificate>> {
-        if life.is_closing() { self.own.as_ref() } else { self.best() }
+    pub fn own(&self, is_closing: bool) -> Option<&Arc<Certificate>> {
+        if is_closing { self.own.as_ref() } else { self.best() }
     }
 
-    pub(super) fn count_as_own(&mut self, certificate: Option<Arc<Certificate>>) {
+    pub fn count_as_own(&mut self, certificate: Option<Arc<Certificate>>) {
         let known = self.own.take().into_iter().chain(certificate);
         self.own = known.max_by_key(|certificate| certificate.number());
     }
@@ -80,13 +79,13 @@ impl Certificates {
     }
 
     /// Whether a certificate for round `number`, or a later one of the log, is on disk.
-    pub fn is_durably_certified(&self, number: u64, out: &Outbox) -> bool {
+    pub fn is_durably_certified(&self, number: u64, out: &impl Out) -> bool {
         let mut unsynced = self.unsaved.iter().filter(|(_, at, _)| !out.is_durable(*at));
         self.certified >= number && unsynced.next().is_none_or(|(it, ..)| it.number() > number)
     }
 
     /// The newest unsaved one on this member's disk, up to `limit`.
-    pub fn newest_durable(&self, limit: u64, out: &Outbox) -> Option<u64> {
+    pub fn newest_durable(&self, limit: u64, out: &impl Out) -> Option<u64> {
         let is_durable = |at: LogPosition| out.is_durable(at) || mutant("hold-before-sync");
         let durable = self.unsaved.iter().filter(|(_, at, _)| is_durable(*at));
         durable.map(|(certificate, ..)| certificate.number()).rfind(|&number| number <= limit)
@@ -106,7 +105,7 @@ impl Certificates {
         self.unsaved.iter().find(|(it, ..)| it.number() == number).map(|(.., hash)| *hash)
     }
 
-    pub(super) fn is_best_durable(&self, out: &Outbox) -> bool {
+    pub(super) fn is_best_durable(&self, out: &impl Out) -> bool {
         out.is_durable(self.learned_at)
     }
 
@@ -119,13 +118,13 @@ impl Certificates {
     }
 
     /// Whether one of the same number that is at hand has another header.
-    pub(super) fn contradicts(&self, certificate: &Certificate) -> bool {
+    pub fn contradicts(&self, certificate: &Certificate) -> bool {
         let (number, unsaved) = (certificate.number(), self.unsaved.iter().map(|(it, ..)| it));
         let mut known = unsaved.chain(&self.best).chain(self.ahead.get(&number));
         known.any(|it| it.number() == number && it.header != certificate.header)
     }
 
-    pub(super) fn is_known(&self, number: u64) -> bool {
+    pub fn is_known(&self, number: u64) -> bool {
         // Damage may have taken the newest certificate, and left a checkpoint of its round.
         (self.is_certified(number) && number <= self.best_number())
             || self.ahead.contains_key(&number)
@@ -149,7 +148,7 @@ impl Certificates {
     }
 
     /// Returns whether it is the new best, which is then logged.
-    pub(super) fn add_ahead(&mut self, certificate: Arc<Certificate>, out: &mut Outbox) -> bool {
+    pub fn add_ahead(&mut self, certificate: Arc<Certificate>, out: &mut impl Out) -> bool {
         let is_best = self.raise_best(&certificate);
         if is_best {
             self.learned_at = out.append(Record::Best(certificate.clone()));
@@ -188,7 +187,7 @@ impl Certificates {
         self.raise_best(certificate)
     }
 
-    pub(super) fn copy_first(&mut self, first: &Option<Arc<Certificate>>) {
+    pub fn copy_first(&mut self, first: &Option<Arc<Certificate>>) {
         self.first = self.first.take().or_else(|| first.clone());
     }
 

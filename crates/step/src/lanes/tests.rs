@@ -1,11 +1,9 @@
 //! The routes and the limits of heavy lanes, which the simulator's small worlds do not reach.
 
 use headwater_format::Hash;
-use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 
 use super::*;
-use crate::config::tests::{process, two_members};
-use crate::config::{Config, Now};
+use crate::rig::{AllLinked, Recorder, seat};
 
 const AUTHOR: usize = 1;
 const RELAY: usize = 2;
@@ -14,21 +12,16 @@ const MEBIBYTE: usize = 1 << 20;
 /// The lanes of member 0, whose link to each peer has that peer's number.
 struct Rig {
     lanes: Lanes,
-    links: Links,
-    out: Outbox,
+    links: AllLinked,
+    out: Recorder,
 }
 
 fn rig(members: usize) -> Rig {
-    let head = TestHead::new(LEDGER_ID, 0, members, testkit::terms());
-    let (manifest, head_key) = (head.manifest.clone(), head.members[0].head.clone());
-    let identity = Arc::new(Identity::new(&Config { manifest, head_key, ..two_members().0 }));
-    let mut out = Outbox::new(Now { mono_us: 0, wall_ms: 0 });
-    let mut links = Links::new(identity.clone());
-    for peer in identity.peers() {
-        links.accept(peer as u64, peer, process(&head, peer, 0), &mut out).unwrap();
-        links.greet(peer, Vec::new(), &mut out);
+    Rig {
+        lanes: Lanes::new(seat(members, 0)),
+        links: AllLinked(seat(members, 0)),
+        out: Recorder::default(),
     }
-    Rig { lanes: Lanes::new(identity), links, out }
 }
 
 fn chunk(bytes: usize) -> Chunk {
@@ -52,18 +45,10 @@ impl Rig {
         self.lanes.parcels.chunks.take_unchecked().iter().map(|it| it.chunk.byte_len()).sum()
     }
 
-    fn sent(&mut self) -> Vec<(Vec<u64>, Message)> {
-        let sent = |effect| match effect {
-            Effect::Send { links, message } => Some((links, message)),
-            _ => None,
-        };
-        self.out.take_effects().into_iter().filter_map(sent).collect()
-    }
-
     fn poll(&mut self, mono_us: u64) -> Vec<(Vec<u64>, Message)> {
-        self.out.begin_poll(Now { mono_us, wall_ms: 0 });
+        self.out.now_us = mono_us;
         self.lanes.watch(&self.links, &mut self.out);
-        self.sent()
+        self.out.sent()
     }
 
     /// Streams a second of transfers of 330 bytes, of which this member has `percent`, and its
@@ -83,7 +68,7 @@ impl Rig {
     fn stream(&mut self, chunks: usize, bytes: usize) -> (u64, Vec<usize>) {
         (0..chunks).for_each(|_| self.lanes.extend_own(chunk(bytes - 4), None));
         self.lanes.stream(&self.links, &mut self.out);
-        let (mut sent, mut got) = (self.sent().into_iter(), vec![0; self.lanes.lanes.len()]);
+        let (mut sent, mut got) = (self.out.sent().into_iter(), vec![0; self.lanes.lanes.len()]);
         let Some((_, Message::Announce { first, .. })) = sent.next() else { panic!("unannounced") };
         for (links, message) in sent {
             let Message::Slice(slice) = message else { panic!("more than one announcement") };
@@ -121,7 +106,7 @@ fn complaints_fetch_a_chunk_twice_and_pass_over_a_quarter_of_the_relays_at_most(
     for _ in 0..5 {
         rig.lanes.on_want(1, (first..first + 20).collect(), &rig.links, &mut rig.out);
     }
-    assert_eq!(rig.sent().len(), 2 * 15);
+    assert_eq!(rig.out.sent().len(), 2 * 15);
     let (_, got) = rig.stream(22, SLICE_BYTES);
     assert_eq!(got[1..].iter().filter(|&&bytes| bytes == 0).count(), 4);
 }
@@ -193,12 +178,15 @@ fn a_heavy_tail_reaches_a_new_link_as_bulk_data_and_is_owed_once_however_often()
     let mut firsts = Vec::new();
     for _ in 0..2 {
         rig.lanes.stream_again(1, &rig.links, &mut rig.out);
-        let sent = rig.sent();
+        let sent = rig.out.sent();
         let (_, Message::Announce { first, chunks }) = &sent[0] else { panic!("unannounced") };
-        assert!(sent.iter().all(|it| it.0 == [1]) && sent[1..].iter().all(|it| it.1.is_bulk()));
+        assert!(
+            sent.iter().all(|it| it.0 == [1])
+                && sent[1..].iter().all(|it| matches!(it.1, Message::Slice(_)))
+        );
         assert_eq!((chunks.len(), sent.len()), (16, 17));
         firsts.push(*first);
     }
     rig.lanes.on_want(1, firsts, &rig.links, &mut rig.out);
-    assert_eq!(rig.sent().len(), 1);
+    assert_eq!(rig.out.sent().len(), 1);
 }

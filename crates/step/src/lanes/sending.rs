@@ -7,14 +7,13 @@ use headwater_format::limits::MAX_MEMBERS;
 
 use super::chunks::Chunks;
 use super::routes::{Route, Routes};
-use crate::jobs::checks::ChunkId;
-use crate::links::Links;
+use crate::checks::ChunkId;
 use crate::message::{Announced, Message, Slice};
-use crate::outbox::Outbox;
+use crate::ports::{Out, Peers};
 
 /// A slice ends with the chunk that brings it to this size. Smaller ones would cost more messages,
 /// and larger ones keep a round waiting for one relay's upload.
-pub(crate) const SLICE_BYTES: usize = 32 * 1024;
+pub const SLICE_BYTES: usize = 32 * 1024;
 /// A peer asks when a chunk is late, and again if the relay's bytes then come first, and are false.
 const MOST_ASKS: u8 = 2;
 
@@ -49,10 +48,10 @@ impl Sending {
         chunks: &Chunks,
         (route, only): (Route, Option<usize>),
         routes: &mut Routes,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) {
-        let send = |message, to: Option<usize>, out: &mut Outbox| {
+        let send = |message, to: Option<usize>, out: &mut _| {
             links.broadcast_where(message, |peer| to.is_none_or(|to| to == peer), out);
         };
         if route == Route::Inline {
@@ -60,7 +59,7 @@ impl Sending {
             return inline.for_each(|message| send(message, only, out));
         }
         // So that what relays still have from an earlier process is seldom taken for these.
-        let first = self.next_number.max(out.now().wall_ms << 10).max(1);
+        let first = self.next_number.max(out.wall_ms() << 10).max(1);
         self.next_number = first;
         let (mut announced, mut slices, mut bytes) = (Vec::new(), Vec::new(), SLICE_BYTES);
         for &id in ids {
@@ -120,8 +119,8 @@ impl Sending {
         peer: usize,
         numbers: Vec<u64>,
         routes: &mut Routes,
-        links: &Links,
-        out: &mut Outbox,
+        links: &impl Peers,
+        out: &mut impl Out,
     ) {
         for number in numbers {
             let owed = self.owed.get_mut(&number).filter(|owed| owed.asks[peer] < MOST_ASKS);

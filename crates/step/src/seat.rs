@@ -1,0 +1,34 @@
+//! A member's place in its head.
+
+use std::sync::Arc;
+
+use headwater_format::{Claim, Domain, HeadId, Manifest, Seal, SecretKey, Signature};
+
+/// What never changes under one manifest.
+pub struct Seat {
+    pub manifest: Arc<Manifest>,
+    pub head: HeadId,
+    /// This member's place in the manifest.
+    pub me: usize,
+    pub key: SecretKey,
+    /// Differs from one process to the next.
+    pub nonce: u64,
+    pub tick_us: u64,
+    pub relay_above_bytes_per_s: u64,
+}
+
+impl Seat {
+    pub fn members(&self) -> usize {
+        self.manifest.members.len()
+    }
+
+    pub fn is_sealed_by(&self, member: usize, seal: &Seal, signature: Signature) -> bool {
+        let (hash, key) = (seal.digest(self.head), self.manifest.members[member].keys.head);
+        Claim { domain: Domain::Seal, hash, key, signature }.is_valid()
+    }
+
+    /// The other members.
+    pub fn peers(&self) -> impl Iterator<Item = usize> + Clone + use<> {
+        (0..self.me).chain(self.me + 1..self.members())
+    }
+}

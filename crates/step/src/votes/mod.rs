@@ -1,0 +1,288 @@
+//! From an executed round to a saved one: sign, certify, hold, save.
+//!
+//! Each of those waits for the disk write that backs it. Reordering them loses saved transfers.
+
+mod ballot;
+mod certificates;
+mod holds;
+mod signing;
+
+use std::sync::Arc;
+
+use headwater_format::limits::MAX_OPEN_ROUNDS;
+use headwater_format::{Certificate, DepositId, Hash, Header, Hold, Signature};
+use headwater_mutants::mutant;
+
+use self::ballot::{Ballot, Ballots, Vote};
+pub use self::certificates::Certificates;
+pub use self::holds::Holds;
+pub use self::signing::{Executed, Signing};
+use crate::message::{Message, Offence};
+use crate::ports::{Effect, LogPosition, Out, Peers, Record};
+use crate::seat::Seat;
+
+/// A certificate has another header for a round than this member's log, which must give way.
+pub struct Outranked {
+    pub number: u64,
+}
+
+/// What the log says of the rounds at the end of a loaded state.
+pub struct LogEnd {
+    pub certified: u64,
+    /// The newest certificates up to `certified`, rising.
+    pub certificates: Vec<Arc<Certificate>>,
+    /// The approved list of the last of those.
+    pub approved: Option<Vec<DepositId>>,
+    pub uncertified: Vec<Executed>,
+}
+
+pub struct Tally {
+    seat: Arc<Seat>,
+    pub signing: Signing,
+    pub certificates: Certificates,
+    pub holds: Holds,
+    /// The votes whose signatures are being checked.
+    checking: Vec<Ballot>,
+}
+
+impl Tally {
+    /// `holds` are the newest full set in the log.
+    pub fn new(seat: Arc<Seat>, certificates: Certificates, holds: Vec<Hold>) -> Self {
+        Self {
+            signing: Signing::new(seat.clone()),
+            certificates,
+            holds: Holds::new(seat.clone(), holds),
+            checking: Vec::new(),
+            seat,
+        }
+    }
+
+    pub fn on_unloaded(&mut self) {
+        self.signing.forget_rounds();
+        self.holds.on_unloaded();
+    }
+
+    /// The state has been loaded, up to round `executed`.
+    pub fn on_loaded(&mut self, log_end: LogEnd, executed: u64, out: &mut impl Out) {
+        let LogEnd { certified, certificates, approved, uncertified } = log_end;
+        self.certificates.on_loaded(certified, certificates, approved);
+        self.holds.on_loaded(certified, out);
+        if self.certificates.best().is_none() && executed == 0 {
+            self.signing.add_first(Header::first(&self.seat.manifest));
+        }
+        for round in uncertified {
+            self.on_executed(round, LogPosition::default(), out);
+        }
+        self.mark_saved(self.holds.logged_as_saved().min(certified), out);
+    }
+
+    pub fn on_executed(&mut self, executed: Executed, logged_at: LogPosition, out: &mut impl Out) {
+        self.holds.on_executed(executed.round.header.number, out);
+        self.signing.add(executed, logged_at);
+    }
+
+    /// The peer may be back with an older disk. Counting its old hold would save a snapshot that
+    /// it can no longer enforce.
+    pub fn on_new_link(&mut self, peer: usize) {
+        self.holds.on_new_link(peer);
+        self.signing.forget_signatures_of(peer);
+    }
+
+    /// An honest peer is at most a window past a round that this member signed.
+    pub fn check_round_is_near(&self, round: u64) -> Result<(), Offence> {
+        let is_near = round <= self.certificates.best_number().saturating_add(2 * MAX_OPEN_ROUNDS);
+        is_near.then_some(()).ok_or("it named a round too far ahead")
+    }
+
+    pub fn on_signature(
+        &mut self,
+        peer: usize,
+        number: u64,
+        signature: Signature,
+    ) -> Result<(), Offence> {
+        self.check_round_is_near(number)?;
+        // Far behind, a liar could otherwise fill memory with one for every round since.
+        let is_recent = number + 2 * MAX_OPEN_ROUNDS > self.certificates.best_number();
+        if is_recent && !self.certificates.is_certified(number) {
+            self.signing.on_signature(peer, number, signature);
+        }
+        Ok(())
+    }
+
+    pub fn on_hold(&mut self, peer: usize, hold: Hold) {
+        self.holds.on_hold(peer, hold);
+    }
+
+    /// Logs every certificate that can be had for the rounds that this member has executed.
+    /// One vouches for the rounds before it too, but it `may_skip` those only once no peer can
+    /// still be about to send their own certificates.
+    pub fn certify(
+        &mut self,
+        may_skip: bool,
+        is_closing: bool,
+        links: &impl Peers,
+        out: &mut impl Out,
+    ) -> Result<(), Outranked> {
+        while let Some(certificate) = self.known(may_skip)?.or_else(|| self.signing.assemble()) {
+            self.adopt(certificate, is_closing, links, out);
+        }
+        Ok(())
+    }
+
+    /// Damage may have left a checkpoint of the `newest` round, and taken its certificate from the
+    /// log. Without that, this member would neither hold it nor count its peers' holds on it.
+    pub fn log_missing_certificate(
+        &mut self,
+        newest: &Header,
+        is_closing: bool,
+        links: &impl Peers,
+        out: &mut impl Out,
+    ) {
+        let (certificates, number) = (&self.certificates, newest.number);
+        if number == certificates.certified()
+            && number > self.holds.saved()
+            && certificates.unsaved_hash(number).is_none()
+            && let Some(best) = certificates.best().filter(|best| best.header == *newest)
+        {
+            self.adopt(best.clone(), is_closing, links, out);
+        }
+    }
+
+    /// A certificate from elsewhere for a round that this member has executed.
+    fn known(&self, may_skip: bool) -> Result<Option<Arc<Certificate>>, Outranked> {
+        let Some(oldest) = self.signing.oldest() else { return Ok(None) };
+        let Some(certificate) = self.certificates.next_ahead(oldest) else { return Ok(None) };
+        let number = certificate.number();
+        match self.signing.own_header(number) {
+            Some(own) if *own != certificate.header => Err(Outranked { number }),
+            Some(_) if number == oldest || may_skip => Ok(Some(certificate.clone())),
+            _ => Ok(None),
+        }
+    }
+
+    /// Logs a certificate for a round that this member has executed alike.
+    pub fn adopt(
+        &mut self,
+        certificate: Arc<Certificate>,
+        is_closing: bool,
+        links: &impl Peers,
+        out: &mut impl Out,
+    ) {
+        let logged_at = out.append(Record::Certified(certificate.clone()));
+        let (has_signed, approved) = self.signing.on_certified(certificate.number());
+        let is_best = self.certificates.add_certified(&certificate, approved, logged_at);
+        // An earlier process signed it, and peers that forgot that signature would wait for ever.
+        if is_best && (is_closing || !has_signed) {
+            links.broadcast(Message::Certificates(vec![certificate]), out);
+        }
+    }
+
+    /// Holds the newest snapshot, up to `limit`, that this member can enforce.
+    pub fn hold(&mut self, limit: u64, links: &impl Peers, out: &mut impl Out) {
+        if !self.certificates.is_best_durable(out) {
+            return;
+        }
+        // Holds on this disk may show a snapshot as saved whose certificate damage has taken.
+        let enforceable = self.holds.saved().min(self.certificates.best_number());
+        let number = self.certificates.newest_durable(limit, out).unwrap_or(enforceable.min(limit));
+        let best = self.certificates.best().filter(|best| best.number() == number);
+        let hash = || self.certificates.unsaved_hash(number).or_else(|| Some(best?.header.hash()));
+        self.holds.hold(number, hash, links, out);
+    }
+
+    /// Returns whether a newer snapshot has become saved.
+    pub fn save(&mut self, out: &mut impl Out) -> bool {
+        let held = self.holds.held_by_all().map(|held| match mutant("save-without-holds") {
+            true => held.max(self.certificates.certified()),
+            false => held,
+        });
+        let number = held.and_then(|held| self.certificates.newest_durable(held, out));
+        if let Some(number) = number {
+            self.holds.collect(number, out);
+            self.holds.mark_saved(number, out);
+            self.certificates.on_saved(self.holds.saved());
+        }
+        self.holds.tell_logged(out);
+        number.is_some()
+    }
+
+    /// They must be durable.
+    pub fn copy_holds(&mut self, full_set: &[Hold]) {
+        self.holds.copy_full_set(full_set);
+    }
+
+    /// A follower counts no holds. It goes by the full set that its leader has logged.
+    pub fn save_as_logged(&mut self, out: &mut impl Out) {
+        if let Some(number) = self.certificates.newest_durable(self.holds.logged_as_saved(), out) {
+            self.mark_saved(number, out);
+        }
+    }
+
+    /// For a snapshot that the log or the ledger shows to be saved.
+    pub fn mark_saved(&mut self, number: u64, out: &mut impl Out) {
+        self.holds.mark_saved(number, out);
+        self.holds.tell(number, out);
+        self.certificates.on_saved(self.holds.saved());
+    }
+
+    pub fn on_ended(&mut self, last: u64, out: &mut impl Out) {
+        self.holds.take_back_above(last, out);
+    }
+
+    pub fn is_hold_owed_by(&self, peer: usize) -> bool {
+        // A hold saves nothing here until it reaches a certificate that this member has.
+        let wanted = self.certificates.oldest_unsaved().unwrap_or(self.holds.saved() + 1);
+        self.holds.is_owed_by(peer, wanted, |number| self.own_hash(number))
+    }
+
+    /// Of a header above the saved snapshot.
+    fn own_hash(&self, number: u64) -> Option<Hash> {
+        self.certificates.unsaved_hash(number).or(self.signing.own_hash(number))
+    }
+
+    /// A batch has a large fixed cost, so under load nothing is checked until it completes a set,
+    /// and all that is then waiting goes into one batch. An idle member checks each vote at once.
+    pub fn check_votes(&mut self, is_idle: bool, out: &mut impl Out) {
+        if !self.checking.is_empty() {
+            return;
+        }
+        let is_due = |set: &Ballots| is_idle || set.is_complete;
+        let headers = self.signing.ballots().take_while(is_due);
+        let own_hash = |number| self.own_hash(number);
+        let holds =
+            self.certificates.oldest_unsaved().map(|oldest| self.holds.ballots(oldest, own_hash));
+        self.checking = headers.chain(holds.filter(is_due)).flat_map(|set| set.unchecked).collect();
+        if !self.checking.is_empty() {
+            out.push(Effect::CheckVotes(self.checking.iter().map(|ballot| ballot.claim).collect()));
+        }
+    }
+
+    /// Returns the peers whose holds had false signatures.
+    pub fn on_votes_checked(&mut self, false_ones: &[usize], out: &mut impl Out) -> Vec<usize> {
+        let mut forgers = Vec::new();
+        for (at, Ballot { peer, vote, claim }) in self.checking.drain(..).enumerate() {
+            let is_valid = !false_ones.contains(&at);
+            match vote {
+                Vote::Header { number } => {
+                    self.signing.on_checked(peer, number, &claim, is_valid);
+                    if !is_valid {
+                        out.push(Effect::OtherVersionSigned { peer, number });
+                    }
+                }
+                Vote::Hold { hold, link } => {
+                    let counts = self.holds.on_checked(peer, hold, link, is_valid);
+                    forgers.extend((counts && !is_valid).then_some(peer));
+                }
+            }
+        }
+        forgers
+    }
+
+    pub fn check_invariants(&self) {
+        self.certificates.check_invariants();
+        if let Some(oldest) = self.signing.oldest().filter(|&oldest| oldest > 0) {
+            let certified = self.certificates.certified();
+            assert_eq!(oldest, certified + 1, "uncertified rounds follow the certified one");
+        }
+    }
+}
