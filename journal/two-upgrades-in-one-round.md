@@ -31,4 +31,14 @@ Both tests that were expected to fail now pass.
 
 **What it costs.** A round that 0.4.0 and 0.5.0 sealed, which a member first ran under 0.6.0 or 0.7.0, and which is still open at the upgrade from there, now gets version 1 at the other members.
 The head then stalls and closes, and nothing saved is lost. That takes three upgrades in one round, where the old case took two. Its seals are those of the old case, and signing both headers would break the rule of one signature a round.
-`a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release` is expected to fail.
+`a_member_agrees_with_peers_that_first_ran_a_round_of_0_4_and_0_5_under_a_later_release` was expected to fail.
+
+## The greetings show it
+
+Both attempts looked for the answer in the wrong place. Signatures come too late, and seals cannot tell the two cases apart. But a member that ran the round has it in its log,
+it greets its peers as soon as it has loaded that log, and nobody runs a round before every peer has greeted it. So the greeting now says up to which open round the sender has version 1 headers.
+With no such word, a round takes the newest version among its seals, which is again the only rule in the format. `member/old_rounds.rs` has the rest.
+
+We had turned down one peer's word, because a liar could give two honest members different versions. That still holds, but only for a round that has a version 1 seal and none of this release,
+and it does no more than the liar could by withholding its signature. All the tests above now pass.
+If two members ran the round under different releases, they had signed two headers before this release began, and no rule can join those.

@@ -224,13 +224,8 @@ pub fn next_ledger_height<'a>(previous: u64, seals: impl Iterator<Item = &'a Sea
 }
 
 /// The version of a new round with these seals, unless the header before has a higher one.
-///
-/// Some member may have signed it before an upgrade, so it gets the version that the newest release
-/// among its sealers gave it. Release 0.5 went by the oldest seal, and the later ones by the newest.
-pub fn sealed_version<'a>(seals: impl Iterator<Item = &'a Seal> + Clone) -> u8 {
-    let versions = seals.clone().map(|seal| seal.version.number());
-    let is_since_0_6 = seals.into_iter().any(Seal::is_since_0_6);
-    if is_since_0_6 { versions.max() } else { versions.min() }.unwrap_or(1)
+pub fn sealed_version<'a>(seals: impl Iterator<Item = &'a Seal>) -> u8 {
+    seals.map(|seal| seal.version.number()).max().unwrap_or(1)
 }
 
 impl RoundInputs {
