@@ -27,10 +27,13 @@ impl step::Out for Outbox {
         self.reached_or_wake(at_us)
     }
 
+    fn send(&mut self, links: Vec<LinkId>, message: step::Message) {
+        self.push(Effect::Send { links, message: message.into() });
+    }
+
     fn push(&mut self, effect: step::Effect) {
         use step::Effect::*;
         match effect {
-            Send { links, message } => self.push(Effect::Send { links, message: message.into() }),
             Reading { link, is_paused } => self.push(Effect::Reading { link, is_paused }),
             CheckChunks { chunks, is_light } => self.run(Task::CheckChunks { chunks, is_light }),
             CheckVotes(claims) => self.run(Task::CheckVotes(claims)),

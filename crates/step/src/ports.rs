@@ -25,10 +25,6 @@ pub enum Record {
 }
 
 pub enum Effect {
-    Send {
-        links: Vec<LinkId>,
-        message: Message,
-    },
     /// While it is paused, no more bulk data is to be read from the link.
     Reading {
         link: LinkId,
@@ -61,6 +57,8 @@ pub trait Out {
 
     fn wake_by(&mut self, at_us: u64);
 
+    fn send(&mut self, links: Vec<LinkId>, message: Message);
+
     fn push(&mut self, effect: Effect);
 
     fn append(&mut self, record: Record) -> LogPosition;
@@ -84,7 +82,7 @@ pub trait Peers {
 
     fn send(&self, peer: usize, message: Message, out: &mut impl Out) {
         if let Some(link) = self.link_to(peer) {
-            out.push(Effect::Send { links: vec![link], message });
+            out.send(vec![link], message);
         }
     }
 
@@ -101,7 +99,7 @@ pub trait Peers {
     ) {
         let links: Vec<_> = self.greeted().filter(|it| wants(it.0)).map(|it| it.1).collect();
         if !links.is_empty() {
-            out.push(Effect::Send { links, message });
+            out.send(links, message);
         }
     }
 }

@@ -36,19 +36,14 @@ impl Peers for AllLinked {
 pub struct Recorder {
     pub now_us: u64,
     pub effects: Vec<Effect>,
+    sent: Vec<(Vec<LinkId>, Message)>,
     pub records: Vec<Record>,
     pub durable: LogPosition,
 }
 
 impl Recorder {
-    /// Takes the messages out of the effects.
     pub fn sent(&mut self) -> Vec<(Vec<LinkId>, Message)> {
-        let sends = self.effects.extract_if(.., |it| matches!(it, Effect::Send { .. }));
-        let sent = |effect| match effect {
-            Effect::Send { links, message } => Some((links, message)),
-            _ => None,
-        };
-        sends.filter_map(sent).collect()
+        std::mem::take(&mut self.sent)
     }
 }
 
@@ -65,6 +60,10 @@ impl Out for Recorder {
 
     fn reached_or_wake(&mut self, at_us: u64) -> bool {
         at_us <= self.now_us
+    }
+
+    fn send(&mut self, links: Vec<LinkId>, message: Message) {
+        self.sent.push((links, message));
     }
 
     fn push(&mut self, effect: Effect) {

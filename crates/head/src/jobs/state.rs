@@ -68,7 +68,7 @@ pub(crate) struct FullRound {
     /// In the order of execution.
     pub checked: Vec<Arc<CheckedChunk>>,
     /// It keeps this header's version and height, as an earlier release has run it so.
-    pub pattern: Option<Header>,
+    pub pattern: Option<Box<Header>>,
 }
 
 pub(crate) struct Ran {
