@@ -1,5 +1,6 @@
 //! The `headwater` program.
 
+mod arguments;
 mod commands;
 mod output;
 mod stderr;
@@ -41,7 +42,7 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(2);
 
 fn main() -> ExitCode {
     headwater_devnet::die_with_parent();
-    let cli = Cli::parse();
+    let cli: Cli = arguments::parse();
     let out = Output { json: cli.json };
     report_panics(out);
     let result = forbid_core_dumps().and_then(|()| cli.command.run(out));

@@ -12,6 +12,7 @@ use headwater_client::Journal;
 use serde::Serialize;
 use tracing::level_filters::LevelFilter;
 
+use crate::arguments::without_secrets;
 use crate::stderr::{self, QueuedStderr};
 
 /// For progress to appear before the result that follows it.
@@ -90,8 +91,9 @@ impl Output {
     }
 
     fn aside(self, field: &str, prefix: &str, text: impl Display) {
+        let text = without_secrets(&text.to_string());
         let line = if self.json {
-            format!("{}\n", serde_json::json!({ field: text.to_string() }))
+            format!("{}\n", serde_json::json!({ field: text }))
         } else {
             format!("{prefix}{text}\n")
         };

@@ -37,16 +37,28 @@ async fn a_node_shows_its_ledgers_url_without_the_password() -> Result<()> {
     Ok(())
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: the parser quotes it")]
-    fn a_url_that_is_given_without_its_option_is_refused_without_its_password() {
-        let url = format!("https://acme:{WORD}@127.0.0.1");
-        let output = std::process::Command::new(BINARY).args(["status", &url]).output().unwrap();
-        assert_eq!(output.status.code(), Some(2));
-        let shown = String::from_utf8(output.stderr).unwrap();
-        assert!(!shown.contains(WORD), "known issue: the parser quotes it");
+#[test]
+fn a_url_that_is_given_without_its_option_is_refused_without_its_password() {
+    let folder = tempfile::tempdir().unwrap();
+    for (line, code) in [
+        ("URL", 2),
+        ("status URL", 2),
+        ("help URL", 2),
+        ("status --json=URL", 2),
+        ("status --urlURL", 2),
+        ("statement --from URL", 2),
+        ("bench --hosts URL", 2),
+        ("node URL", 1),
+        ("--json payout URL", 1),
+    ] {
+        for start in ["https://", ""] {
+            let line = line.replace("URL", &format!("{start}acme:{WORD}@127.0.0.1/x?key=hunter"));
+            let mut command = std::process::Command::new(BINARY);
+            let output = command.args(line.split(' ')).current_dir(&folder).output().unwrap();
+            let shown = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert_eq!(output.status.code(), Some(code), "{line}: {shown}");
+            let is_hidden = |secret| !shown.contains(secret);
+            assert!(["acme", "made", "up-password", "hunter"].iter().all(is_hidden), "{shown}");
+        }
     }
 }

@@ -62,6 +62,26 @@ impl ServiceUrl {
         self.0.contains('@')
     }
 
+    /// The pieces of its text that are never shown.
+    pub fn hidden_parts(&self) -> Vec<String> {
+        let hidden = |url: Self| {
+            let [_, user, _, query] = url.parts();
+            [user, query].map(String::from)
+        };
+        self.each().into_iter().flat_map(hidden).filter(|it| it.len() > 1).collect()
+    }
+
+    /// The scheme, the user and password, the place, and the query. It goes by the text, so that a
+    /// URL which cannot be parsed gives nothing away either.
+    fn parts(&self) -> [&str; 4] {
+        let is_scheme = |(it, _): &(&str, &str)| it.chars().all(|it| it.is_ascii_alphabetic());
+        let start = self.0.split_once("://").filter(is_scheme).map_or(0, |(it, _)| it.len() + 3);
+        let (scheme, rest) = self.0.split_at(start);
+        let (user, rest) = rest.split_at(rest.rfind('@').map_or(0, |at| at + 1));
+        let (place, query) = rest.split_at(rest.find(['?', '#']).unwrap_or(rest.len()));
+        [scheme, user, place, query]
+    }
+
     pub fn is_valid(&self) -> bool {
         self.parsed().is_ok()
     }
@@ -82,14 +102,10 @@ pub(crate) fn ip_of(url: &Url) -> Option<IpAddr> {
 }
 
 impl fmt::Display for ServiceUrl {
-    /// It goes by the text, so that a URL which cannot be parsed gives nothing away either.
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let shown = |Self(url): Self| {
-            let is_scheme = |(it, _): &(&str, &str)| it.chars().all(|it| it.is_ascii_alphabetic());
-            let start = url.split_once("://").filter(is_scheme).map_or(0, |(it, _)| it.len() + 3);
-            let (scheme, rest) = url.split_at(start);
-            let place = rest.rsplit('@').next().and_then(|it| it.split(['?', '#']).next());
-            format!("{scheme}{}", place.unwrap_or_default().trim_end().trim_end_matches('/'))
+        let shown = |url: Self| {
+            let [scheme, _, place, _] = url.parts();
+            format!("{scheme}{}", place.trim_end().trim_end_matches('/'))
         };
         f.write_str(&self.each().into_iter().map(shown).collect::<Vec<_>>().join(","))
     }

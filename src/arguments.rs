@@ -1,0 +1,40 @@
+//! The command line, whose passwords no message quotes.
+//!
+//! A URL can be typed where anything else belongs, so an argument's type cannot protect it.
+
+use std::env::args_os;
+use std::ffi::OsString;
+use std::sync::LazyLock;
+
+use clap::Parser;
+use clap::error::ErrorKind;
+use headwater_http::ServiceUrl;
+
+static SECRETS: LazyLock<Vec<String>> =
+    LazyLock::new(|| args_os().flat_map(|it| secrets_in(&it.to_string_lossy())).collect());
+
+/// Exits after a mistake. The parser may quote any piece of an argument, so the complaint that is
+/// shown is its second, about the same line without the secrets.
+pub fn parse<T: Parser>() -> T {
+    T::try_parse().unwrap_or_else(|error| {
+        if SECRETS.is_empty() {
+            error.exit();
+        }
+        T::parse_from(args_os().map(|it: OsString| without_secrets(&it.to_string_lossy())));
+        T::command().error(ErrorKind::InvalidValue, "a URL is given where none belongs").exit()
+    })
+}
+
+pub fn without_secrets(text: &str) -> String {
+    SECRETS.iter().fold(text.into(), |text, secret| text.replace(secret, ""))
+}
+
+fn secrets_in(argument: &str) -> Vec<String> {
+    let option = argument.split_once('=').filter(|(name, _)| name.starts_with('-'));
+    let value = option.filter(|(name, _)| !name.contains(':')).map_or(argument, |it| it.1);
+    let has_password = value.rsplit_once('@').is_some_and(|(user, _)| user.contains(':'));
+    match has_password || value.contains("://") {
+        true => ServiceUrl::from(value).hidden_parts(),
+        false => Vec::new(),
+    }
+}
