@@ -17,6 +17,15 @@ We chose B below 30 days: a development ledger that is stopped for a weekend is 
 A second model looked for a refusal. A live member knows no more than the headers, as its present time and height are the same in A and B too. And clocks may stay behind for any
 number of snapshots, so every pause of the ledger could be the moment when they were put right. One weekend's pause would then refuse all earlier periods, for good.
 
+## One rule in place of those guesses
+
+We took that refusal after all, since choosing B gave head A a wrong statement, and a refusal costs B only one snapshot number, which the message names.
+Each old snapshot has two times: its stamp, and the blocks counted back from the first sure time. An end of a period stands only if both agree on it. That replaced the five detectors above,
+and their three excuses for stalls and lost links, in under 40% of the lines. What we gave up is that periods met silently in a stall, or before a pause, of a head before 0.8.0.
+
+Counting back with one pace does not work: a ledger that is 2% slow is a week out after a year. A margin in proportion hides a day's error instead. So the search halves the stretch that disagrees most, 256 times at most,
+and adds up only the leaps that it finds. Clocks that were equally wrong throughout an archive which has no later snapshot still leave no trace.
+
 ## Version 1 history from one peer
 
 No fix exists. A version 1 header signs the transfers' ids, each member's total and one total for all other owners, and an id covers neither witnesses nor the addresses that paid. Two records that

@@ -3,8 +3,8 @@
 //! A statement is one unbroken run of snapshots. It takes in every snapshot that is stamped within
 //! the period, and every one with a doubtful stamp that may truly lie within it.
 //!
-//! Only a time that fell, or is in the future, proves that clocks were wrong. Any other doubt may
-//! be a stall or a pause, so a period whose end it would move is refused.
+//! Only a time that fell, or is in the future, proves that clocks were wrong. A stamp that disagrees
+//! with the main ledger's [heights] may be wrong, so a period whose end that would move is refused.
 //!
 //! All that is for headers before version 3. Later ones have the main ledger's time, which is doubted
 //! only if it is in the future.
@@ -13,7 +13,7 @@ mod heights;
 
 use std::ops::{Range, RangeInclusive};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use headwater_format::{Header, TIME_SLACK_MS};
 
 /// What a header says about when it was made.
@@ -23,8 +23,6 @@ pub struct Stamp {
     height: u64,
     /// Times never fall from this snapshot up to the stamp's own.
     sorted_from: u64,
-    /// It is not of version 1.
-    may_fall: bool,
     is_ledgers: bool,
 }
 
@@ -35,7 +33,6 @@ impl From<&Header> for Stamp {
             time_ms: header.time_ms,
             height: header.ledger_height,
             sorted_from,
-            may_fall: !header.is_v1(),
             is_ledgers: header.version_number() >= 3,
         }
     }
@@ -44,7 +41,7 @@ impl From<&Header> for Stamp {
 impl Stamp {
     /// The time, and the main ledger's final height, as they are now.
     pub fn present(time_ms: u64, height: u64) -> Self {
-        Self { time_ms, height, sorted_from: 0, may_fall: true, is_ledgers: false }
+        Self { time_ms, height, sorted_from: 0, is_ledgers: false }
     }
 }
 
@@ -94,31 +91,28 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
 
     /// With right clocks each end is the first snapshot from its time on, so periods that meet join.
     pub async fn cover(&self, period_ms: Range<u64>) -> Result<Cover> {
-        let cover = self.widest_cover(period_ms.clone()).await?;
-        let (wide, proven) =
-            (&cover.snapshots, self.cover_with(period_ms.clone(), false).await?.snapshots);
-        for (option, is_given, by_stamps, widest) in [
-            ("--from", period_ms.start > 0, proven.start, wide.start),
-            ("--to", period_ms.end < u64::MAX, proven.end, wide.end),
+        let cover = self.cover_by_stamps(period_ms.clone()).await?;
+        for (option, time_ms, next) in [
+            ("--from", period_ms.start, cover.snapshots.start),
+            ("--to", period_ms.end, cover.snapshots.end),
         ] {
-            ensure!(
-                !is_given || by_stamps == widest,
-                "the time of {option} lies in a stall, a pause of the main ledger or a spell of wrong \
-                 clocks, and history does not show which. Give a snapshot number, and the same one \
-                 in the statement that meets this one: {} if the clocks were right, or {} to take \
-                 in all that may belong to this period",
-                by_stamps.saturating_sub(1),
-                widest.saturating_sub(1)
-            );
+            if (1..u64::MAX).contains(&time_ms)
+                && let Some(other) = self.next_by_heights(&cover, next, time_ms).await?
+            {
+                bail!(
+                    "the members' clocks and the main ledger's heights disagree on where {option} \
+                     lies. History does not show whether a stall, a pause of the ledger or wrong \
+                     clocks are the cause. Give a snapshot number, and the same one in the \
+                     statement that meets this one: {} if the clocks were right, or {} by the heights",
+                    next - 1,
+                    other - 1
+                );
+            }
         }
         Ok(cover)
     }
 
-    async fn widest_cover(&self, period_ms: Range<u64>) -> Result<Cover> {
-        self.cover_with(period_ms, true).await
-    }
-
-    async fn cover_with(&self, period_ms: Range<u64>, uses_heights: bool) -> Result<Cover> {
+    async fn cover_by_stamps(&self, period_ms: Range<u64>) -> Result<Cover> {
         let period_ms = period_ms.start.min(self.future_ms)..period_ms.end.min(self.future_ms);
         let mut place = self.runs.first().map_or(1, |run| run.start);
         let (mut stamped, mut doubts) = (Vec::new(), self.doubts().await?);
@@ -127,22 +121,6 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
             let end = self.first_at(run, period_ms.end).await?;
             stamped.push(start..end);
             place = if end > run.start { end } else { place };
-            if !uses_heights {
-                continue;
-            }
-            // The period before has those too.
-            let shared = self.leap_past(run, start, period_ms.start).await?;
-            doubts.extend(shared.map(|Doubt { snapshots, times_ms }| Doubt {
-                snapshots: snapshots.start.max(start)..snapshots.end.min(end),
-                times_ms,
-            }));
-            doubts.extend(self.leap_past(run, end, period_ms.end).await?);
-            for next in [start, end] {
-                doubts.extend(self.standstill_before(run, next).await?);
-            }
-            doubts.extend(self.behind_from_the_start(run, start).await?);
-            doubts.extend(self.long_behind(run, start, period_ms.start).await?);
-            doubts.extend(self.long_ahead(run, end, period_ms.end).await?);
         }
         if let Some(last) = self.runs.last() {
             let first_sure = self.first(last, |stamp| stamp.is_ledgers).await?;
@@ -160,8 +138,7 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
     /// Where time falls, either the clocks before were ahead, or those after were behind.
     async fn doubts(&self) -> Result<Vec<Doubt>> {
         let mut doubts = Vec::new();
-        let all =
-            self.runs.first().map_or(0, |run| run.start)..self.runs.last().map_or(0, |run| run.end);
+        let all = self.all();
         for [before, after] in self.runs.array_windows() {
             let peak_ms = self.time_ms(after.start - 1).await?;
             doubts.push(self.ahead_of(before, self.time_ms(after.start).await?).await?);
@@ -180,6 +157,10 @@ impl<F: AsyncFn(u64) -> Result<Stamp>> Timeline<F> {
         let start = self.first_at(run, over_ms).await?;
         let since_ms = if start > run.start { self.time_ms(start - 1).await? } else { 0 };
         Ok(Doubt { snapshots: start..run.end, times_ms: since_ms..=over_ms })
+    }
+
+    fn all(&self) -> Range<u64> {
+        hull(self.runs.iter().cloned()).unwrap_or_default()
     }
 
     async fn time_ms(&self, number: u64) -> Result<u64> {
