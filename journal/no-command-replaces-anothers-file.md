@@ -23,6 +23,19 @@ so one with a column of notes is kept. The first version compared only the first
 
 The first version also refused an empty file, which broke scripts that get their name from `mktemp`. Nothing is lost with such a file, so it is taken.
 
+## The program's own names
+
+A user's `exit-kit.json` in a data folder was still taken for damage and replaced. Reading on showed the same for `identity` (a name that SSH keys have), `lease`, `rested-at`, `upgraded-at`, a watchtower's `vault` and `certificates`,
+and a wallet's small files. Worse, the store deleted `scratch`, `spare`, and all that began with `trash-`, `index-`, `carried-` or `draft-`.
+
+| Option | Verdict |
+|---|---|
+| Refuse to start | Damage to a file that peers can replace would then stop a member, and perhaps its contest. |
+| Mark our files with an extended attribute | Backups and many file systems drop those. |
+| **Destroy a file only if its content or its name shows that it is ours** | Chosen. Anything else is renamed to `NAME.kept-N`. |
+
+Work files have no content to go by, as a crash leaves them half written. They now have names that start with `headwater-`. The cost is that those which an earlier release left are no longer cleared away.
+
 ## Tests
 
 Both tests in `written_files.rs` failed against 0.7.0.

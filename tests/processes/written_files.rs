@@ -51,22 +51,23 @@ fn a_benchmark_leaves_other_files_alone() {
     assert_fails(folder.path(), &format!("bench {workload} --dir . {across_hosts}"), "not empty");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: it was taken for damage")]
-    async fn a_file_in_a_data_folder_that_has_one_of_the_programs_names_is_kept() {
-        let net = Net::funded(spec(2)).await;
-        let (node, data) = (net.member(member(0)), net.data_folder(member(0)));
-        node.stop().await.unwrap();
-        std::fs::write(data.join("exit-kit.json"), "my own notes").unwrap();
-        node.start().unwrap();
-        net.wait_until_all_saving().await.unwrap();
-        net.send(0, 1, 5).await;
-        node.stop().await.unwrap();
-        let mut files = data.read_dir().unwrap().map(|it| std::fs::read(it.unwrap().path()));
-        let is_kept = files.any(|it| it.is_ok_and(|bytes| bytes == b"my own notes"));
-        assert!(is_kept, "known issue: it was taken for damage");
+#[tokio::test]
+async fn a_file_in_a_data_folder_that_has_one_of_the_programs_names_is_kept() {
+    let net = Net::funded(spec(2)).await;
+    let (node, data) = (net.member(member(0)), net.data_folder(member(0)));
+    let names = ["exit-kit.json", "identity", "lease", "rested-at", "upgraded-at", "scratch"];
+    node.stop().await.unwrap();
+    for name in names {
+        std::fs::write(data.join(name), format!("my own {name}")).unwrap();
     }
+    node.start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    net.send(0, 1, 5).await;
+    node.stop().await.unwrap();
+    let files = data.read_dir().unwrap();
+    let texts: Vec<_> = files.flat_map(|it| std::fs::read_to_string(it.unwrap().path())).collect();
+    for name in names {
+        assert!(texts.contains(&format!("my own {name}")), "{name} was taken for damage");
+    }
+    headwater_files::ExitKit::read(&data.join("exit-kit.json")).unwrap();
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use headwater_format::{Certificate, HeadId, Manifest};
 use serde::{Deserialize, Serialize};
 
-use crate::{Readers, pretty_json, read_json, replace, write_new};
+use crate::{Readers, make_way, pretty_json, read_json, replace, write_new};
 
 pub fn read_manifest(path: &Path) -> Result<Manifest> {
     let manifest: Manifest = read_json(path)?;
@@ -47,8 +47,9 @@ impl ExitKit {
         Ok(kit)
     }
 
-    /// Replaces the file.
+    /// Replaces an earlier kit.
     pub fn write(&self, path: &Path) -> Result<()> {
+        make_way(path, || read_json::<Self>(path).is_ok())?;
         replace(path, pretty_json(self), Readers::OwnerOnly)
     }
 }

@@ -23,7 +23,7 @@ pub enum Replaces {
     Nothing,
     /// A plain file that this test knows as an earlier output of the same writer, or an empty one.
     Earlier(fn(File) -> bool),
-    /// Only for a name that the program chose in a folder of its own, or a file that it has just read.
+    /// Only for a name that no person would choose, a file that was just read, or after [`make_way`].
     Anything,
 }
 
@@ -114,4 +114,27 @@ pub fn write_new(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> R
 /// See [`Replaces::Anything`].
 pub fn replace(path: &Path, contents: impl AsRef<[u8]>, readers: Readers) -> Result<()> {
     write(path, contents, readers, Replaces::Anything)
+}
+
+/// Frees one of the program's plain names, unless the file there is empty or `is_own`. Damage and a
+/// user's file look the same, so both are kept, under [another name](kept_name).
+pub fn make_way(path: &Path, is_own: impl FnOnce() -> bool) -> Result<()> {
+    let found = match path.metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        found => found.with_context(|| unwritable(path))?,
+    };
+    if found.is_file() && (found.len() == 0 || is_own()) {
+        return Ok(());
+    }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let kept = kept_name(&name, |it| path.with_file_name(it).symlink_metadata().is_ok());
+    std::fs::rename(path, path.with_file_name(&kept)).with_context(|| unwritable(path))?;
+    tracing::warn!("{} is damaged or not this program's, and is kept as {kept}", path.display());
+    Ok(())
+}
+
+/// The program never reads, changes or removes a file with such a name.
+pub fn kept_name(name: &str, is_taken: impl Fn(&String) -> bool) -> String {
+    let mut names = (1u64..).map(|number| format!("{name}.kept-{number}"));
+    names.find(|it| !is_taken(it)).expect("no folder has them all")
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use headwater_files::{Readers, replace, write_new};
+use headwater_files::{Readers, make_way, replace, write_new};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ impl TlsFiles {
         let made =
             rcgen::generate_simple_self_signed(hosts).context("cannot make a certificate")?;
         write_new(&self.key, made.signing_key.serialize_pem(), Readers::OwnerOnly)?;
+        make_way(&self.certificate, || false)?;
         replace(&self.certificate, made.cert.pem(), Readers::Anyone)
     }
 

@@ -71,7 +71,11 @@ async fn write_each(
     while renewals.changed().await.is_ok() {
         let Some(lease) = boot.clone().zip(*renewals.borrow_and_update()) else { continue };
         let path = path.clone();
-        let _ = spawn_blocking(move || std::fs::write(path, borsh::to_vec(&lease)?)).await;
+        let write = move || {
+            headwater_files::make_way(&path, || read(&path).is_some())?;
+            anyhow::Ok(std::fs::write(path, borsh::to_vec(&lease)?)?)
+        };
+        let _ = spawn_blocking(write).await;
     }
 }
 

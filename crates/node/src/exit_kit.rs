@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
+use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE, make_way, read_json};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::{Reply, Request};
 use headwater_http::retry::{Retry, jittered};
@@ -106,8 +106,9 @@ impl KitFile {
             let path = self.path.clone();
             let read = move || match read_kit(&path) {
                 Err(_) if since.elapsed() >= UNREAD_PATIENCE => {
-                    let aside = std::fs::rename(&path, path.with_file_name(UNREAD_KIT_FILE));
-                    aside.map(|()| None).context("cannot set it aside")
+                    let aside = path.with_file_name(UNREAD_KIT_FILE);
+                    make_way(&aside, || read_json::<ExitKit>(&aside).is_ok())?;
+                    std::fs::rename(&path, aside).map(|()| None).context("cannot set it aside")
                 }
                 read => read,
             };

@@ -8,7 +8,7 @@ use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use headwater_files::{Readers, read_json, replace};
+use headwater_files::{Readers, make_way, read_json, replace};
 use headwater_format::{Certificate, HeadId, encoded_len};
 use headwater_head::Event;
 use headwater_store::{Database, Log, ReadOnlyDisk, Record, Summary, read_log_alone};
@@ -63,7 +63,8 @@ pub fn first_round_since_upgrade(data: &Path, stored: &Stored) -> u64 {
     read_json(&path).unwrap_or_else(|_| {
         let first = stored.db.rounds().end;
         // If this fails, the next start tries again.
-        let _ = replace(&path, format!("{first}\n"), Readers::OwnerOnly);
+        let _ = make_way(&path, || false)
+            .and_then(|()| replace(&path, format!("{first}\n"), Readers::OwnerOnly));
         first
     })
 }

@@ -23,7 +23,7 @@ const COMPLETE: &str = "checkpoint-";
 const PARTIAL: &str = "partial-";
 /// An outdated checkpoint, for the next to overwrite. Freeing that much and allocating it again
 /// holds up the log's syncs.
-const REUSABLE: &str = "spare-checkpoint";
+const REUSABLE: &str = "headwater-spare-checkpoint";
 
 pub fn piece_hash(piece: &[u8]) -> Hash {
     Hash(blake3::hash(piece).into())

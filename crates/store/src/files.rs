@@ -1,8 +1,12 @@
 //! File names, the identity file, and background writes that keep out of the log's way.
+//!
+//! A file is overwritten or removed only if its content is the store's, or its name is one that no
+//! person would choose.
 
 use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_files::kept_name;
 use headwater_format::HeadId;
 
 use crate::{Disk, DiskFile, frame::checksum};
@@ -14,9 +18,9 @@ const OLDEST_VERSION: u32 = 1;
 pub const IDENTITY: &str = "identity";
 const TRASH_PREFIX: &str = "trash-";
 /// Upkeep builds each index file under this name, one at a time.
-pub const SCRATCH: &str = "scratch";
+pub const SCRATCH: &str = "headwater-scratch";
 /// The next segment, until it is full of zeros.
-pub const SPARE: &str = "spare";
+pub const SPARE: &str = "headwater-spare";
 /// The most that [`write_in_steps`] leaves unsynced. The log's next sync may wait behind this much.
 pub const STEP_BYTES: usize = 256 << 10;
 /// The most that is freed at once.
@@ -94,7 +98,22 @@ pub fn check_identity(disk: &dyn Disk, head: HeadId) -> io::Result<Option<u32>> 
 
 pub fn write_identity(disk: &dyn Disk, head: HeadId) -> io::Result<()> {
     let text = with_checksum(&format!("headwater storage format {FORMAT_VERSION}\nhead {head}\n"));
-    write_in_steps(&*disk.create(IDENTITY)?, 0, text.as_bytes())
+    write_in_steps(&*create_keeping_old(disk, IDENTITY)?, 0, text.as_bytes())
+}
+
+/// For a plain name whose file was not understood. Damage and a user's file look the same.
+pub fn create_keeping_old(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    let names = disk.list()?;
+    if names.iter().any(|it| it == name) {
+        disk.rename(name, &kept_name(name, |it| names.contains(it)))?;
+    }
+    disk.create(name)
+}
+
+/// Whether it is `prefix` and a number, padded as the store does it.
+pub fn is_numbered(name: &str, prefix: &str) -> bool {
+    let is_number = |it: &str| it.len() >= 12 && it.bytes().all(|it| it.is_ascii_hexdigit());
+    name.strip_prefix(prefix).is_some_and(is_number)
 }
 
 pub fn write_in_steps(file: &dyn DiskFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -169,7 +188,7 @@ pub fn empty_trash(disk: &dyn Disk) -> io::Result<()> {
 }
 
 pub fn is_trash(name: &str) -> bool {
-    name.starts_with(TRASH_PREFIX)
+    is_numbered(name, TRASH_PREFIX)
 }
 
 /// Frees a little of a trashed file. True once it is gone.

@@ -6,7 +6,7 @@ use std::io;
 
 use headwater_format::{decode, encode};
 
-use crate::files::{SegmentId, open_to_overwrite, write_in_steps};
+use crate::files::{SegmentId, create_keeping_old, open_to_overwrite, write_in_steps};
 use crate::frame::checksum;
 use crate::{Disk, if_sound};
 
@@ -17,7 +17,10 @@ pub type Place = (SegmentId, u32);
 
 pub fn note(disk: &dyn Disk, place: Place) -> io::Result<()> {
     let bytes = encode(&(place, checksum(0, 0, &encode(&place))));
-    let file = open_to_overwrite(disk, NAME).or_else(|_| disk.create(NAME))?;
+    let file = match recall(disk) {
+        Ok(None) => create_keeping_old(disk, NAME)?,
+        _ => open_to_overwrite(disk, NAME).or_else(|_| create_keeping_old(disk, NAME))?,
+    };
     let is_new = file.size()? == 0;
     write_in_steps(&*file, 0, &bytes)?;
     if is_new { disk.sync_directory() } else { Ok(()) }

@@ -16,7 +16,7 @@ use crate::frame::checksum;
 use crate::{Database, Disk, damaged, is_damage};
 
 const PREFIX: &str = "fetched-";
-const DRAFT: &str = "draft-fetched";
+const DRAFT: &str = "headwater-draft-fetched";
 
 /// All that it takes to run a round again.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -425,7 +425,7 @@ impl Database {
         self.shared.open_logs.keep(|id| live.contains(&id));
         self.shared.open_indexes.keep(|id| live.contains(&id));
         let indexes: BTreeSet<_> = live.iter().map(|id| id.index_name()).collect();
-        let stale = |name: &String| name.starts_with("index-") && !indexes.contains(name);
+        let stale = |name: &String| files::is_numbered(name, "index-") && !indexes.contains(name);
         let names = disk.list()?.into_iter().filter(stale);
         for name in free.into_iter().map(SegmentId::log_name).chain(names) {
             files::trash(disk, &name)?;

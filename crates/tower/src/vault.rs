@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_files::{ExitKit, KIT_FILE, Readers, create_folder, remove, replace};
+use headwater_files::{ExitKit, KIT_FILE, Readers, create_folder, make_way, remove, replace};
 use headwater_format::{Certificate, Hash, HeadId, Manifest, encode, hash_bytes};
 use headwater_marks::Memory;
 
@@ -103,7 +103,12 @@ impl Vault {
         let mut bytes = stored.to_slot();
         bytes.resize(SLOTS * SLOT_BYTES, 0);
         create_folder(&folder.path, Readers::OwnerOnly)?;
+        let has_slot = |slots: Vec<Vec<u8>>| slots.iter().any(|it| Stored::from_slot(it).is_some());
+        make_way(&path, || read_slots(&path, SLOT_BYTES).map_or(true, has_slot))?;
         replace(&path, bytes, Readers::OwnerOnly)?;
+        make_way(&old_path, || {
+            read_certificates(&old_path, manifest).is_ok_and(|it| !it.is_empty())
+        })?;
         if old_path.exists() {
             remove(&old_path)?;
         }
@@ -209,6 +214,18 @@ mod tests {
 
     fn head(seed: u64) -> TestHead {
         TestHead::new(LEDGER_ID, seed, MAX_MEMBERS, testkit::terms())
+    }
+
+    #[test]
+    fn a_users_file_under_the_name_of_a_vault_is_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in [FILE, CERTIFICATES_FILE] {
+            std::fs::write(folder.path().join(name), name).unwrap();
+            open(folder.path(), &head(1)).unwrap();
+            let kept = folder.path().join(format!("{name}.kept-1"));
+            assert_eq!(std::fs::read_to_string(kept).unwrap(), name);
+        }
+        assert_eq!(folder.path().read_dir().unwrap().count(), 3);
     }
 
     fn open(folder: &Path, head: &TestHead) -> Result<Vault> {

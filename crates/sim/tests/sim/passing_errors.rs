@@ -161,7 +161,7 @@ fn a_member_signs_again_once_its_upkeep_or_its_checkpoint_can_be_written() -> Ve
         let mut world = funded()?;
         let disk = world.nodes[0].disk.clone();
         disk.fail_to_open(Some((prefix, ErrorKind::OutOfMemory)));
-        disk.create("trash-0").expect("it has room");
+        disk.create("trash-0000000000000000").expect("it has room");
         while world.status_of(0)?.halted.is_none() {
             world.pay(1, 2)?;
         }

@@ -81,7 +81,7 @@ impl Database {
             return Ok(false);
         };
         let (mut thinning, mut packer, mut postings) = <(Thinning, Packer, Vec<_>)>::default();
-        let mut file = self.create_part("draft-ended")?;
+        let mut file = self.create_part("headwater-draft-ended")?;
         for number in rounds.start..=saved {
             let Some(mut round) = HistoryError::if_here(self.applied_round(number))? else {
                 return Ok(false);
@@ -98,7 +98,7 @@ impl Database {
         file.append(&packer.finish()?)?;
         let part = file.finish(&*history.disk, rounds.start..saved + 1, first_ms)?;
         writing.take_if(|_| written.is_none());
-        self.publish_part(part, "draft-ended-index", postings)?;
+        self.publish_part(part, "headwater-draft-ended-index", postings)?;
         if let Some(old) = written.filter(|old| old.rounds() == part.rounds() && *old != part) {
             history.remove_part(old);
         }

@@ -18,8 +18,8 @@ use super::{HistoryError, PartName, check_rounds, decode_part, encode_part};
 use crate::{Database, files};
 
 /// The drafts of a part and of its index. The two tasks may run at once.
-const ADOPTED: (&str, &str) = ("draft-adopted", "draft-adopted-index");
-const FILLED: (&str, &str) = ("draft-filled", "draft-filled-index");
+const ADOPTED: (&str, &str) = ("headwater-draft-adopted", "headwater-draft-adopted-index");
+const FILLED: (&str, &str) = ("headwater-draft-filled", "headwater-draft-filled-index");
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Filled {

@@ -137,7 +137,7 @@ impl Database {
             let ids: Vec<_> = round.transfers.iter().map(|it| it.transfer.id()).collect();
             post(index.secret(), &(&round).into(), &ids, &mut postings);
         }
-        self.add_run("draft-index-again", rounds, postings).map(|()| true)
+        self.add_run("headwater-draft-index-again", rounds, postings).map(|()| true)
     }
 }
 

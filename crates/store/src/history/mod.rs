@@ -52,7 +52,7 @@ use holdings::Holdings;
 use index::Index;
 
 const FOLDER: &str = "history";
-const DRAFT_PREFIX: &str = "draft-";
+const DRAFT_PREFIX: &str = "headwater-draft-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {

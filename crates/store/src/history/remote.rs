@@ -208,7 +208,8 @@ impl Database {
     /// here does a part leave the disk.
     pub fn on_read_back(&self, part: PartName, bytes: &[u8]) -> io::Result<bool> {
         let Some(table) = part.table_in(bytes) else { return Ok(false) };
-        let (history, room, draft) = (self.history(), self.room_for_parts(), "draft-stored");
+        let (history, room, draft) =
+            (self.history(), self.room_for_parts(), "headwater-draft-stored");
         let name = part.with(STORED_SUFFIX);
         // The file's age will be the part's.
         if history.disk.open(&name).and_then(|file| Table::read(&*file, part)).is_err() {

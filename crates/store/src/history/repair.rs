@@ -92,7 +92,7 @@ impl Database {
         drop(holdings);
 
         let (mut thinning, mut packer) = (Thinning::default(), Packer::default());
-        let mut file = self.create_part("draft-mended")?;
+        let mut file = self.create_part("headwater-draft-mended")?;
         for number in rounds.clone() {
             let Some(mut round) = HistoryError::if_here(self.applied_round(number))? else {
                 return Ok(false);

@@ -10,8 +10,10 @@ use super::write::OpenPart;
 use crate::Database;
 
 /// For each share that may be under way: the drafts of its part and of its run.
-const DRAFTS: [(&str, &str); 2] =
-    [("draft-part-1", "draft-index-1"), ("draft-part-2", "draft-index-2")];
+const DRAFTS: [(&str, &str); 2] = [
+    ("headwater-draft-part-1", "headwater-draft-index-1"),
+    ("headwater-draft-part-2", "headwater-draft-index-2"),
+];
 
 #[derive(Default)]
 pub struct Shares {

@@ -155,7 +155,7 @@ impl History {
         }
         let or_zeros = |block| sound(block).map_or_else(|| vec![0; range(block).len()], Vec::from);
         let blocks: Vec<_> = (0..table.blocks()).map(or_zeros).collect();
-        self.write_whole("draft-salvaged", &part.to_string(), &table.assemble(&blocks))?;
+        self.write_whole("headwater-draft-salvaged", &part.to_string(), &table.assemble(&blocks))?;
         self.disk.sync_directory()?;
         let mut holdings = self.holdings.lock();
         holdings.add_local(part);

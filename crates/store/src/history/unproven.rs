@@ -60,7 +60,8 @@ impl History {
         added.try_for_each(|name| self.disk.create(name).map(drop))?;
         self.disk.sync_directory()?;
         self.unproven.lock().rounds = new;
-        let mut outdated = before.iter().filter(|it| it.starts_with(PREFIX) && !names.contains(it));
+        let mut outdated =
+            before.iter().filter(|it| rounds_of(it).is_some() && !names.contains(it));
         outdated.try_for_each(|name| files::ignore_missing(self.disk.remove(name)))
     }
 }

@@ -122,7 +122,7 @@ impl Database {
         let part = open.finish(&*self.history().disk)?;
         // Until the run is there, readers look through the log.
         let postings = std::mem::take(&mut *self.history().recent.lock()).postings;
-        self.publish_part(part, "draft-index", postings)
+        self.publish_part(part, "headwater-draft-index", postings)
     }
 
     pub(super) fn write_step(&self, writing: &mut Option<OpenPart>) -> io::Result<Backlog> {
@@ -143,7 +143,7 @@ impl Database {
                 Some(part) => part,
                 None => {
                     *history.recent.lock() = Recent::default();
-                    OpenPart::new(self.create_part("draft-part")?, &round.header)
+                    OpenPart::new(self.create_part("headwater-draft-part")?, &round.header)
                 }
             };
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);

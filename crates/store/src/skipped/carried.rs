@@ -7,7 +7,7 @@ use std::io;
 use headwater_format::{decode, encode};
 
 use super::Skipped;
-use crate::files::{SegmentId, write_in_steps};
+use crate::files::{SegmentId, is_numbered, write_in_steps};
 use crate::frame::checksum;
 use crate::{Disk, aside, damaged};
 
@@ -43,7 +43,7 @@ impl Carried {
     /// Durable on return. Of the other files, only the one that the log names now stays.
     pub fn write(&self, disk: &dyn Disk, named: Option<SegmentId>) -> io::Result<()> {
         let kept = named.map(name_of);
-        for name in disk.list()?.into_iter().filter(|name| name.starts_with(PREFIX)) {
+        for name in disk.list()?.into_iter().filter(|name| is_numbered(name, PREFIX)) {
             if Some(&name) != kept.as_ref() {
                 disk.remove(&name)?;
             }

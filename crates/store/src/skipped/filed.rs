@@ -16,7 +16,7 @@ use crate::frame::checksum;
 use crate::{Disk, DiskFile, if_sound};
 
 const FOLDER: &str = "skipped";
-const DRAFT: &str = "draft";
+const DRAFT: &str = "headwater-draft";
 const COUNT_BYTES: usize = 4;
 /// All that the log still carries and has filed is in the last two that it wrote.
 const FILES_IN_MEMORY: usize = 4;

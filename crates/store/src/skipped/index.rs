@@ -12,7 +12,7 @@ use crate::Disk;
 use crate::files::{STEP_BYTES, SteppedFile};
 use crate::history::{Place, Posting, Run, RunWriter, run_id};
 
-const DRAFT: &str = "draft-index";
+const DRAFT: &str = "headwater-draft-index";
 
 pub struct Index {
     disk: Arc<dyn Disk>,

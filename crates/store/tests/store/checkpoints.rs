@@ -133,7 +133,7 @@ fn the_next_checkpoint_overwrites_an_outdated_one_of_any_size() {
         db.put_pieces(4, &[&vec![9; outdated_bytes]]).unwrap();
         db.finish_checkpoint(4).unwrap();
         [8, 12].into_iter().for_each(|number| _ = write_checkpoint(&db, number).unwrap());
-        let has_spare = || disk.list().unwrap().contains(&"spare-checkpoint".into());
+        let has_spare = || disk.list().unwrap().contains(&"headwater-spare-checkpoint".into());
 
         db.upkeep(12).unwrap();
         assert!(has_spare());

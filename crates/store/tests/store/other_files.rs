@@ -22,26 +22,42 @@ fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.flat_map(read).collect()
 }
 
+fn run(data: &Path, rounds: std::ops::Range<u64>) {
+    let disk = Arc::new(RealDisk::open(data).unwrap());
+    let (mut log, db, _) = open(disk, MANIFEST.head_id(), TINY).unwrap();
+    for number in rounds {
+        log.append(&certified_round(number)).unwrap();
+        while db.write_history().unwrap() != Backlog::None {}
+        if number % 20 == 0 {
+            write_checkpoint(&db, number).unwrap();
+        }
+        db.upkeep(number / 20 * 20).unwrap();
+        while db.tidy_history().unwrap() != Backlog::None {}
+    }
+}
+
+#[test]
+fn a_users_file_is_kept_whatever_its_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = folder.path();
+    let names = "identity rested-at scratch spare spare-checkpoint draft-fetched trash-notes index-2027 \
+                 carried-over checkpoint-1 history/draft-letter history/trash-1 history/unproven-claims";
+    let mut written: Vec<_> = names.split(' ').collect();
+    run(data, 1..70);
+    written.iter().for_each(|name| fs::write(data.join(name), name).unwrap());
+    run(data, 70..200);
+    let found = contents(data);
+    written.retain(|text| found.values().all(|it| it != text.as_bytes()));
+    assert_eq!(written, [""; 0]);
+}
+
 #[test]
 fn a_backup_made_of_links_keeps_every_byte() {
     let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let [data, backup] = folders.each_ref().map(|it| it.path());
-    let run = |rounds: std::ops::Range<u64>| {
-        let disk = Arc::new(RealDisk::open(data).unwrap());
-        let (mut log, db, _) = open(disk, MANIFEST.head_id(), TINY).unwrap();
-        for number in rounds {
-            log.append(&certified_round(number)).unwrap();
-            while db.write_history().unwrap() != Backlog::None {}
-            if number % 20 == 0 {
-                write_checkpoint(&db, number).unwrap();
-            }
-            db.upkeep(number / 20 * 20).unwrap();
-            while db.tidy_history().unwrap() != Backlog::None {}
-        }
-    };
-    run(1..70);
+    run(data, 1..70);
     // Large files are freed a little at a time.
-    fs::write(data.join("history/trash-large"), vec![1; 5 << 20]).unwrap();
+    fs::write(data.join("history/trash-000000000000000a"), vec![1; 5 << 20]).unwrap();
     for (index, path) in contents(data).keys().enumerate() {
         fs::hard_link(
             path,
@@ -50,12 +66,12 @@ fn a_backup_made_of_links_keeps_every_byte() {
         .unwrap();
     }
     fs::write(backup.join("target"), vec![1; 5 << 20]).unwrap();
-    std::os::unix::fs::symlink(backup.join("target"), data.join("trash-link")).unwrap();
+    std::os::unix::fs::symlink(backup.join("target"), data.join("trash-000000000000000b")).unwrap();
     let before = contents(backup);
-    run(70..200);
+    run(data, 70..200);
     let changed = contents(backup).into_iter().filter(|(path, bytes)| before[path] != *bytes);
     assert_eq!(changed.map(|(path, _)| path).collect::<Vec<_>>(), [] as [PathBuf; 0]);
-    assert!(!data.join("history/trash-large").exists());
+    assert!(!data.join("history/trash-000000000000000a").exists());
 }
 
 const NEXT_HEAD: HeadId = HeadId([9; 32]);

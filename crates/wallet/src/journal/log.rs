@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use headwater_book::order_log::{self, Contents, Item};
-use headwater_files::{Readers, replace};
+use headwater_files::{Readers, make_way, replace};
 use headwater_format::HeadId;
 
 /// It is full once it has grown by this much, and has doubled.
@@ -30,8 +30,10 @@ impl Log {
     }
 
     /// Replaces the file. After a failed sync, only bytes that are written again are known to be on the disk.
-    pub fn write(path: &Path, head: HeadId, items: &[impl Item]) -> Result<Self> {
+    pub fn write<T: Item>(path: &Path, head: HeadId, items: &[T]) -> Result<Self> {
         let bytes = order_log::commit(head, 0, items);
+        let is_own = Self::read::<T>(path)?.head.is_some();
+        make_way(path, || is_own)?;
         replace(path, &bytes, Readers::OwnerOnly)?;
         let file = File::options().append(true).open(path)?;
         Ok(Self { file, head, commits: 1, room: GROWTH_BYTES.max(bytes.len()) })

@@ -59,7 +59,7 @@ pub fn are_in(folder: &Path) -> bool {
 }
 
 pub fn remove(folder: &Path) -> Result<()> {
-    if are_in(folder) {
+    if are_in(folder) && folder.join(TABLES_FOLDER).is_dir() {
         headwater_files::remove(&folder.join(COMMITS_FILE))?;
         fs::remove_dir_all(folder.join(TABLES_FOLDER))?;
     }

@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use headwater_client::api::HeadMark;
-use headwater_files::{Readers, read_json, replace};
+use headwater_files::{Readers, make_way, read_json, replace};
 use headwater_format::{Address, Hash, hash_of};
 use headwater_http::retry::Retry;
 use headwater_store::Cursor;
@@ -39,11 +39,7 @@ impl Delivered {
     /// Adds to `damage` if the file is bad.
     pub fn read(journal: &Path, damage: &mut Vec<String>) -> Self {
         let path = journal.join(FILE);
-        let read = || {
-            let (cursors, sum) = read_json(&path)?;
-            (checksum(&cursors) == sum).then_some(cursors).context("it fails its checksum")
-        };
-        let cursors = path.exists().then(read).transpose().unwrap_or_else(|why| {
+        let cursors = path.exists().then(|| read(&path)).transpose().unwrap_or_else(|why| {
             damage.push(format!(
                 "{FILE} is bad ({why:#}), so every incoming payment is posted again"
             ));
@@ -120,7 +116,13 @@ fn key((address, part): Stream) -> String {
     format!("{address}{}", if part == Part::SubAccounts { SUB_ACCOUNTS } else { "" })
 }
 
+fn read(path: &Path) -> Result<Cursors> {
+    let (cursors, sum) = read_json(path)?;
+    (checksum(&cursors) == sum).then_some(cursors).context("it fails its checksum")
+}
+
 fn write(path: &Path, cursors: &Cursors) -> Result<()> {
+    make_way(path, || read(path).is_ok())?;
     replace(path, json!((cursors, checksum(cursors))).to_string(), Readers::OwnerOnly)
 }
 
