@@ -5,6 +5,9 @@ from blake3 import blake3
 from .codec import Json, Reader, counted, digest, optional, raw, u8, u32, u64, u128
 from .merkle import merkle_root, parent
 
+# A header's `edition` of 0, and no `changing`.
+NEVER_AMENDED = bytes(5)
+
 
 def _sums_bytes(header: Json) -> bytes:
     others, deposits, withdrawals = header["other_owners"], header["deposits"], header["withdrawals"]
@@ -37,7 +40,7 @@ def _assets_bytes(header: Json) -> bytes:
 def _version_bytes(header: Json) -> bytes:
     if header["version"] == 1:
         return b""
-    rest = raw(header["accounts"]) + _assets_bytes(header) if header["version"] == 3 else b""
+    rest = raw(header["accounts"]) + _assets_bytes(header) + NEVER_AMENDED if header["version"] == 3 else b""
     return raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) + rest
 
 
@@ -71,6 +74,8 @@ def read_header(reader: Reader) -> Json:
         header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
     if header["version"] == 3:
         header |= {"accounts": hashed(), "assets": [_read_asset(reader) for _ in range(number(4))]}
+        if number(len(NEVER_AMENDED)):
+            raise ValueError("the checker does not follow an amended head")
     return header | {
         "head": hashed(),
         "number": number(8),

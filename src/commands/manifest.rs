@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use headwater_files::{fingerprint, read_manifest, write_manifest};
-use headwater_format::{Hash, LedgerId, Manifest, Terms, VERSION};
+use headwater_format::{Hash, LedgerId, Manifest, Terms};
 use headwater_http::ServiceUrl;
 use headwater_ledger_net::LedgerClient;
 use headwater_node::check_keys_unused;
@@ -83,7 +83,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 checkpoint_transfers: terms.checkpoint_transfers,
             };
             let nonce = Hash(rand::random());
-            let manifest = Manifest { version: VERSION, ledger, nonce, terms, members };
+            let manifest = Manifest::new(ledger, nonce, terms, members);
             manifest.check()?;
             client.iter().try_for_each(|client| refuse_reused_keys(client, &manifest, out))?;
             write_manifest(&file, &manifest)?;

@@ -67,8 +67,10 @@ impl Client {
         Ok(self.nodes.fetch(self.get("/v1/status"), sizes::PLAIN, from_json, is_stale).await?.reply)
     }
 
+    /// The head's first manifest, whose hash is the head's id.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
-        self.json(self.get("/v1/manifest")).await
+        let manifest: Manifest = self.json(self.get("/v1/manifest")).await?;
+        manifest.into_first().map_err(|bad| Error::BadReply(bad.to_string()))
     }
 
     /// Each call has the member ask its peers again.

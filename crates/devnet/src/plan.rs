@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{
-    Address, Entry, Hash, LedgerId, Manifest, MemberCard, SecretKey, VERSION, hash_of,
-};
+use headwater_format::{Address, Entry, Hash, LedgerId, Manifest, MemberCard, SecretKey, hash_of};
 
 use crate::ports::Ports;
 use crate::{ApiTls, Hosts, MACHINE_NAMES, MachineId, MemberId, MemberPlan, Spec};
@@ -74,13 +72,12 @@ impl Plan {
                 }
             }
             let card = |m: &MemberPlan| MemberCard::new(&m.head_key, &m.fuel_key, &m.funds_key);
-            let manifest = Manifest {
-                version: VERSION,
-                ledger: ledger_id,
-                nonce: derive("nonce", head, 0),
-                terms: spec.terms,
-                members: plans.iter().map(card).collect(),
-            };
+            let manifest = Manifest::new(
+                ledger_id,
+                derive("nonce", head, 0),
+                spec.terms,
+                plans.iter().map(card).collect(),
+            );
             manifest.check()?;
             manifests.push(manifest);
             members.push(plans);

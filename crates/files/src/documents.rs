@@ -8,10 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Readers, make_way, pretty_json, read_json, replace, write_new};
 
+/// Takes only a head's first manifest, as its id and fingerprint vouch for no other.
 pub fn read_manifest(path: &Path) -> Result<Manifest> {
     let manifest: Manifest = read_json(path)?;
     manifest.check().with_context(|| path.display().to_string())?;
-    Ok(manifest)
+    manifest.into_first().with_context(|| path.display().to_string())
 }
 
 pub fn write_manifest(path: &Path, manifest: &Manifest) -> Result<()> {

@@ -49,7 +49,11 @@ impl Certificate {
     /// Checks all but the signatures, and returns those for a batch. `head` is the manifest's id.
     pub fn claims(&self, head: HeadId, manifest: &Manifest) -> Result<Vec<Claim>, BadCertificate> {
         let (header, members) = (&self.header, manifest.members.len());
-        if header.head != head || header.manifest_hash().0 != head.0 {
+        // A head's id is the hash of its first manifest, which spares hashing that one again.
+        let hash = manifest.amends.as_ref().map_or(Hash(head.0), |_| manifest.hash());
+        let is_its_manifest =
+            (header.manifest_hash(), header.edition()) == (hash, manifest.edition());
+        if header.head != head || !is_its_manifest {
             return Err(BadCertificate::OtherHead);
         }
         if self.signatures.len() != members || header.member_totals.len() != members {

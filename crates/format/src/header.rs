@@ -217,10 +217,18 @@ impl Header {
         (self.number, self.inputs) = (inputs.number, inputs.digest());
         if version > self.version_number() {
             let (manifest, time_fall) = (self.manifest_hash(), self.time_fall());
-            let (record, accounts, assets) = Default::default();
+            let (record, accounts, assets, edition, changing) = Default::default();
             self.version = match version {
                 2 => HeaderVersion::V2 { manifest, record, time_fall },
-                _ => HeaderVersion::V3 { manifest, record, time_fall, accounts, assets },
+                _ => HeaderVersion::V3 {
+                    manifest,
+                    record,
+                    time_fall,
+                    accounts,
+                    assets,
+                    edition,
+                    changing,
+                },
             };
         }
         self.take_time(&inputs.parcels, was_ledgers);

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::account_proof::salted_accounts;
+use crate::version::is_default;
 use crate::{Hash, HeadId, Header, hash_bytes, hash_of, merkle};
 
 /// What a header after version 1 says, with all amounts hidden behind hashes.
@@ -25,6 +26,9 @@ pub struct HeaderSummary {
     /// The salted root over the accounts' records. None in version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub accounts: Option<Hash>,
+    /// An amendment is under way, so the header is only as good as a member that stays.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub changing: bool,
 }
 
 impl HeaderSummary {
@@ -34,6 +38,7 @@ impl HeaderSummary {
             self;
         let common = (manifest, time_ms, transfer_count, transfers_root, totals_root, hidden);
         match self.accounts {
+            accounts if self.changing => hash_of("changing summary", &(common, accounts)),
             None => hash_of("summary", &common),
             Some(accounts) => hash_of("summary", &(common, accounts)),
         }
@@ -71,6 +76,7 @@ impl Header {
         let Self { inputs, ledger_height, other_owners, deposits, withdrawals, .. } = self;
         let funds = (other_owners, deposits, withdrawals);
         let hidden = (inputs, record, time_fall, ledger_height, funds, self.checkpoint, self.last);
+        let amended = (self.edition(), self.changing());
         Some(HeaderSummary {
             manifest: self.manifest_hash(),
             time_ms: self.time_ms,
@@ -79,9 +85,11 @@ impl Header {
             totals_root: merkle::root(self.total_leaves()),
             hidden: match accounts {
                 None => hash_of("hidden", &hidden),
-                Some(_) => hash_of("hidden", &(hidden, self.assets())),
+                Some(_) if is_default(&amended) => hash_of("hidden", &(hidden, self.assets())),
+                Some(_) => hash_of("hidden", &(hidden, self.assets(), amended)),
             },
             accounts: accounts.map(|root| salted_accounts(self.accounts_salt(), root)),
+            changing: self.changing().is_some(),
         })
     }
 

@@ -70,6 +70,15 @@ impl HeaderLink {
         }
     }
 
+    /// None for a digest, which does not show it.
+    pub fn is_changing(&self) -> Option<bool> {
+        match self {
+            Self::Whole(header) => Some(header.changing().is_some()),
+            Self::Public(header) => Some(header.summary.changing),
+            Self::Digest(_) => None,
+        }
+    }
+
     pub(crate) fn is_v1(&self) -> bool {
         matches!(self, Self::Whole(header) if header.is_v1())
     }
@@ -91,7 +100,7 @@ impl HeaderLink {
         before.is_none_or(|it| it.hash == previous).then_some(place)
     }
 
-    fn manifest_hash(&self) -> Option<Hash> {
+    pub fn manifest_hash(&self) -> Option<Hash> {
         match self {
             Self::Whole(header) => Some(header.manifest_hash()),
             Self::Public(header) => Some(header.summary.manifest),
@@ -157,7 +166,7 @@ impl HeaderProof {
     pub(crate) fn ends(&self, manifest: &Manifest) -> Result<(Place, Place), BadReceipt> {
         let SignedLink { header, signatures } = &self.certificate;
         let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
-        if certified.head != head || header.manifest_hash() != Some(Hash(head.0)) {
+        if certified.head != head || header.manifest_hash() != Some(manifest.hash()) {
             return Err(BadCertificate::OtherHead.into());
         }
         if signatures.len() != manifest.members.len() {

@@ -6,6 +6,7 @@ mod account;
 mod account_proof;
 mod account_receipt;
 mod address;
+mod amendment;
 mod answer;
 mod applied;
 mod asset;
@@ -37,6 +38,7 @@ pub use account::*;
 pub use account_proof::*;
 pub use account_receipt::*;
 pub use address::*;
+pub use amendment::*;
 pub use answer::*;
 pub use applied::*;
 pub use asset::*;
@@ -61,5 +63,5 @@ pub use validate::*;
 pub use version::*;
 pub use view::*;
 
-/// The version of transfers and manifests.
+/// The version of transfers.
 pub const VERSION: u8 = 1;

@@ -1,6 +1,7 @@
 //! Who is in a head, and on what terms.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::limits::{MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
 use crate::{
-    Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, VERSION, all_valid,
+    Amends, Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, all_valid,
     hash_of,
 };
 
@@ -101,21 +102,47 @@ impl Default for Terms {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Manifest {
+    /// 1, or 2 if it has any of the fields after `members`.
     pub version: u8,
     pub ledger: LedgerId,
     /// Tells apart heads of the same members.
     pub nonce: Hash,
     pub terms: Terms,
     pub members: Vec<MemberCard>,
+    /// None in a head's first manifest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub amends: Option<Box<Amends>>,
+}
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, ledger, nonce, terms, members, amends } = self;
+        BorshSerialize::serialize(&(version, ledger, nonce, terms, members), writer)?;
+        // The hash must cover every field, even of a manifest with the wrong version.
+        if self.version.max(self.version_needed()) > 1 {
+            BorshSerialize::serialize(amends, writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, ledger, nonce, terms, members) = <_>::deserialize_reader(reader)?;
+        let amends = if version > 1 { <_>::deserialize_reader(reader)? } else { <_>::default() };
+        Ok(Self { version, ledger, nonce, terms, members, amends })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BadManifest {
-    #[error("the manifest's version is not {VERSION}")]
+    #[error("the manifest's version is unknown, or does not fit its fields")]
     Version,
+    #[error("this needs the head's first manifest, and not an amended one")]
+    NotFirst,
     #[error("a head has {MIN_MEMBERS} to {MAX_MEMBERS} members")]
     MemberCount,
     #[error("member {0} has a key that is listed twice, or that anyone could sign for")]
@@ -127,8 +154,60 @@ pub enum BadManifest {
 }
 
 impl Manifest {
+    /// A head's first manifest.
+    pub fn new(ledger: LedgerId, nonce: Hash, terms: Terms, members: Vec<MemberCard>) -> Self {
+        Self { version: 1, ledger, nonce, terms, members, amends: None }
+    }
+
+    /// The manifest that would replace this one, with nothing changed yet.
+    pub fn amended(&self) -> Self {
+        let (head, previous, founders) = (self.head_id(), self.hash(), self.founders());
+        let amends = Amends { head, previous, edition: self.edition().saturating_add(1), founders };
+        Self { version: 2, amends: Some(Box::new(amends)), ..self.clone() }
+    }
+
+    /// Whether it is written to replace `previous`.
+    pub fn follows(&self, previous: &Self) -> bool {
+        self.amends == previous.amended().amends && self.ledger == previous.ledger
+    }
+
+    /// What headers name, and operators compare.
+    pub fn hash(&self) -> Hash {
+        hash_of("head", self)
+    }
+
+    /// The hash of the head's first manifest. So it vouches for no other; see [`Amends`].
     pub fn head_id(&self) -> HeadId {
-        HeadId(hash_of("head", self).0)
+        self.amends.as_ref().map_or_else(|| HeadId(self.hash().0), |amends| amends.head)
+    }
+
+    /// How many manifests its head had before it.
+    pub fn edition(&self) -> u32 {
+        self.amends.as_ref().map_or(0, |amends| amends.edition)
+    }
+
+    /// The place of the member with this funds key. A place names a member only within one
+    /// manifest, and its funds key in all of them.
+    pub fn member_funded_by(&self, funds: &PublicKey) -> Option<usize> {
+        self.members.iter().position(|card| card.keys.funds == *funds)
+    }
+
+    pub fn funds_keys(&self) -> Vec<PublicKey> {
+        self.members.iter().map(|card| card.keys.funds).collect()
+    }
+
+    /// The funds keys of the head's first manifest. What was stored under a place there keeps it.
+    pub fn founders(&self) -> Vec<PublicKey> {
+        self.amends.as_ref().map_or_else(|| self.funds_keys(), |amends| amends.founders.clone())
+    }
+
+    /// For whoever trusts a manifest because it gives the right [`Self::head_id`].
+    pub fn into_first(self) -> Result<Self, BadManifest> {
+        if self.amends.is_none() { Ok(self) } else { Err(BadManifest::NotFirst) }
+    }
+
+    fn version_needed(&self) -> u8 {
+        1 + u8::from(self.amends.is_some())
     }
 
     /// The member whose head key this is.
@@ -142,7 +221,7 @@ impl Manifest {
     }
 
     pub fn check(&self) -> Result<(), BadManifest> {
-        if self.version != VERSION {
+        if self.version != self.version_needed() {
             return Err(BadManifest::Version);
         }
         if !(MIN_MEMBERS..=MAX_MEMBERS).contains(&self.members.len()) {

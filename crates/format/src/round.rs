@@ -8,8 +8,8 @@ use bytes::Bytes;
 use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
-    CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt, SealVersion,
-    Signature, TransferId, Witness, encode, hash_of,
+    AmendProposal, CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt,
+    SealVersion, Signature, TransferId, Witness, encode, hash_of,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -99,11 +99,13 @@ impl BorshDeserialize for Chunk {
 }
 
 /// Each takes effect once all the seals of one round carry it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Proposals {
     pub deposits: Vec<DepositId>,
     pub checkpoint: Option<CheckpointRef>,
     pub end: bool,
+    /// Only in a seal of version 3.
+    pub amend: Option<Box<AmendProposal>>,
 }
 
 /// Closes one member's parcel of a round.
@@ -151,7 +153,10 @@ impl BorshSerialize for Seal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let added = self.version.salt().map(|salt| (self.version.number(), salt));
         write_start(self.round, added, writer)?;
-        (&self.chunks, self.clock_ms, self.final_height, &self.proposals).serialize(writer)
+        let Proposals { deposits, checkpoint, end, amend } = &self.proposals;
+        (&self.chunks, self.clock_ms, self.final_height, deposits, checkpoint, end)
+            .serialize(writer)?;
+        if self.version.number() < 3 { Ok(()) } else { amend.serialize(writer) }
     }
 }
 
@@ -163,7 +168,10 @@ impl BorshDeserialize for Seal {
             Some((2, salt)) => SealVersion::V2(salt),
             Some((_, salt)) => SealVersion::V3(salt),
         };
-        let (chunks, clock_ms, final_height, proposals) = <_>::deserialize_reader(reader)?;
+        let (chunks, clock_ms, final_height, deposits, checkpoint, end) =
+            <_>::deserialize_reader(reader)?;
+        let amend = if version.number() < 3 { None } else { <_>::deserialize_reader(reader)? };
+        let proposals = Proposals { deposits, checkpoint, end, amend };
         Ok(Self { round, version, chunks, clock_ms, final_height, proposals })
     }
 }

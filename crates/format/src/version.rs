@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{AssetTotals, Hash, Salt, TimeFall};
+use crate::{AssetTotals, Changing, Hash, Salt, TimeFall};
 
 /// A header's version, with the fields that only that version has.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -32,6 +32,10 @@ pub enum HeaderVersion {
         accounts: Hash,
         /// For each asset other than the coin, rising.
         assets: Vec<AssetTotals>,
+        /// That of `manifest`.
+        edition: u32,
+        /// Set from the agreement on an amendment until the old manifest has retired.
+        changing: Option<Box<Changing>>,
     } = 3,
 }
 
@@ -48,6 +52,14 @@ struct VersionFields {
     accounts: Option<Hash>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     assets: Vec<AssetTotals>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    edition: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    changing: Option<Box<Changing>>,
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl From<HeaderVersion> for VersionFields {
@@ -58,9 +70,26 @@ impl From<HeaderVersion> for VersionFields {
                 let (manifest, record) = (Some(manifest), Some(record));
                 Self { version: 2, manifest, record, time_fall, ..Self::default() }
             }
-            HeaderVersion::V3 { manifest, record, time_fall, accounts, assets } => {
+            HeaderVersion::V3 {
+                manifest,
+                record,
+                time_fall,
+                accounts,
+                assets,
+                edition,
+                changing,
+            } => {
                 let [manifest, record, accounts] = [manifest, record, accounts].map(Some);
-                Self { version: 3, manifest, record, time_fall, accounts, assets }
+                Self {
+                    version: 3,
+                    manifest,
+                    record,
+                    time_fall,
+                    accounts,
+                    assets,
+                    edition,
+                    changing,
+                }
             }
         }
     }
@@ -70,14 +99,24 @@ impl TryFrom<VersionFields> for HeaderVersion {
     type Error = &'static str;
 
     fn try_from(fields: VersionFields) -> Result<Self, Self::Error> {
-        let VersionFields { version, manifest, record, time_fall, accounts, assets } = fields;
+        let VersionFields {
+            version,
+            manifest,
+            record,
+            time_fall,
+            accounts,
+            assets,
+            edition,
+            changing,
+        } = fields;
+        let lacks_v3 = assets.is_empty() && edition == 0 && changing.is_none();
         match (version, manifest, record, accounts) {
-            (1, None, None, None) if time_fall.is_none() && assets.is_empty() => Ok(Self::V1),
-            (2, Some(manifest), Some(record), None) if assets.is_empty() => {
+            (1, None, None, None) if time_fall.is_none() && lacks_v3 => Ok(Self::V1),
+            (2, Some(manifest), Some(record), None) if lacks_v3 => {
                 Ok(Self::V2 { manifest, record, time_fall })
             }
             (3, Some(manifest), Some(record), Some(accounts)) => {
-                Ok(Self::V3 { manifest, record, time_fall, accounts, assets })
+                Ok(Self::V3 { manifest, record, time_fall, accounts, assets, edition, changing })
             }
             _ => Err("a header has version 1, 2 or 3, and exactly the fields of that version"),
         }

@@ -164,4 +164,12 @@ pub enum EventKind {
     WithdrawalsPaid {
         count: u64,
     },
+    /// An `Amend` has announced the manifest with this hash.
+    Announced {
+        manifest: Hash,
+    },
+    /// The ledger has taken its first header of this manifest, and so takes none of the one before.
+    Turned {
+        manifest: Hash,
+    },
 }

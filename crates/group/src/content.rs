@@ -352,14 +352,14 @@ impl GroupLog for Content {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Header, LedgerId, Manifest, RoundInputs, RoundResults, Terms, VERSION};
+    use headwater_format::{Header, LedgerId, Manifest, RoundInputs, RoundResults, Terms};
 
     use super::*;
 
     /// A round of a little over 256 KiB, and its certificate.
     fn large_round(number: u64) -> [Record; 2] {
         let (ledger, nonce, terms) = (LedgerId([1; 32]), Hash::default(), Terms::default());
-        let manifest = Manifest { version: VERSION, ledger, nonce, terms, members: Vec::new() };
+        let manifest = Manifest::new(ledger, nonce, terms, Vec::new());
         let header = Header { number, ..Header::first(&manifest) };
         let (parcels, events, forged, signatures, unpaid) = Default::default();
         let inputs = RoundInputs { number, parcels, events, forged };

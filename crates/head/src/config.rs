@@ -70,7 +70,8 @@ impl Tuning {
     }
 }
 
-/// What never changes while a process runs. Every module may read it.
+/// Who a member is under one manifest. Whatever holds this may go by places, and so cannot outlive
+/// that manifest. What must, goes into the log by funds key; see [`crate::by_member`].
 pub(crate) struct Identity {
     pub manifest: Arc<Manifest>,
     pub head: HeadId,

@@ -27,6 +27,7 @@ mod links;
 mod phase;
 
 mod barrier;
+mod by_member;
 mod executor;
 mod ledger;
 mod ports;

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Claim, Domain, Hash, HeadId, Signature, decode, encode, hash_of};
+use headwater_format::{Claim, Domain, Hash, HeadId, Signature, hash_of};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
+use crate::by_member;
 use crate::config::Identity;
 use crate::message::{Message, Offence};
 use crate::outbox::Outbox;
@@ -47,7 +48,10 @@ impl Retirements {
     pub fn copy(&mut self, facts: &Summary) {
         if self.logged != facts.retirements {
             self.logged.clone_from(&facts.retirements);
-            self.kept = self.logged.as_ref().and_then(|it| decode(it).ok()).unwrap_or_default();
+            let (kept, places): (BTreeMap<u8, _>, _) =
+                by_member::read(self.logged.as_deref(), &self.identity.manifest);
+            let placed = |(was, all)| Some(((*places.get(usize::from(was))?)? as u8, all));
+            self.kept = kept.into_iter().filter_map(placed).collect();
         }
     }
 
@@ -81,7 +85,7 @@ impl Retirements {
             }
         }
         if kept.len() > before && !mutant("log-no-retirement") {
-            let bytes = self.logged.insert(encode(&self.kept));
+            let bytes = self.logged.insert(by_member::write(&self.kept, &self.identity.manifest));
             out.append(Record::Retirements(bytes.clone()));
         }
     }

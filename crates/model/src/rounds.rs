@@ -183,6 +183,7 @@ impl Model {
 
     fn take_in(&mut self, event: &HeadEvent) {
         match &event.kind {
+            EventKind::Announced { .. } | EventKind::Turned { .. } => {}
             EventKind::WithdrawalsPaid { count } => {
                 self.paid = (*count as usize).clamp(self.paid, self.withdrawals.len());
             }

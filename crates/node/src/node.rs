@@ -53,7 +53,7 @@ pub fn check(path: &Path) -> Result<Setup> {
     let setup = Setup::load(path)?;
     ledger_client(&setup.config)?;
     checked_tower(&setup.config)?;
-    Bucket::new(&setup.config, setup.manifest.head_id(), setup.member)?;
+    Bucket::new(&setup.config, &setup.manifest, setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
 }
@@ -108,7 +108,7 @@ async fn start(
         }
         _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     }
-    let bucket = Bucket::new(&config, manifest.head_id(), member)?;
+    let bucket = Bucket::new(&config, &manifest, member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     server.reload_tokens_from(&path)?;
     server.watch_certificates(config.dependencies());

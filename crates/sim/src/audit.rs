@@ -32,6 +32,8 @@ impl Head {
                         && self.deposits.get(id).is_some_and(|made| made.terms.entries == *entries)
                 }
                 EventKind::WithdrawalsPaid { count } => *count <= self.books.withdrawals_paid,
+                // No simulated head is amended.
+                EventKind::Announced { .. } | EventKind::Turned { .. } => false,
             };
             require!(
                 P6,

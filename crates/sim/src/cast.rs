@@ -1,7 +1,7 @@
 //! Keys and manifests, the same in every run.
 
 use headwater_format::{
-    Address, LedgerId, Manifest, MemberCard, PublicKey, SecretKey, Terms, VERSION, hash_of,
+    Address, LedgerId, Manifest, MemberCard, PublicKey, SecretKey, Terms, hash_of,
 };
 
 pub const LEDGER: LedgerId = LedgerId([7; 32]);
@@ -43,8 +43,7 @@ impl Cast {
     pub fn new(head: usize, firms: Vec<Firm>, terms: Terms) -> Self {
         let cards = firms.iter().map(|firm| MemberCard::new(&firm.head, &firm.fuel, &firm.funds));
         let nonce = hash_of("simulated nonce", &(head as u64));
-        let manifest =
-            Manifest { version: VERSION, ledger: LEDGER, nonce, terms, members: cards.collect() };
+        let manifest = Manifest::new(LEDGER, nonce, terms, cards.collect());
         let outsiders = (0..OUTSIDERS).map(|number| key("outsider", head * OUTSIDERS + number));
         let mut spenders: Vec<_> =
             firms.iter().map(|firm| firm.funds.clone()).chain(outsiders).collect();

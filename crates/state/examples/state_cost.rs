@@ -49,7 +49,7 @@ impl Traffic {
         };
         let (ledger, nonce, terms) = Default::default();
         let members = (0..MEMBERS).map(card).collect();
-        let manifest = Manifest { version: VERSION, ledger, nonce, terms, members };
+        let manifest = Manifest::new(ledger, nonce, terms, members);
         // Written now, so that its memory is not counted as the state's.
         let mut coins = vec![(EntryId([1; 32]), 1, 1); options.entries as usize];
         coins.clear();

@@ -49,7 +49,9 @@ impl Funding {
                     proposed.retain(|proposal| proposal != id);
                 }
                 // Crediting out of turn would pay a deposit twice: here, and by `Settle`.
-                EventKind::Absorbed { .. } => {}
+                EventKind::Absorbed { .. }
+                | EventKind::Announced { .. }
+                | EventKind::Turned { .. } => {}
                 EventKind::WithdrawalsPaid { count } => {
                     let paid = count.saturating_sub(header.withdrawals.first_unpaid);
                     let paid = paid.min(self.unpaid.len() as u64);

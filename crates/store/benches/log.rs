@@ -88,7 +88,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let debits = (0..).zip(transfers.iter().map(|it| it.body.outputs[1].entry())).collect();
     let ids = transfers.iter().map(Transfer::id).collect();
     let (ledger, nonce, terms, members) = Default::default();
-    let first = Header::first(&Manifest { version: VERSION, ledger, nonce, terms, members });
+    let first = Header::first(&Manifest::new(ledger, nonce, terms, members));
     let header = Header { number, member_totals: vec![1; MEMBERS], ..first };
     let (signatures, unpaid) = (vec![signature; MEMBERS], Vec::new());
     let certificate = Certificate { header: header.clone(), signatures, unpaid };

@@ -253,7 +253,15 @@ pub fn header_v3() -> Header {
     let (manifest, record) = (header().manifest_hash(), Hash([0x99; 32]));
     let (accounts, time_fall, assets) = (root(&tree_leaves(), 0), None, Vec::new());
     Header {
-        version: HeaderVersion::V3 { manifest, record, time_fall, accounts, assets },
+        version: HeaderVersion::V3 {
+            manifest,
+            record,
+            time_fall,
+            accounts,
+            assets,
+            edition: 0,
+            changing: None,
+        },
         ..header_v2()
     }
 }

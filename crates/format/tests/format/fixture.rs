@@ -38,13 +38,12 @@ pub fn head_keys() -> [SecretKey; 3] {
 pub fn manifest() -> Manifest {
     let card =
         |member: u8| MemberCard::new(&key(10 + member), &key(20 + member), &key(30 + member));
-    Manifest {
-        version: VERSION,
-        ledger: LedgerId([0xaa; 32]),
-        nonce: Hash([0xbb; 32]),
-        terms: Terms::default(),
-        members: (0..3).map(card).collect(),
-    }
+    Manifest::new(
+        LedgerId([0xaa; 32]),
+        Hash([0xbb; 32]),
+        Terms::default(),
+        (0..3).map(card).collect(),
+    )
 }
 
 pub fn leaves(count: u8) -> Vec<Hash> {
@@ -138,6 +137,7 @@ fn seal_round(is_v2: bool) -> RoundInputs {
                 deposits: approved(),
                 checkpoint: Some(header().checkpoint),
                 end: true,
+                amend: None,
             },
         };
         let signature = key.sign(Domain::Seal, &seal.digest(header().head));

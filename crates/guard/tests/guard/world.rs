@@ -99,6 +99,7 @@ impl Head {
         let has_news = !view.events.is_empty() || approved != self.script.approved;
         for event in view.events {
             match event.kind {
+                EventKind::Announced { .. } | EventKind::Turned { .. } => {}
                 EventKind::Absorbed { entries, .. } => self.script.credit(0, entries[0].amount),
                 EventKind::WithdrawalsPaid { count } => {
                     let still_unpaid = (self.script.header.withdrawals.count - count) as usize;

@@ -158,7 +158,7 @@ impl LedgerView {
     pub fn withdrawals_paid(&self) -> u64 {
         let count = |(event, _): &(HeadEvent, u64)| match event.kind {
             EventKind::WithdrawalsPaid { count } => Some(count),
-            EventKind::Absorbed { .. } => None,
+            _ => None,
         };
         self.events.iter().rev().find_map(count).unwrap_or(0)
     }

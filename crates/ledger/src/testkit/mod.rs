@@ -6,7 +6,7 @@ use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
     Address, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadId, Header, LedgerId,
     Manifest, MemberCard, Operation, OtherOwners, Output, OwnerTotal, Page, SecretKey, Terms,
-    Transfer, VERSION, approved_hash, hash_of, merkle, unpaid_hash,
+    Transfer, approved_hash, hash_of, merkle, unpaid_hash,
 };
 
 pub use self::bidder::{Bidder, Move};
@@ -90,8 +90,7 @@ impl TestHead {
             .collect();
         let cards = members.iter().map(|keys| MemberCard::new(&keys.head, &keys.fuel, &keys.funds));
         let nonce = hash_of("test nonce", &seed);
-        let manifest =
-            Manifest { version: VERSION, ledger, nonce, terms, members: cards.collect() };
+        let manifest = Manifest::new(ledger, nonce, terms, cards.collect());
         Self::of(manifest, members)
     }
 

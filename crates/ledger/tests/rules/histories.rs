@@ -63,6 +63,7 @@ impl History {
         let head = &mut self.world.head;
         for event in &events[self.final_events.len()..] {
             match &event.kind {
+                EventKind::Announced { .. } | EventKind::Turned { .. } => {}
                 EventKind::Absorbed { entries, .. } => head.credit(0, entries[0].amount),
                 EventKind::WithdrawalsPaid { count } => {
                     let unpaid = (head.header.withdrawals.count - count) as usize;

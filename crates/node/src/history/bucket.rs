@@ -5,7 +5,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, read_secret};
-use headwater_format::HeadId;
+use headwater_format::Manifest;
 use headwater_store::PartName;
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
@@ -107,13 +107,21 @@ fn patience(bytes: u64) -> Duration {
     PATIENCE * (1 + (bytes >> 20) as u32)
 }
 
+/// An amendment can move a member to another place, but must not move its history.
+fn folder_of(manifest: &Manifest, member: usize) -> Path {
+    let funds = manifest.members[member].keys.funds;
+    let first_place = manifest.founders().iter().position(|key| *key == funds);
+    let name = first_place.map_or_else(|| funds.to_string(), |place| place.to_string());
+    Path::from(format!("{}/member-{name}", manifest.head_id()))
+}
+
 impl Bucket {
     /// Touches neither the network nor the folder.
-    pub fn new(node: &Config, head: HeadId, member: usize) -> Result<Option<Self>> {
+    pub fn new(node: &Config, manifest: &Manifest, member: usize) -> Result<Option<Self>> {
         let config = node.history.clone();
         let kind = config.s3.as_ref().map(s3).transpose()?;
         let Some(kind) = kind.or(config.folder.clone().map(Kind::Folder)) else { return Ok(None) };
-        let shared = Path::from(format!("{head}/member-{member}"));
+        let shared = folder_of(manifest, member);
         let own = node.group.as_ref().map(|group| format!("{shared}-{}", group.name));
         let mut folders: Vec<_> = [shared.clone()].into_iter().chain(own.map(Path::from)).collect();
         // Mates can write the very same parts, so a node that deletes keeps its own apart.

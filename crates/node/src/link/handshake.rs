@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Claim, Domain, Hash, HeadId, Manifest, SecretKey, Signature, hash_of};
+use headwater_format::{Claim, Domain, Hash, Manifest, SecretKey, Signature, hash_of};
 use headwater_head::Incarnation;
 use tokio::net::TcpStream;
 
@@ -26,7 +26,7 @@ pub struct Session {
 #[derive(Clone)]
 pub struct Identity {
     manifest: Arc<Manifest>,
-    head: HeadId,
+    manifest_hash: Hash,
     member: usize,
     key: SecretKey,
     incarnation: Incarnation,
@@ -42,7 +42,8 @@ struct Hello {
 /// `from` and `to` differ, so a hello cannot be reflected.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Introduction {
-    head: HeadId,
+    /// Not the head: `from` and `to` are places in one manifest.
+    manifest: Hash,
     from: u8,
     to: u8,
     incarnation: Incarnation,
@@ -62,8 +63,8 @@ impl Identity {
         key: SecretKey,
         incarnation: Incarnation,
     ) -> Result<Self> {
-        let (head, securer) = (manifest.head_id(), Securer::new()?);
-        Ok(Self { manifest, head, member, key, incarnation, securer })
+        let (manifest_hash, securer) = (manifest.hash(), Securer::new()?);
+        Ok(Self { manifest, manifest_hash, member, key, incarnation, securer })
     }
 
     pub fn as_incarnation(&self, incarnation: Incarnation) -> Self {
@@ -121,8 +122,13 @@ impl Identity {
 
     fn hello(&self, peer: usize, binding: &Binding, joins: Option<Binding>) -> Hello {
         let (from, to) = (self.member as u8, peer as u8);
-        let introduction =
-            Introduction { head: self.head, from, to, incarnation: self.incarnation, joins };
+        let introduction = Introduction {
+            manifest: self.manifest_hash,
+            from,
+            to,
+            incarnation: self.incarnation,
+            joins,
+        };
         Hello {
             signature: self.key.sign(Domain::Link, &introduction.digest(binding)),
             introduction,
@@ -132,8 +138,8 @@ impl Identity {
     fn check(&self, hello: Hello, binding: &[u8; 32]) -> Result<(usize, Introduction)> {
         let Hello { introduction, signature } = hello;
         let (from, to) = (usize::from(introduction.from), usize::from(introduction.to));
-        let same_head = introduction.head == self.head;
-        ensure!(same_head, "the two manifests differ: compare their fingerprints");
+        let is_same = introduction.manifest == self.manifest_hash;
+        ensure!(is_same, "the two manifests differ: compare their fingerprints");
         let card = self.manifest.members.get(from).context("the head has no such member")?;
         let (hash, key) = (introduction.digest(binding), card.keys.head);
         let proven = Claim { domain: Domain::Link, hash, key, signature }.is_valid();

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, VERSION, encode};
+use headwater_format::{Hash, Manifest, MemberCard, SecretKey, Terms, encode};
 use headwater_group::{Beat, Event, Lead};
 use headwater_head::Incarnation;
 use headwater_mutants::with_mutant;
@@ -25,13 +25,12 @@ fn key(seed: usize) -> SecretKey {
 /// Claims to be `member` of the head with this `nonce`, holding `holder`'s key.
 pub fn identity(nonce: u8, member: usize, holder: usize) -> Identity {
     let card = |member| MemberCard::new(&key(member), &key(member + 10), &key(member + 20));
-    let manifest = Manifest {
-        version: VERSION,
-        ledger: Default::default(),
-        nonce: Hash([nonce; 32]),
-        terms: Terms::default(),
-        members: (0..3).map(card).collect(),
-    };
+    let manifest = Manifest::new(
+        Default::default(),
+        Hash([nonce; 32]),
+        Terms::default(),
+        (0..3).map(card).collect(),
+    );
     let incarnation = Incarnation::new(manifest.head_id(), 1, member as u64, &key(holder));
     Identity::new(Arc::new(manifest), member, key(holder), incarnation).unwrap()
 }

@@ -12,13 +12,12 @@ pub fn key(number: u8) -> SecretKey {
 /// Member `m` has the funds key `key(m)`.
 pub fn manifest(max_entries: u64, checkpoint_transfers: u64) -> Manifest {
     let card = |m| MemberCard::new(&key(100 + m), &key(200 + m), &key(m));
-    Manifest {
-        version: VERSION,
-        ledger: LedgerId::default(),
-        nonce: Hash::default(),
-        terms: Terms { max_entries, checkpoint_transfers, ..Terms::default() },
-        members: (0..MEMBERS as u8).map(card).collect(),
-    }
+    Manifest::new(
+        LedgerId::default(),
+        Hash::default(),
+        Terms { max_entries, checkpoint_transfers, ..Terms::default() },
+        (0..MEMBERS as u8).map(card).collect(),
+    )
 }
 
 /// Not a real key, which `State::replay` cannot tell.

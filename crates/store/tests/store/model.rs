@@ -15,12 +15,13 @@ pub fn key(seed: u8) -> SecretKey {
     SecretKey::from_seed([seed; 32])
 }
 
-pub static MANIFEST: LazyLock<Manifest> = LazyLock::new(|| Manifest {
-    version: VERSION,
-    ledger: LedgerId([1; 32]),
-    nonce: Hash([2; 32]),
-    terms: Terms::default(),
-    members: (0..3).map(|at| MemberCard::new(&key(at), &key(10 + at), &key(20 + at))).collect(),
+pub static MANIFEST: LazyLock<Manifest> = LazyLock::new(|| {
+    Manifest::new(
+        LedgerId([1; 32]),
+        Hash([2; 32]),
+        Terms::default(),
+        (0..3).map(|at| MemberCard::new(&key(at), &key(10 + at), &key(20 + at))).collect(),
+    )
 });
 
 pub fn open_fake(disk: &FakeDisk, config: StoreConfig) -> (Log, Database, Summary) {

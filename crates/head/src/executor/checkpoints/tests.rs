@@ -37,7 +37,7 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
     let key = SecretKey::from_seed([1; 32]);
     let ((ledger, nonce, terms), members) =
         (Default::default(), [MemberCard::new(&key, &key, &key)]);
-    let manifest = Manifest { version: VERSION, ledger, nonce, terms, members: members.into() };
+    let manifest = Manifest::new(ledger, nonce, terms, members.into());
     let mut state = State::new(&manifest, 0);
     let entries = vec![Entry::new(1, Address::owner_only(key.public())); ENTRIES];
     let kind = EventKind::Absorbed { number: 0, id: DepositId::default(), entries };
