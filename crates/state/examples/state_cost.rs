@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p headwater-state --example state_cost -- --help`
 
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -10,6 +12,10 @@ use headwater_state::{State, check_transfers, recall_checks};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+
+/// A member's.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const MEMBERS: u64 = 16;
 const AMOUNT: u64 = 1 << 36;
@@ -70,10 +76,7 @@ impl Traffic {
         (self.rng.random::<f64>().powi(5) * self.options.addresses as f64) as u64
     }
 
-    fn round(&self, state: &State, transfers: &[Vec<u8>]) -> RoundInputs {
-        let number = state.header().number + 1;
-        let checkpoint = state.pending_checkpoint().filter(|_| state.frozen().is_none());
-        let checkpoint = checkpoint.map(|number| CheckpointRef { number, digest: Hash::default() });
+    fn round(number: u64, transfers: &[Vec<u8>]) -> RoundInputs {
         let mut lanes = transfers.chunks(transfers.len().div_ceil(MEMBERS as usize).max(1));
         let parcel = |_| {
             let chunks = Chunk::pack(lanes.next().unwrap_or_default().iter().map(Vec::as_slice));
@@ -83,7 +86,7 @@ impl Traffic {
                 chunks: chunks.iter().map(Chunk::hash).collect(),
                 clock_ms: number,
                 final_height: number,
-                proposals: Proposals { checkpoint, ..Proposals::default() },
+                proposals: Proposals::default(),
             };
             Parcel { seal, signature: Signature::default(), chunks }
         };
@@ -101,14 +104,14 @@ impl Traffic {
             self.coins.push((EntryId::of_deposit(id, index as usize), address, AMOUNT));
             entries.push(Entry::new(AMOUNT, self.address(address)));
         }
-        let mut inputs = self.round(state, &[]);
+        let mut inputs = Self::round(state.header().number + 1, &[]);
         let kind = EventKind::Absorbed { number, id, entries };
         inputs.events.push(HeadEvent { height: inputs.number, kind });
         inputs
     }
 
     /// Inputs are drawn from all entries alike, which is the worst case for the caches.
-    fn transfer_round(&mut self, state: &State) -> RoundInputs {
+    fn transfer_round(&mut self, number: u64) -> RoundInputs {
         let (mut transfers, mut made) = (Vec::new(), Vec::new());
         for _ in 0..self.options.round {
             let &(inputs, outputs) = SHAPES.choose(&mut self.rng).expect("there are shapes");
@@ -131,7 +134,7 @@ impl Traffic {
             transfers.push(encode(&Transfer { witnesses: witnesses.collect(), body }));
         }
         self.coins.extend(made);
-        self.round(state, &transfers)
+        Self::round(number, &transfers)
     }
 }
 
@@ -181,7 +184,7 @@ fn main() {
     let mut traffic = Traffic::new(Options::parse());
     let (round, idle_kib) = (traffic.options.round, resident_kib());
     let mut state = State::new(&traffic.manifest, 1);
-    let [mut fill, mut decode, mut plain, mut frozen, mut piece, mut restore] = Default::default();
+    let [mut fill, mut plain, mut frozen, mut piece, mut restore] = Default::default();
     while state.entry_count() < traffic.options.entries {
         let inputs = traffic.deposit_round(&state);
         timed(&mut fill, || state.replay(inputs));
@@ -190,11 +193,20 @@ fn main() {
     println!("memory after filling       {:10.1} MiB", (resident_kib() - idle_kib) as f64 / 1024.0);
 
     let (mut image, mut reading) = (Vec::new(), Vec::new());
-    for _ in 0..traffic.options.transfers / round {
-        let inputs = traffic.transfer_round(&state);
-        // On another thread, as in a member, so that the transfers are not in this one's cache.
-        let decoding = || timed(&mut decode, || recall_checks(&inputs));
-        let checked = std::thread::scope(|scope| scope.spawn(decoding).join()).expect("no panic");
+    let (manifest, (sender, rounds)) = (traffic.manifest.clone(), mpsc::sync_channel(0));
+    let numbers = (state.header().number + 1..).take(traffic.options.transfers / round);
+    // On another thread, as in a member, so that the transfers are not in this one's cache.
+    let making = thread::Builder::new().name("traffic".into()).spawn(move || {
+        let mut times = Vec::new();
+        for inputs in numbers.map(|number| traffic.transfer_round(number)) {
+            sender.send((timed(&mut times, || recall_checks(&inputs)), inputs)).expect("it waits");
+        }
+        times
+    });
+    for (checked, mut inputs) in rounds {
+        let written = state.pending_checkpoint().filter(|_| state.frozen().is_none());
+        let written = written.map(|number| CheckpointRef { number, digest: Hash::default() });
+        inputs.parcels.iter_mut().for_each(|it| it.seal.proposals.checkpoint = written);
         let checked: Vec<_> = checked.iter().collect();
         let times = if state.frozen().is_some() { &mut frozen } else { &mut plain };
         let done = timed(times, || state.execute(inputs.parcels, inputs.events, &checked));
@@ -211,10 +223,10 @@ fn main() {
         let bytes: usize = image.iter().map(Vec::len).sum();
         println!("image                      {:10.1} MiB", bytes as f64 / 1048576.0);
         let pieces = image.iter().cloned().map(Ok);
-        timed(&mut restore, || State::restore(&traffic.manifest, 2, pieces)).expect("it is whole");
+        timed(&mut restore, || State::restore(&manifest, 2, pieces)).expect("it is whole");
     }
     report("credit while growing", fill, FILL_ROUND_ENTRIES as usize);
-    report("decode", decode, round);
+    report("decode", making.expect("it started").join().expect("no panic"), round);
     report("execute", plain, round);
     report("execute while frozen", frozen, round);
     report("checkpoint piece", piece, 1);

@@ -17,6 +17,7 @@ fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
     let manifest = manifest(1 << 20, 30);
     let [mut prompt, mut slow, mut restarted] = [1, 2, 3].map(|n| State::new(&manifest, seed ^ n));
     let mut traffic = Traffic::new(&manifest, seed, owners, size);
+    traffic.last_of_version_2 = seed % 3 * 15;
     let mut rng = StdRng::seed_from_u64(seed);
     let (mut expected, mut read_so_far, mut most_pieces) = (Vec::new(), Vec::new(), 0);
     for round in 0..70 {
