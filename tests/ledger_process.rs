@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
-use headwater_format::{Address, Body, Entry, SecretKey};
+use headwater_format::{Address, Asset, Body, Entry, SecretKey};
 use headwater_http::Token;
 use headwater_ledger_net::{LedgerClient, TransferStatus};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -39,6 +39,6 @@ async fn a_ledger_killed_while_it_makes_blocks_keeps_all_that_it_showed_or_took(
         (child, client) = start(folder.path()).await;
         assert_eq!(client.blocks(seen.height).await.unwrap()[0].hash, seen.hash);
         assert_ne!(client.transfer(transfer.id()).await.unwrap(), TransferStatus::Unknown);
-        assert!(client.supply().await.unwrap().adds_up());
+        assert!(client.supply(Asset::COIN).await.unwrap().adds_up());
     }
 }

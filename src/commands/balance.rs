@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Accounts, MAX_LIMIT, PageQuery, PaymentsQuery};
 use headwater_files::read_key;
-use headwater_format::{Address, HeadAddress, PublicKey};
+use headwater_format::{Address, Asset, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::Holding;
 use serde_json::json;
@@ -138,7 +138,7 @@ async fn balances_at(
 }
 
 async fn on_ledger(ledger: LedgerClient, address: Address, out: Output) -> Result<()> {
-    let found = ledger.all_entries(&address).await?;
+    let found = ledger.all_entries(&address, Asset::COIN).await?;
     let amount: u128 = found.iter().map(|found| u128::from(found.entry.amount)).sum();
     out.result(
         &json!({ "address": address, "amount": amount.to_string(), "entries": found.len() }),

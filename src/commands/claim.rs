@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use headwater_claim::{Pages, pay_all, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
-use headwater_format::{Address, Manifest, Page, PublicKey, SecretKey};
+use headwater_format::{Address, Asset, Manifest, Page, PublicKey, SecretKey};
 use headwater_ledger_net::Views;
 use headwater_reconcile::Archive;
 use headwater_tower::describe;
@@ -76,7 +76,7 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         if args.all {
             return claim_all(&mut views, &manifest, &pages, &payer, out).await;
         }
-        pages.page_of(&owner)
+        pages.page_of(&owner, Asset::COIN)
     } else {
         args.node.client()?.fanout_page(&owner).await?.page
     };

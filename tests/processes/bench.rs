@@ -10,6 +10,7 @@ use headwater_bench::history::{
     Fate, HeadHistory, Heard, History, NEVER, PaidFor, Payout, Verdict,
 };
 use headwater_bench::plan::Kind;
+use headwater_format::Asset;
 use serde_json::{Value, json};
 
 use crate::support::{BINARY, assert_fails};
@@ -200,7 +201,7 @@ fn historys_size_counts_only_what_the_traffic_added() {
 
 #[test]
 fn rule_6_catches_money_that_moved_or_went_missing() {
-    assert_breaks(6, "is held", |head| head.ledger.head.balance += 1);
+    assert_breaks(6, "is held", |head| head.ledger.head.balance.add(Asset::COIN, 1u64));
     assert_breaks(6, "member 2 was paid", |head| {
         payout(head, PaidFor::Member { member: 0 }).entry.amount += 1;
         payout(head, PaidFor::Member { member: 2 }).entry.amount -= 1;

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use headwater_devnet::{Process, wait_for};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Entry, HeadId};
+use headwater_format::{Asset, Entry, HeadId};
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, Erased, Flood, Rollback};
 use serde_json::Value;
 
@@ -78,7 +78,7 @@ async fn a_refund_waits_out_a_flood_that_would_cost_more_than_it_is_worth() -> R
     let net = with_money().await?;
     let (admin, ledger) = (net.ledger_admin()?, net.ledger_client());
     net.member(member(1)).kill();
-    let before = ledger.supply().await?.fees;
+    let before = ledger.supply(Asset::COIN).await?.fees;
     let node = net.plan().member(member(0)).api_url();
     admin.set_block_ms(BY_HAND_BLOCK_MS).await?;
     let running = start(&net, &deposit(&net, "5000 --deadline-blocks 5", &node));
@@ -88,7 +88,7 @@ async fn a_refund_waits_out_a_flood_that_would_cost_more_than_it_is_worth() -> R
     admin.set_block_ms(200).await?;
     wait_for(None, || async { running.exit_status().context("it runs") }).await?;
     assert!(running.log_tail().contains("refunded"), "{}", running.log_tail());
-    assert!(ledger.supply().await?.fees - before < 100);
+    assert!(ledger.supply(Asset::COIN).await?.fees - before < 100);
     Ok(())
 }
 
@@ -238,7 +238,7 @@ async fn two_journals_that_deposit_a_whole_balance_under_one_id_both_succeed() -
     admin.mine(FINALITY_BLOCKS + 1).await?;
     let (node, direct) = (net.plan().member(member(0)).api_url(), net.plan().ledger_url());
     let (slow, is_held) = gate_to(&direct).await?;
-    let entries = net.ledger_client().all_entries(&address).await?;
+    let entries = net.ledger_client().all_entries(&address, Asset::COIN).await?;
     let all = entries.iter().map(|it| it.entry.amount).sum::<u64>() - 1;
     let order = deposit(&net, &format!("{all} --fee 1 --id march"), &node);
     let other = order.replace(&direct, &slow).replace("/journal", "/other");
@@ -303,7 +303,7 @@ async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
     );
     let has_offered = || async { is_held.borrow().context("it has offered nothing") };
     wait_for(Some(&sending), has_offered).await.unwrap();
-    let unspent = net.ledger_client().all_entries(&new).await.unwrap();
+    let unspent = net.ledger_client().all_entries(&new, Asset::COIN).await.unwrap();
     result_of(&net, deposit(&net, &order, &node)).await.unwrap();
     is_held.send_replace(Some(false));
     let ended = wait_for(None, || async { sending.exit_status().context("it runs") }).await;
@@ -311,7 +311,7 @@ async fn an_id_is_deposited_once_although_the_old_key_uses_it_during_a_send() {
     assert!(sending.log_tail().contains("has been used since"), "{}", sending.log_tail());
     // A second deposit would be credited only later, but be in the next block.
     net.ledger_admin().unwrap().mine(1).await.unwrap();
-    assert_eq!(net.ledger_client().all_entries(&new).await.unwrap(), unspent);
+    assert_eq!(net.ledger_client().all_entries(&new, Asset::COIN).await.unwrap(), unspent);
     assert_eq!(net.balance(member(1)).await.unwrap(), DEPOSIT + 5000);
 }
 

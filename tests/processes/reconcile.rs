@@ -161,9 +161,9 @@ async fn statements_archives_and_the_payout_agree() {
             doctor(&sound, |it| it.transfers[0].transfer.body.outputs[0].amount += 1),
             "its transfers",
         ),
-        (doctor(&sound, |it| it.transfers[0].debits[0].amount += 1), "record of payers"),
-        (doctor(&sound, |it| it.transfers[0].debits[0].address = peer), "record of payers"),
-        (doctor(&sound, |it| it.transfers[0].debits[0].address = own), "record of payers"),
+        (doctor(&sound, |it| it.transfers[0].debits[0].entry.amount += 1), "record of payers"),
+        (doctor(&sound, |it| it.transfers[0].debits[0].entry.address = peer), "record of payers"),
+        (doctor(&sound, |it| it.transfers[0].debits[0].entry.address = own), "record of payers"),
     ] {
         std::fs::write(&files[1], doctored).unwrap();
         assert_fails(&at, verify, complaint);

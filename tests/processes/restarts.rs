@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use headwater_client::api::Condition;
 use headwater_devnet::{Spec, wait_for};
 use headwater_files::ExitKit;
-use headwater_format::{Answer, Output};
+use headwater_format::{Answer, Asset, Output};
 
 use crate::support::*;
 
@@ -111,7 +111,7 @@ async fn a_member_that_cannot_open_its_store_still_contests_and_settles() {
     net.member(member(0)).start().unwrap();
     wait_for_log(net.member(member(0)), "only contests and settles").await;
 
-    let payout = headwater_format::EntryId::of_member_payout(stale.header.head, 0);
+    let payout = headwater_format::EntryId::of_member_payout(stale.header.head, 0, Asset::COIN);
     net.close_with(member(1), stale).await.unwrap();
     let find =
         || async { anyhow::Context::context(net.ledger_client().entry(payout).await?, "unpaid") };

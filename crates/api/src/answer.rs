@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 37] = [
+const CODES: [(&str, Answer); 41] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -105,6 +105,7 @@ const CODES: [(&str, Answer); 37] = [
     ("malformed_rekey", malformed(Flaw::Rekey)),
     ("malformed_link", malformed(Flaw::Link)),
     ("withdrawal_to_sub_account", malformed(Flaw::WithdrawalToSubAccount)),
+    ("malformed_offer", malformed(Flaw::Offer)),
     ("unbalanced", Answer::Rejected(Rejection::Unbalanced)),
     ("expired", Answer::Rejected(Rejection::Expired)),
     ("head_settled", Answer::Rejected(Rejection::Settled)),
@@ -126,6 +127,9 @@ const CODES: [(&str, Answer); 37] = [
     ("other_book", not_applied(Invalid::OtherBook)),
     ("not_at_from", not_applied(Invalid::NotAtFrom)),
     ("too_many_records", not_applied(Invalid::TooManyRecords)),
+    ("offer_needs_link", not_applied(Invalid::OfferNeedsLink)),
+    ("offer_interval", not_applied(Invalid::OfferInterval)),
+    ("wrong_price", not_applied(Invalid::WrongPrice)),
 ];
 
 /// The stable code of a rejection or refusal.

@@ -1,6 +1,6 @@
 //! The feed of payments in and out.
 
-use headwater_format::{Address, EntryId, HeadId, Output, TransferId};
+use headwater_format::{Address, EntryId, HeadId, Offer, Output, TransferId, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, hex::Hex, serde_as, skip_serializing_none};
 
@@ -77,6 +77,9 @@ pub struct Payment {
     pub address: Address,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
     #[serde(flatten)]
     pub kind: PaymentKind,
 }
@@ -86,7 +89,9 @@ impl Payment {
     pub fn change(&self) -> i128 {
         match self.kind {
             PaymentKind::Spent { .. } => -i128::from(self.amount),
-            PaymentKind::Withdrawal { .. } => 0,
+            PaymentKind::Withdrawal { .. }
+            | PaymentKind::Offered { .. }
+            | PaymentKind::OfferEnded { .. } => 0,
             _ => self.amount.into(),
         }
     }
@@ -120,5 +125,30 @@ pub enum PaymentKind {
         #[serde_as(as = "Hex")]
         reference: Vec<u8>,
         from: Vec<Address>,
+    },
+    /// In: what this address had set aside as the entry `offer`. Not new money.
+    Returned {
+        entry: EntryId,
+        #[serde_as(as = "Hex")]
+        reference: Vec<u8>,
+        #[serde(rename = "offer_entry")]
+        offer: EntryId,
+    },
+    /// Its maker and its taker each have this item. It changes no balance: the maker's `Spent` covers it.
+    Offered {
+        entry: EntryId,
+        #[serde_as(as = "Hex")]
+        reference: Vec<u8>,
+        maker: Address,
+        offer: Box<Offer>,
+    },
+    /// Likewise for an offer that a link from `by` has spent, of which the maker got `returned` back.
+    OfferEnded {
+        entry: EntryId,
+        maker: Address,
+        offer: Box<Offer>,
+        by: Address,
+        #[serde_as(as = "DisplayFromStr")]
+        returned: u64,
     },
 }

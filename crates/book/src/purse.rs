@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Address, Body, EntryId, TransferId};
+use headwater_format::{Address, Body, EntryId, Output, TransferId};
 
 use crate::{Coin, IdHash};
 
@@ -43,7 +43,8 @@ struct Listing {
 /// The entries that a transfer leaves at `address`.
 fn made_at(address: Address, id: TransferId, body: &Body) -> impl Iterator<Item = Coin> {
     let outputs = body.outputs.iter().enumerate();
-    let own = outputs.filter(move |(_, it)| it.address == address && !it.to_main_ledger);
+    let is_spendable = |it: &Output| it.asset.is_coin() && it.offer.is_none() && !it.to_main_ledger;
+    let own = outputs.filter(move |(_, it)| it.address == address && is_spendable(it));
     own.map(move |(at, it)| Coin { id: EntryId::of_output(id, at), amount: it.amount })
 }
 

@@ -142,6 +142,20 @@ impl Entry {
     pub const fn new(amount: u64, address: Address) -> Self {
         Self { amount, address, asset: Asset::COIN }
     }
+
+    pub fn value(&self) -> (Asset, u64) {
+        (self.asset, self.amount)
+    }
+
+    /// Reads what follows its `amount`.
+    pub(crate) fn read_after(amount: u64, reader: &mut impl io::Read) -> io::Result<Self> {
+        let tag = u8::deserialize_reader(reader)?;
+        if tag != Self::ASSET_TAG {
+            return Ok(Self::new(amount, Address::read_after(tag, reader)?));
+        }
+        let (asset, address) = <(NonZeroU32, _)>::deserialize_reader(reader)?;
+        Ok(Self { amount, address, asset: Asset(asset.get()) })
+    }
 }
 
 impl BorshSerialize for Entry {
@@ -156,12 +170,7 @@ impl BorshSerialize for Entry {
 
 impl BorshDeserialize for Entry {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (amount, tag) = BorshDeserialize::deserialize_reader(reader)?;
-        if tag != Self::ASSET_TAG {
-            return Ok(Self::new(amount, Address::read_after(tag, reader)?));
-        }
-        let (asset, address) = <(NonZeroU32, _)>::deserialize_reader(reader)?;
-        Ok(Self { amount, address, asset: Asset(asset.get()) })
+        Self::read_after(u64::deserialize_reader(reader)?, reader)
     }
 }
 

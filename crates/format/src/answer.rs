@@ -51,7 +51,7 @@ pub enum Refusal {
     Invalid(Invalid),
     #[error("the history that would tell its outcome is not here yet; ask again, or ask another")]
     NotHereYet,
-    #[error("the head takes links, Rekeys and sub-accounts once every member has upgraded")]
+    #[error("the head takes links, Rekeys, sub-accounts and assets once every member has upgraded")]
     Upgrading,
 }
 
@@ -65,7 +65,12 @@ impl Invalid {
 impl Refusal {
     /// Whether sending the same bytes again can help.
     pub fn can_retry(self) -> bool {
-        !matches!(self, Self::Invalid(reason) if reason.blames_witnesses() || reason == Invalid::OldMemo)
+        use Invalid::{OfferInterval, OfferNeedsLink, OldMemo, WrongPrice};
+        match self {
+            Self::Invalid(OldMemo | OfferNeedsLink | OfferInterval | WrongPrice) => false,
+            Self::Invalid(reason) => !reason.blames_witnesses(),
+            _ => true,
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Certificate, Entry, HeadEvent, Header, Round, Transfer, decode};
+use crate::{Certificate, Debit, HeadEvent, Header, Round, Transfer, decode};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AppliedRound {
@@ -18,8 +18,7 @@ pub struct AppliedTransfer {
     /// Among all of the round's transfers, skipped ones too.
     pub position: u32,
     pub transfer: Transfer,
-    /// What it took from each address.
-    pub debits: Vec<Entry>,
+    pub debits: Vec<Debit>,
 }
 
 impl AppliedRound {
@@ -38,7 +37,7 @@ impl Round {
         all.filter(|(_, position)| self.results.skip_reason(*position).is_none()).filter_map(
             move |(bytes, position)| {
                 let own = std::iter::from_fn(|| debits.next_if(|(at, _)| *at == position));
-                let debits = own.map(|(_, debit)| *debit).collect();
+                let debits = own.map(|(_, debit)| debit.clone()).collect();
                 Some(AppliedTransfer { position, transfer: decode(bytes).ok()?, debits })
             },
         )

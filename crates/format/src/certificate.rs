@@ -9,8 +9,8 @@ use crate::header_proof::header_claims;
 use crate::limits::MAX_UNPAID;
 use crate::version::{read_start, write_start};
 use crate::{
-    Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey, Signature,
-    all_valid, hash_of, unpaid_hash,
+    AssetTotals, Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey,
+    Signature, all_valid, hash_of, unpaid_hash,
 };
 
 /// A header with every member's signature, and the withdrawals that it leaves unpaid.
@@ -30,7 +30,7 @@ pub enum BadCertificate {
     MemberCount,
     #[error("the unpaid withdrawals are not those that the header names")]
     Unpaid,
-    #[error("the header's totals do not add up to its deposits")]
+    #[error("the header's totals do not add up to its deposits, in the manifest's assets")]
     Unbalanced,
     #[error("a member's signature is wrong")]
     Signature,
@@ -67,7 +67,8 @@ impl Certificate {
         {
             return Err(BadCertificate::Unpaid);
         }
-        if !header.conserves_value() {
+        let is_named = |it: &AssetTotals| manifest.min_deposit(it.asset).is_some();
+        if !header.conserves_value() || !header.assets().iter().all(is_named) {
             return Err(BadCertificate::Unbalanced);
         }
         Ok(header_claims(header.hash(), &self.signatures, manifest))

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::{
-    AssetTotals, DepositId, Entry, Hash, HeadId, HeaderVersion, Manifest, PublicKey, RoundInputs,
-    hash_bytes, hash_of, merkle,
+    AssetTotals, DepositId, Entry, Hash, HeadId, HeaderVersion, Manifest, RoundInputs, hash_of,
+    merkle,
 };
 
 #[serde_as]
@@ -53,27 +53,13 @@ pub struct Header {
     Deserialize,
 )]
 pub struct OtherOwners {
+    /// Of the coin.
     #[serde_as(as = "DisplayFromStr")]
     pub total: u64,
+    /// Of leaves: an owner has one for each asset that it holds.
     pub count: u64,
-    /// The Merkle root over [`OwnerTotal::leaf`]s.
+    /// The Merkle root over [`crate::OwnerTotal::leaf`]s.
     pub root: Hash,
-}
-
-#[serde_as]
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-pub struct OwnerTotal {
-    pub owner: PublicKey,
-    #[serde_as(as = "DisplayFromStr")]
-    pub total: u64,
-}
-
-impl OwnerTotal {
-    pub fn leaf(&self) -> Hash {
-        hash_bytes("owner", &[&self.owner.0, &self.total.to_le_bytes()])
-    }
 }
 
 #[serde_as]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::account_proof::salted_accounts;
 use crate::version::is_default;
-use crate::{Hash, HeadId, Header, hash_bytes, hash_of, merkle};
+use crate::{Asset, AssetTotals, Hash, HeadId, Header, hash_bytes, hash_of, merkle};
 
 /// What a header after version 1 says, with all amounts hidden behind hashes.
 #[derive(
@@ -19,7 +19,7 @@ pub struct HeaderSummary {
     pub time_ms: u64,
     pub transfer_count: u32,
     pub transfers_root: Hash,
-    /// The Merkle root over each member's salted total.
+    /// Covers each member's salted total in each asset.
     pub totals_root: Hash,
     /// The hash of all other fields.
     pub hidden: Hash,
@@ -50,15 +50,44 @@ pub fn chained_hash(head: HeadId, number: u64, previous: Hash, summary: Hash) ->
     hash_bytes("header", &[&[2], &head.0, &number.to_le_bytes(), &previous.0, &summary.0])
 }
 
-/// Opens one member's total in a [`HeaderSummary`], and no other.
+/// Opens one member's total of one asset in a [`HeaderSummary`], and no other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TotalProof {
+    /// For an asset that the header lacks, this and `proof` are the member's leaf of the coin and
+    /// its path. They show that no more than `roots` lies under the summary.
     pub salt: Hash,
     pub proof: Vec<Hash>,
+    /// Each asset with the Merkle root over its totals. Empty if the header has only the coin.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roots: Vec<(Asset, Hash)>,
 }
 
-pub(crate) fn total_leaf(salt: Hash, total: u64) -> Hash {
+impl TotalProof {
+    /// The summary's `totals_root`, if this is the total of the member at that place among `members`.
+    pub(crate) fn root(
+        &self,
+        (member, members): (usize, usize),
+        (asset, total): (Asset, u64),
+    ) -> Option<Hash> {
+        let (tree, leaf) = match asset.is_coin() || self.roots.iter().any(|it| it.0 == asset) {
+            true => (asset, total_leaf(self.salt, total)),
+            false => (total == 0).then_some((Asset::COIN, self.salt))?,
+        };
+        let root = merkle::root_from_proof(leaf, member as u64, members as u64, &self.proof)?;
+        match self.roots.len() {
+            0 => Some(root),
+            1 => None,
+            _ => self.roots.contains(&(tree, root)).then(|| totals_root(&self.roots)),
+        }
+    }
+}
+
+fn total_leaf(salt: Hash, total: u64) -> Hash {
     hash_bytes("total", &[&salt.0, &total.to_le_bytes()])
+}
+
+fn totals_root(roots: &[(Asset, Hash)]) -> Hash {
+    if let [(_, coins)] = roots { *coins } else { hash_of("totals", roots) }
 }
 
 impl Header {
@@ -82,7 +111,7 @@ impl Header {
             time_ms: self.time_ms,
             transfer_count: self.transfer_count,
             transfers_root: self.transfers_root,
-            totals_root: merkle::root(self.total_leaves()),
+            totals_root: totals_root(&self.asset_roots()),
             hidden: match accounts {
                 None => hash_of("hidden", &hidden),
                 Some(_) if is_default(&amended) => hash_of("hidden", &(hidden, self.assets())),
@@ -108,9 +137,13 @@ impl Header {
     }
 
     /// None for version 1.
-    pub fn total_proof(&self, member: usize) -> Option<TotalProof> {
-        let proof = || merkle::proof(self.total_leaves(), member);
-        (!self.is_v1()).then(|| TotalProof { salt: self.total_salt(member), proof: proof() })
+    pub fn total_proof(&self, member: usize, asset: Asset) -> Option<TotalProof> {
+        let row = self.all_totals().find(|it| it.asset == asset);
+        let leaves = self.total_leaves(row.as_ref().unwrap_or(&self.totals(Asset::COIN)));
+        let salt =
+            if row.is_some() { self.total_salt(member, asset) } else { *leaves.get(member)? };
+        let roots = if self.assets().is_empty() { Vec::new() } else { self.asset_roots() };
+        (!self.is_v1()).then(|| TotalProof { salt, proof: merkle::proof(leaves, member), roots })
     }
 
     pub(crate) fn transfer_salt(&self, index: usize) -> Option<Hash> {
@@ -124,12 +157,20 @@ impl Header {
         salts.into_iter().map(Hash).collect()
     }
 
-    fn total_salt(&self, member: usize) -> Hash {
-        hash_bytes("total salt", &[&self.inputs.0, &(member as u32).to_le_bytes()])
+    fn total_salt(&self, member: usize, asset: Asset) -> Hash {
+        let number = asset.0.to_le_bytes();
+        let asset = if asset.is_coin() { &[][..] } else { &number };
+        hash_bytes("total salt", &[&self.inputs.0, &(member as u32).to_le_bytes(), asset])
     }
 
-    fn total_leaves(&self) -> Vec<Hash> {
-        let totals = self.member_totals.iter().enumerate();
-        totals.map(|(member, &total)| total_leaf(self.total_salt(member), total)).collect()
+    fn total_leaves(&self, row: &AssetTotals) -> Vec<Hash> {
+        let totals = row.member_totals.iter().enumerate();
+        totals
+            .map(|(member, &total)| total_leaf(self.total_salt(member, row.asset), total))
+            .collect()
+    }
+
+    fn asset_roots(&self) -> Vec<(Asset, Hash)> {
+        self.all_totals().map(|row| (row.asset, merkle::root(self.total_leaves(&row)))).collect()
     }
 }

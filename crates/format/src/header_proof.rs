@@ -3,10 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::header_hash::total_leaf;
 use crate::{
-    BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header, HeaderSummary,
-    Manifest, Signature, TotalProof, all_valid, chained_hash, merkle,
+    Asset, BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header,
+    HeaderSummary, Manifest, Signature, TotalProof, all_valid, chained_hash,
 };
 
 /// A header after version 1, with no amounts in it.
@@ -148,14 +147,15 @@ impl HeaderProof {
         &self,
         manifest: &Manifest,
         member: usize,
-        total: u64,
+        (asset, total): (Asset, u64),
         opening: Option<&TotalProof>,
     ) -> bool {
         match (self.header(), opening) {
-            (HeaderLink::Whole(header), _) => header.member_totals.get(member) == Some(&total),
-            (HeaderLink::Public(header), Some(TotalProof { salt, proof })) => {
-                let (leaf, members) = (total_leaf(*salt, total), manifest.members.len() as u64);
-                merkle::root_from_proof(leaf, member as u64, members, proof)
+            (HeaderLink::Whole(header), _) => {
+                header.totals(asset).member_totals.get(member) == Some(&total)
+            }
+            (HeaderLink::Public(header), Some(opening)) => {
+                opening.root((member, manifest.members.len()), (asset, total))
                     == Some(header.summary.totals_root)
             }
             _ => false,

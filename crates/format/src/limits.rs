@@ -18,12 +18,16 @@ pub const MAX_REFERENCE_BYTES: usize = 36;
 pub const MAX_NOTE_BYTES: usize = 1024;
 pub const MAX_DEPOSIT_ENTRIES: usize = 64;
 
-// These three keep every ledger operation within one transaction.
+// These keep every ledger operation within one transaction.
+/// In one head, counting the coin.
+pub const MAX_ASSETS: usize = 8;
 pub const MAX_UNPAID: usize = 64;
 pub const MAX_APPROVED: usize = 128;
 pub const MAX_UNCREDITED: usize = 128;
+/// In place of that, where a `Settle` may have to pay each member in every asset.
+pub const MAX_UNCREDITED_WITH_ASSETS: usize = 96;
 
-/// Owners paid by one `Fanout`.
+/// Owners' leaves paid by one `Fanout`.
 pub const PAGE_OWNERS: usize = 256;
 
 /// Rounds that a member may seal beyond its newest saved snapshot. Receipts rest on this number.

@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::limits::{MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
+use crate::limits::{MAX_ASSETS, MAX_MEMBERS, MIN_MEMBERS, MIN_WINDOW_BLOCKS};
 use crate::{
-    Amends, Claim, Domain, Hash, HeadId, LedgerId, PublicKey, SecretKey, Signature, all_valid,
-    hash_of,
+    Amends, BadUnit, Claim, Domain, Hash, HeadAsset, HeadId, LedgerId, PublicKey, SecretKey,
+    Signature, all_valid, hash_of,
 };
 
 /// Far beyond any real use, and small enough that sums of heights cannot overflow.
@@ -115,15 +115,18 @@ pub struct Manifest {
     /// None in a head's first manifest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub amends: Option<Box<Amends>>,
+    /// Besides the coin.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assets: Vec<HeadAsset>,
 }
 
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, ledger, nonce, terms, members, amends } = self;
+        let Self { version, ledger, nonce, terms, members, amends, assets } = self;
         BorshSerialize::serialize(&(version, ledger, nonce, terms, members), writer)?;
         // The hash must cover every field, even of a manifest with the wrong version.
         if self.version.max(self.version_needed()) > 1 {
-            BorshSerialize::serialize(amends, writer)?;
+            BorshSerialize::serialize(&(amends, assets), writer)?;
         }
         Ok(())
     }
@@ -132,8 +135,9 @@ impl BorshSerialize for Manifest {
 impl BorshDeserialize for Manifest {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (version, ledger, nonce, terms, members) = <_>::deserialize_reader(reader)?;
-        let amends = if version > 1 { <_>::deserialize_reader(reader)? } else { <_>::default() };
-        Ok(Self { version, ledger, nonce, terms, members, amends })
+        let (amends, assets) =
+            if version > 1 { <_>::deserialize_reader(reader)? } else { <_>::default() };
+        Ok(Self { version, ledger, nonce, terms, members, amends, assets })
     }
 }
 
@@ -151,12 +155,22 @@ pub enum BadManifest {
     Proof(usize),
     #[error("{name} must be from {least} to {most}")]
     Term { name: &'static str, least: u64, most: u64 },
+    #[error("a head has at most {MAX_ASSETS} assets, counting the coin")]
+    AssetCount,
+    #[error(transparent)]
+    Unit(#[from] BadUnit),
 }
 
 impl Manifest {
     /// A head's first manifest.
     pub fn new(ledger: LedgerId, nonce: Hash, terms: Terms, members: Vec<MemberCard>) -> Self {
-        Self { version: 1, ledger, nonce, terms, members, amends: None }
+        Self { version: 1, ledger, nonce, terms, members, amends: None, assets: Vec::new() }
+    }
+
+    /// With these after the assets that it has.
+    pub fn with_assets(mut self, assets: impl IntoIterator<Item = HeadAsset>) -> Self {
+        self.assets.extend(assets);
+        Self { version: self.version_needed(), ..self }
     }
 
     /// The manifest that would replace this one, with nothing changed yet.
@@ -207,7 +221,7 @@ impl Manifest {
     }
 
     fn version_needed(&self) -> u8 {
-        1 + u8::from(self.amends.is_some())
+        1 + u8::from(self.amends.is_some() || !self.assets.is_empty())
     }
 
     /// The member whose head key this is.
@@ -227,12 +241,20 @@ impl Manifest {
         if !(MIN_MEMBERS..=MAX_MEMBERS).contains(&self.members.len()) {
             return Err(BadManifest::MemberCount);
         }
+        if self.assets.len() >= MAX_ASSETS {
+            return Err(BadManifest::AssetCount);
+        }
+        for (place, HeadAsset { unit, .. }) in self.assets.iter().enumerate() {
+            unit.check(self.assets[..place].iter().map(|it| &it.unit))?;
+        }
         let terms = &self.terms;
+        let min_deposit =
+            self.assets.iter().fold(terms.min_deposit, |all, it| all.min(it.min_deposit));
         for (name, value, least, most) in [
             ("window_blocks", terms.window_blocks, MIN_WINDOW_BLOCKS, MAX_TERM_BLOCKS),
             ("dispute_fee", terms.dispute_fee, 1, u64::from(u32::MAX)),
             ("stall_limit_blocks", terms.stall_limit_blocks, 1, MAX_TERM_BLOCKS),
-            ("min_deposit", terms.min_deposit, 1, u64::MAX),
+            ("min_deposit", min_deposit, 1, u64::MAX),
             ("max_entries", terms.max_entries, 1, MAX_ENTRIES),
             ("checkpoint_transfers", terms.checkpoint_transfers, 1, MAX_ENTRIES),
         ] {

@@ -3,10 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::PAGE_OWNERS;
 use crate::{
-    Address, Certificate, DepositId, Entry, Hash, HeadId, Header, Link, Manifest, OtherOwners,
-    OwnerTotal, PublicKey, Rekey, merkle,
+    Address, Amounts, Asset, Certificate, DepositId, Entry, HeadId, Header, Link, Manifest, Page,
+    PublicKey, Rekey,
 };
 
 /// An operation with a certificate is for the head that its header names.
@@ -57,10 +56,10 @@ impl Operation {
     }
 
     /// What the transfer's inputs must cover besides its outputs and fee.
-    pub fn locked_value(&self) -> u128 {
+    pub fn locked_value(&self) -> Amounts {
         match self {
-            Self::Deposit(deposit) => deposit.value(),
-            _ => 0,
+            Self::Deposit(deposit) => deposit.entries.iter().map(Entry::value).collect(),
+            _ => Amounts::default(),
         }
     }
 }
@@ -86,20 +85,18 @@ impl Certificate {
         let (old, new) = (&on_ledger.withdrawals, &self.header.withdrawals);
         let listed_yet_paid = usize::try_from(old.count.checked_sub(new.first_unpaid)?).ok()?;
         let due = self.unpaid.get(listed_yet_paid..)?;
-        // The main ledger has no sub-accounts, and has issued no other asset.
-        let is_payable = |entry: &Entry| entry.asset.is_coin() && !entry.address.is_sub_account();
-        if !due.iter().all(is_payable) || !self.header.assets().is_empty() {
-            return None;
-        }
-        let value: u128 = due.iter().map(|entry| u128::from(entry.amount)).sum();
-        (old.total.checked_add(value) == Some(new.total)).then_some(due)
+        let mut paid = on_ledger.withdrawn();
+        paid.extend(due.iter().map(Entry::value));
+        // The main ledger has no sub-accounts.
+        let is_payable = due.iter().all(|entry| !entry.address.is_sub_account());
+        (is_payable && paid == self.header.withdrawn()).then_some(due)
     }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Deposit {
     pub head: HeadId,
-    /// The entries to make in the head.
+    /// The entries to make in the head, all of one asset.
     pub entries: Vec<Entry>,
     pub refund: Address,
     /// The last height at which it can be absorbed.
@@ -107,34 +104,11 @@ pub struct Deposit {
 }
 
 impl Deposit {
+    pub fn asset(&self) -> Asset {
+        self.entries.first().map_or(Asset::COIN, |entry| entry.asset)
+    }
+
     pub fn value(&self) -> u128 {
         self.entries.iter().map(|entry| u128::from(entry.amount)).sum()
-    }
-}
-
-/// An aligned run of other owners, and its path to their root.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Page {
-    pub index: u64,
-    pub owners: Vec<OwnerTotal>,
-    pub proof: Vec<Hash>,
-}
-
-impl OtherOwners {
-    pub fn page_count(&self) -> u64 {
-        self.count.div_ceil(PAGE_OWNERS as u64)
-    }
-}
-
-impl Page {
-    pub fn belongs_to(&self, all: &OtherOwners) -> bool {
-        let (pages, full) = (all.page_count(), PAGE_OWNERS as u64);
-        if self.index >= pages
-            || self.owners.len() as u64 != full.min(all.count - self.index * full)
-        {
-            return false;
-        }
-        let page_root = merkle::root(self.owners.iter().map(OwnerTotal::leaf).collect());
-        merkle::root_from_proof(page_root, self.index, pages, &self.proof) == Some(all.root)
     }
 }

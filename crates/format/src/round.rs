@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
-    AmendProposal, CheckpointRef, DepositId, Entry, Hash, HeadEvent, HeadId, Header, Invalid, Salt,
+    AmendProposal, CheckpointRef, Debit, DepositId, Hash, HeadEvent, HeadId, Header, Invalid, Salt,
     SealVersion, Signature, TransferId, Witness, encode, hash_of,
 };
 
@@ -258,8 +258,8 @@ pub struct RoundResults {
     pub ids: Vec<TransferId>,
     /// Rising positions of the transfers that were not applied, and why.
     pub skipped: Vec<(u32, Invalid)>,
-    /// By rising position, what each applied transfer took from each address.
-    pub debits: Vec<(u32, Entry)>,
+    /// By rising position, what each applied transfer took.
+    pub debits: Vec<(u32, Debit)>,
 }
 
 impl RoundResults {
@@ -279,7 +279,7 @@ impl RoundResults {
 /// without the seals. `witnesses` are those of each applied transfer, in order.
 pub fn record_hash<'a>(
     events: &[HeadEvent],
-    debits: &[(u32, Entry)],
+    debits: &[(u32, Debit)],
     witnesses: impl Iterator<Item = &'a [Witness]>,
 ) -> Hash {
     let mut bytes = encode(&(events, debits));

@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 
 use crate::{
-    Address, Asset, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadId, LedgerId, Operation,
-    PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode, encoded_len,
-    hash_bytes, hash_of,
+    Address, Asset, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadEntry, HeadId, LedgerId,
+    Offer, Operation, PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode,
+    encoded_len, hash_bytes, hash_of,
 };
 
 const ID_DOMAIN: &str = "transfer";
+/// The bits of an output's last byte.
+const WITHDRAWAL_FLAG: u8 = 1;
+const OFFER_FLAG: u8 = 2;
 
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,12 +33,18 @@ pub struct Output {
     /// Makes this a withdrawal: it leaves the head and is paid on the main ledger.
     #[serde(default)]
     pub to_main_ledger: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offer: Option<Box<Offer>>,
 }
 
 impl Output {
     /// Of the coin.
     pub fn new(amount: u64, address: Address) -> Self {
-        Self { amount, address, asset: Asset::COIN, reference: Vec::new(), to_main_ledger: false }
+        Entry::new(amount, address).into()
+    }
+
+    pub fn head_entry(&self) -> HeadEntry {
+        HeadEntry { entry: self.entry(), offer: self.offer.clone() }
     }
 
     pub fn entry(&self) -> Entry {
@@ -43,17 +52,32 @@ impl Output {
     }
 }
 
+impl From<Entry> for Output {
+    fn from(Entry { amount, address, asset }: Entry) -> Self {
+        Self { amount, address, asset, reference: Vec::new(), to_main_ledger: false, offer: None }
+    }
+}
+
 impl BorshSerialize for Output {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        BorshSerialize::serialize(&(self.entry(), &self.reference, self.to_main_ledger), writer)
+        let flags = u8::from(self.to_main_ledger) * WITHDRAWAL_FLAG
+            + u8::from(self.offer.is_some()) * OFFER_FLAG;
+        BorshSerialize::serialize(&(self.entry(), &self.reference, flags), writer)?;
+        self.offer.iter().try_for_each(|offer| BorshSerialize::serialize(offer, writer))
     }
 }
 
 impl BorshDeserialize for Output {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (Entry { amount, address, asset }, reference, to_main_ledger) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { amount, address, asset, reference, to_main_ledger })
+        let (Entry { amount, address, asset }, reference, flags) =
+            <(_, _, u8)>::deserialize_reader(reader)?;
+        let offer = match flags & !WITHDRAWAL_FLAG {
+            0 => None,
+            OFFER_FLAG => Some(Box::new(Offer::deserialize_reader(reader)?)),
+            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "unknown kind of output")),
+        };
+        let to_main_ledger = flags & WITHDRAWAL_FLAG != 0;
+        Ok(Self { amount, address, asset, reference, to_main_ledger, offer })
     }
 }
 
@@ -172,11 +196,11 @@ impl EntryId {
         Self::derive(3, &head.0, number)
     }
 
-    pub fn of_member_payout(head: HeadId, member: usize) -> Self {
-        Self::derive(4, &head.0, member as u64)
+    pub fn of_member_payout(head: HeadId, member: usize, asset: Asset) -> Self {
+        Self::derive(4, &head.0, u64::from(asset.0) << 32 | member as u64)
     }
 
-    /// `leaf` is the owner's position among the head's other owners.
+    /// An owner who is no member has one `leaf` for each of its assets.
     pub fn of_owner_payout(head: HeadId, leaf: u64) -> Self {
         Self::derive(5, &head.0, leaf)
     }

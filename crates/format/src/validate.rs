@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_mutants::mutant;
 
 use crate::limits::{
     MAX_INPUTS, MAX_NOTE_BYTES, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID,
 };
 use crate::{
-    Account, Address, Asset, Body, Entry, EntryId, HeadId, Operation, Transfer, TransferId,
-    VERSION, all_valid, encoded_len,
+    Account, Address, Asset, Body, Entry, EntryId, HeadEntry, HeadId, Operation, Transfer,
+    TransferId, VERSION, all_valid, encoded_len,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,13 +49,22 @@ pub enum Invalid {
     OldMemo,
     #[error("it names an account that is bound to another book, or opens a closed book again")]
     OtherBook,
-    #[error("the link spends an entry that is not at its `from` address")]
+    #[error("the link spends an entry that is neither at its `from` address nor offered to it")]
     NotAtFrom,
     #[error("this member has used its room for account records: send it to another member")]
     TooManyRecords,
     /// No round gives this reason. A member notes it of a transfer that it had called `pending`.
     #[error("the transfer that would have made one of its inputs was rejected")]
     InputNeverMade,
+    #[error("only a link can spend an offer, and it can spend only one")]
+    OfferNeedsLink,
+    #[error(
+        "the taker's link needs a valid_until of at most the offer's until, and the maker's a \
+         valid_from above it"
+    )]
+    OfferInterval,
+    #[error("the first output must pay the offer's maker its price, or give it the whole offer")]
+    WrongPrice,
 }
 
 /// A fault in the body itself: no transfer with this id can ever be valid.
@@ -82,7 +92,7 @@ pub enum Flaw {
     EmptyInterval,
     #[error("a transfer in a head has no fee, and no operation but a link or a Rekey")]
     NotForHead,
-    #[error("withdrawals, links, Rekeys and sub-accounts exist only in heads")]
+    #[error("withdrawals, links, Rekeys, offers and sub-accounts exist only in heads")]
     NotForMainLedger,
     #[error("a transfer has at most {MAX_UNPAID} withdrawals")]
     TooManyWithdrawals,
@@ -92,6 +102,11 @@ pub enum Flaw {
     Link,
     #[error("a withdrawal cannot pay a sub-account, as the main ledger has none")]
     WithdrawalToSubAccount,
+    #[error(
+        "an offer is a link's output to its own `from`, for another address, with a price above \
+         zero or an until, and is no withdrawal"
+    )]
+    Offer,
 }
 
 impl From<Flaw> for Invalid {
@@ -147,6 +162,7 @@ fn is_for_main_ledger(body: &Body) -> bool {
     is_refundable
         && body.chained_account().is_none()
         && body.outputs.iter().all(|it| !it.to_main_ledger && !it.address.is_sub_account())
+        && body.outputs.iter().all(|it| it.offer.is_none())
 }
 
 fn check_shape_in_head(body: &Body) -> Result<(), Invalid> {
@@ -167,6 +183,12 @@ fn check_shape_in_head(body: &Body) -> Result<(), Invalid> {
         }
         Some(_) => return Err(Flaw::NotForHead.into()),
     }
+    for output in &body.outputs {
+        if let Some(offer) = &output.offer {
+            require(offer.fits(output, body.link()), Flaw::Offer)?;
+            require(!offer.taker.has_small_order_key(), Flaw::SmallOrderKey)?;
+        }
+    }
     let mut withdrawals = body.outputs.iter().filter(|output| output.to_main_ledger);
     require(withdrawals.clone().count() <= MAX_UNPAID, Flaw::TooManyWithdrawals)?;
     require(!withdrawals.any(|it| it.address.is_sub_account()), Flaw::WithdrawalToSubAccount)
@@ -186,11 +208,11 @@ pub fn check_spend(
 ///
 /// Any error but `InputMissing` shows that every input is unspent, and so that the transfer was
 /// never applied. Final answers to clients rest on that order, and none rests on a key or a binding.
-pub fn check_spend_in_head(
+pub fn check_spend_in_head<E: Into<HeadEntry>>(
     transfer: &Transfer,
     head: HeadId,
     height: u64,
-    mut find: impl FnMut(&EntryId) -> Option<Entry>,
+    mut find: impl FnMut(&EntryId) -> Option<E>,
     record: impl Fn(&Address) -> Account,
 ) -> Result<(), Invalid> {
     let (body, link) = (&transfer.body, transfer.body.link());
@@ -210,13 +232,22 @@ pub fn check_spend_in_head(
         witnessed = transfer.is_witnessed_by(&rekey.account.owner);
     }
     let (mut coins, mut others, mut is_at_from) = (0u128, BTreeMap::<_, u128>::new(), true);
+    let mut offer_verdict = None;
     for input in body.money_inputs() {
-        let Entry { amount, address, asset } = find(input).ok_or(Invalid::InputMissing)?;
+        let HeadEntry { entry, offer } = find(input).ok_or(Invalid::InputMissing)?.into();
+        let Entry { amount, address, asset } = entry;
         *if asset.is_coin() { &mut coins } else { others.entry(asset).or_default() } +=
             u128::from(amount);
         match link {
-            Some(link) => is_at_from &= address == link.from,
+            Some(link) => is_at_from &= address == link.from || offer.is_some(),
             None => witnessed &= is_witnessed(&address),
+        }
+        if let Some(offer) = offer {
+            offer_verdict = Some(match offer_verdict {
+                // One payment must not pass for the price of two offers.
+                Some(_) if !mutant("one-price-for-two-offers") => Err(Invalid::OfferNeedsLink),
+                _ => offer.allows(&entry, body),
+            });
         }
     }
     let given =
@@ -226,6 +257,7 @@ pub fn check_spend_in_head(
     require(body.valid_until.is_none_or(|last| height <= last), Invalid::Expired)?;
     require(is_at_from, Invalid::NotAtFrom)?;
     require(witnessed, Invalid::BadWitness)?;
+    offer_verdict.unwrap_or(Ok(()))?;
     if let Some(link) = link {
         let is_free = |account| record(&account).book.is_none_or(|book| book == link.book);
         require(body.accounts().all(is_free), Invalid::OtherBook)?;

@@ -1,13 +1,14 @@
 //! What the main ledger tells a subscriber about one head.
 
-use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::FINALITY_BLOCKS;
 use crate::{
-    Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, PublicKey, Terms,
+    Amounts, Asset, Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId,
+    PublicKey, Terms,
 };
 
 /// A window ends only after this many counted blocks in a row, in or after its second half. That is
@@ -16,6 +17,9 @@ pub const UNBROKEN_RUN_BLOCKS: u64 = FINALITY_BLOCKS + 3;
 
 /// The longest block time, for a ledger whose operator makes the blocks.
 pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
+
+/// Stands where a view has the count of absorbed deposits.
+const ASSETS_FOLLOW: u64 = u64::MAX;
 
 /// What polls and leases go by. Blocks by hand keep no pace, and a window that the operator passes
 /// must wait for every lease. So those leases are short, and each answer renews them.
@@ -101,15 +105,45 @@ pub struct FuelEntry {
     pub height: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HeadOnLedger {
     /// The highest that any operation has shown. Its withdrawals are all paid.
     pub certificate: Certificate,
     pub phase: Phase,
     /// The value that the ledger holds for the head.
-    pub balance: u64,
+    pub balance: Amounts,
     /// Deposits absorbed so far, which is the next deposit number.
     pub absorbed: u64,
+}
+
+/// Other assets come last, and only if there are any, so that nodes before 0.8.0 can read the rest.
+impl BorshSerialize for HeadOnLedger {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let coins = u64::try_from(self.balance.of(Asset::COIN)).map_err(io::Error::other)?;
+        (&self.certificate, &self.phase, coins).serialize(writer)?;
+        match self.balance.without_coin() {
+            others if others.is_empty() => self.absorbed.serialize(writer),
+            others => (ASSETS_FOLLOW, self.absorbed, others).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for HeadOnLedger {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (certificate, phase, coins) = <(_, _, u64)>::deserialize_reader(reader)?;
+        let (absorbed, mut balance) = match u64::deserialize_reader(reader)? {
+            ASSETS_FOLLOW => <_>::deserialize_reader(reader)?,
+            absorbed => (absorbed, Amounts::default()),
+        };
+        balance.add(Asset::COIN, coins);
+        Ok(Self { certificate, phase, balance, absorbed })
+    }
+}
+
+/// Whether a count of deposits or withdrawals, with their sums, could have grown from `old` to `new`.
+/// Each is above zero, so the sums rise exactly when the count does.
+pub fn can_grow((old_count, old): (u64, &Amounts), (new_count, new): (u64, &Amounts)) -> bool {
+    old_count <= new_count && new.covers(old) && (old_count == new_count) == (old == new)
 }
 
 impl HeadOnLedger {
@@ -117,15 +151,11 @@ impl HeadOnLedger {
     /// must follow on from the deposits and withdrawals that the ledger has seen.
     pub fn accepts(&self, certificate: &Certificate) -> bool {
         let (old, new) = (&self.certificate.header, &certificate.header);
-        let absorbed_total = u128::from(self.balance) + old.withdrawals.total;
-        // Every deposit is above zero, so counts and totals are in the same order.
-        let stands_to = |count: u64, total: u128| {
-            let order = new.deposits.count.cmp(&count);
-            (order == new.deposits.total.cmp(&total)).then_some(order)
-        };
+        let (credited, mut absorbed) = ((new.deposits.count, &new.deposited()), old.withdrawn());
+        absorbed.extend(self.balance.iter());
         new.number > old.number
-            && stands_to(old.deposits.count, old.deposits.total).is_some_and(Ordering::is_ge)
-            && stands_to(self.absorbed, absorbed_total).is_some_and(Ordering::is_le)
+            && can_grow((old.deposits.count, &old.deposited()), credited)
+            && can_grow(credited, (self.absorbed, &absorbed))
             && certificate.withdrawals_after(old).is_some()
             && certificate.lists_as_paid(&self.certificate)
     }

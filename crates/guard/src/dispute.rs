@@ -108,10 +108,9 @@ fn pays_for_itself(
     offering: &Offering,
 ) -> bool {
     let member = offering.closer().and_then(|key| context.manifest.member_closing_with(&key));
-    let total = |it: &Certificate| it.header.member_totals.get(member?).copied();
-    let totals = total(certificate).zip(total(&on_ledger.certificate));
-    let fee = context.fees.dispute_fee;
-    totals.is_some_and(|(new, old)| new.saturating_sub(old) > fee)
+    let (headers, fee) =
+        ([&on_ledger.certificate.header, &certificate.header], context.fees.dispute_fee);
+    member.is_some_and(|member| context.manifest.is_worth_contesting(member, headers, fee))
         && offering.can_spare(Job::Dispute, &context.fuel, fee.saturating_mul(FEES_BETWEEN_TURNS))
 }
 

@@ -1,8 +1,8 @@
 //! Money in and out of an open head: `Open`, `Sync` and `Recover`.
 
-use headwater_format::limits::{MAX_APPROVED, MAX_UNCREDITED};
+use headwater_format::limits::MAX_APPROVED;
 use headwater_format::{
-    Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Operation, Phase, Terms,
+    Certificate, Deposit, DepositId, HeadOnLedger, HeadView, Manifest, Operation, Phase,
 };
 
 use crate::bidding::{DutyOrder, Wait, Waits, Work};
@@ -15,20 +15,22 @@ const MAX_SYNC_REPLACEMENTS_PER_TIP: u32 = 3;
 /// Leaves one working entry for `Sync`.
 const MAX_REFUNDS_IN_FLIGHT: usize = WORKING_ENTRIES as usize - 1;
 
-pub(crate) fn approvable(view: &HeadView, terms: &Terms, entry_count: u64) -> Vec<DepositId> {
+pub(crate) fn approvable(view: &HeadView, manifest: &Manifest, entry_count: u64) -> Vec<DepositId> {
     let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) else {
         return Vec::new();
     };
-    let mut entry_room = terms.max_entries.saturating_sub(entry_count);
-    let mut value_room = u128::from(u64::MAX - head.balance);
+    let mut entry_room = manifest.terms.max_entries.saturating_sub(entry_count);
+    let mut held = head.balance.clone();
     let fits = |(_, deposit): &&(DepositId, Deposit)| {
-        let (entries, value) = (deposit.entries.len() as u64, deposit.value());
+        let (entries, asset, value) =
+            (deposit.entries.len() as u64, deposit.asset(), deposit.value());
         let fits = deposit.deadline > view.tip.height
-            && (u128::from(terms.min_deposit)..=value_room).contains(&value)
+            && manifest.takes(deposit)
+            && held.of(asset) + value <= u64::MAX.into()
             && entries <= entry_room;
         if fits {
             entry_room -= entries;
-            value_room -= value;
+            held.add(asset, value);
         }
         fits
     };
@@ -158,7 +160,9 @@ impl<'a> SyncPlan<'a> {
         };
         let mut deposits: Vec<_> = context.view.deposits.iter().filter(is_absorbable).collect();
         deposits.sort_by_key(|(_, deposit)| deposit.deadline);
-        deposits.truncate(MAX_UNCREDITED.saturating_sub(uncredited as usize));
+        let higher = if ours.number > theirs.number { ours } else { theirs };
+        let most_uncredited = context.manifest.most_uncredited(higher);
+        deposits.truncate(most_uncredited.saturating_sub(uncredited as usize));
         let withdrawn = ours.withdrawals.count;
         let effect = SyncEffect {
             first_deposit: on_ledger.absorbed,
@@ -267,12 +271,12 @@ pub(crate) fn offer_refunds(
         let wait = waits.of(Work::Refund(*id));
         let fee = if is_members(deposit) {
             context.fees.routine_bid(wait)
-        } else if has_spare_fuel && deposit.value() >= terms.min_deposit.into() {
+        } else if has_spare_fuel && context.manifest.takes(deposit) {
             context.fees.min_fee
         } else {
             continue;
         };
-        if deposit.value() > fee.into() && duty.is_on_duty(turn(&id.0), wait) {
+        if context.manifest.is_worth_refunding(deposit, fee) && duty.is_on_duty(turn(&id.0), wait) {
             due.push((!is_members(deposit), *id, fee));
         }
     }

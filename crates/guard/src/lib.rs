@@ -236,6 +236,6 @@ impl Guard {
     /// The deposits to propose, given the entries now in the head. Members that see the same tip
     /// choose the same ones.
     pub fn approvable(&self, view: &HeadView, entry_count: u64) -> Vec<DepositId> {
-        funding::approvable(view, &self.manifest.terms, entry_count)
+        funding::approvable(view, &self.manifest, entry_count)
     }
 }

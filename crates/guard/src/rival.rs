@@ -1,6 +1,6 @@
 //! Noticing a header on the ledger that is not on the owner's chain.
 
-use headwater_format::{Certificate, HeadView};
+use headwater_format::{Certificate, HeadView, can_grow};
 
 /// All members signed headers on two chains, so one of them has signed twice for some number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -26,13 +26,10 @@ pub fn rival(view: &HeadView, own: &Certificate) -> Option<Rival> {
 
 fn can_lead_to(earlier: &Certificate, later: &Certificate) -> bool {
     let (old, new) = (&earlier.header, &later.header);
-    let grows = |(old_count, old_total): (u64, u128), (new_count, new_total): (u64, u128)| {
-        old_count <= new_count && old_count.cmp(&new_count) == old_total.cmp(&new_total)
-    };
     let (old_out, new_out) = (&old.withdrawals, &new.withdrawals);
     !old.last
-        && grows((old.deposits.count, old.deposits.total), (new.deposits.count, new.deposits.total))
-        && grows((old_out.count, old_out.total), (new_out.count, new_out.total))
+        && can_grow((old.deposits.count, &old.deposited()), (new.deposits.count, &new.deposited()))
+        && can_grow((old_out.count, &old.withdrawn()), (new_out.count, &new.withdrawn()))
         && old_out.first_unpaid <= new_out.first_unpaid
         && later.lists_as_paid(earlier)
         && (old_out.count < new_out.first_unpaid || later.withdrawals_after(old).is_some())

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{
-    Address, BlockRef, Certificate, DepositId, Entry, EntryId, HeadId, HeadView, Header, Invalid,
-    PublicKey, Transfer, TransferId, ViewQuery, encode,
+    Address, Asset, BlockRef, Certificate, DepositId, Entry, EntryId, HeadId, HeadView, Header,
+    Invalid, PublicKey, Transfer, TransferId, Unit, ViewQuery, encode,
 };
 use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_http::retry::jittered;
@@ -26,8 +26,8 @@ use serde::de::DeserializeOwned;
 use crate::call::Call;
 use crate::gateways::Gateways;
 use crate::wire::{
-    BlockPart, BlocksQuery, EntriesQuery, InfoQuery, MAX_ENTRIES, MAX_FORMER_TAGS, MAX_WAIT_MS,
-    MineRequest, OfferQuery, RollbackRequest, ViewRequest,
+    AssetQuery, BlockPart, BlocksQuery, EntriesQuery, InfoQuery, IssueRequest, MAX_ENTRIES,
+    MAX_FORMER_TAGS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, ViewRequest,
 };
 use crate::{ConfigChange, Info, RolledBack};
 
@@ -267,19 +267,21 @@ impl LedgerClient {
     pub async fn entries(
         &self,
         address: &Address,
+        asset: Asset,
         after: Option<EntryCursor>,
         limit: usize,
     ) -> Answer<EntryPage> {
         let (after_amount, after_id) = after.map(|after| (after.amount, after.id)).unzip();
-        let query = EntriesQuery { after_amount, after_id, limit: Some(limit) };
+        let query = EntriesQuery { asset, after_amount, after_id, limit: Some(limit) };
         self.ask(Method::GET, &format!("addresses/{address}/entries"), |it| it.query(&query)).await
     }
 
     /// Every page of [`Self::entries`]. Blocks may pass between pages.
-    pub async fn all_entries(&self, address: &Address) -> Answer<Vec<LedgerEntry>> {
+    pub async fn all_entries(&self, address: &Address, asset: Asset) -> Answer<Vec<LedgerEntry>> {
         let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let EntryPage { entries, next } = self.entries(address, after, MAX_ENTRIES).await?;
+            let EntryPage { entries, next } =
+                self.entries(address, asset, after, MAX_ENTRIES).await?;
             all.extend(entries);
             after = next;
             if after.is_none() {
@@ -313,8 +315,13 @@ impl LedgerClient {
         Ok(parts.into_iter().map(|part| part.block).collect())
     }
 
-    pub async fn supply(&self) -> Answer<Supply> {
-        self.get("supply").await
+    /// Every asset, from the coin.
+    pub async fn units(&self) -> Answer<Vec<Unit>> {
+        self.get("assets").await
+    }
+
+    pub async fn supply(&self, asset: Asset) -> Answer<Supply> {
+        self.ask(Method::GET, "supply", |it| it.query(&AssetQuery { asset })).await
     }
 
     /// How long the ledger may hold a long poll, and when to give up on it.
@@ -363,6 +370,11 @@ pub struct LedgerAdmin {
 }
 
 impl LedgerAdmin {
+    /// Lists an asset, so that the faucet can grant it. It is safe to repeat.
+    pub async fn issue(&self, code: &str, decimals: u8) -> Answer<Unit> {
+        self.post("assets", &IssueRequest { code: code.into(), decimals }).await
+    }
+
     /// Makes entries that are spendable and final at once, and returns their ids in order.
     pub async fn faucet(&self, entries: &[Entry]) -> Answer<Vec<EntryId>> {
         let mut ids = Vec::with_capacity(entries.len());

@@ -39,6 +39,10 @@ pub(crate) enum Record {
     WindowsHeld(BTreeSet<HeadId>),
     /// That of the blocks which follow.
     Time(u64),
+    Issued {
+        code: String,
+        decimals: u8,
+    },
 }
 
 pub(crate) struct Replayed {
@@ -67,6 +71,7 @@ impl Replayed {
             }
             Record::Configured(config) => ledger.configure(config)?,
             Record::Granted(entries) => _ = ledger.faucet(&entries)?,
+            Record::Issued { code, decimals } => _ = ledger.issue(&code, decimals)?,
             Record::Flooded(flood) => ledger.set_flood(flood),
             // A full queue refuses it again, and notes its bid again.
             Record::Offered(it) => _ = ledger.admit(Candidate::new(it)?.verified_before()),

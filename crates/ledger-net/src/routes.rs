@@ -24,9 +24,9 @@ use crate::miner::Signal;
 use crate::service::{Failure, Service};
 use crate::threads::Threads;
 use crate::wire::{
-    BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, MAX_ENTRIES, MAX_FORMER_TAGS,
-    MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest, TipAge, VIEW_VERSION,
-    ViewParameters, ViewRequest,
+    AssetQuery, BlocksQuery, EntriesQuery, ErrorBody, InfoQuery, IssueRequest, MAX_ENTRIES,
+    MAX_FORMER_TAGS, MAX_MINED_BLOCKS, MAX_WAIT_MS, MineRequest, OfferQuery, RollbackRequest,
+    TipAge, VIEW_VERSION, ViewParameters, ViewRequest,
 };
 use crate::{ConfigChange, block_page};
 
@@ -79,6 +79,7 @@ pub(crate) fn router(
     let app =
         Arc::new(App { service, admin_token, to_miner, admission, audit_threads, admin_threads });
     let admin = Router::new()
+        .route("/assets", post(issue))
         .route("/faucet", post(faucet))
         .route("/config", post(configure))
         .route("/mine", post(mine))
@@ -91,6 +92,7 @@ pub(crate) fn router(
         .route("/v1/view", post(view))
         .route("/v1/offer", post(offer))
         .route("/v1/blocks", get(blocks))
+        .route("/v1/assets", get(assets))
         .route("/v1/supply", get(supply))
         .route("/v1/heads/{id}", get(head))
         .route("/v1/keys/{key}/heads", get(heads_served_by))
@@ -151,7 +153,8 @@ async fn view(State(app): Shared, Query(asked): Query<ViewParameters>, body: Byt
     let (mut view, ms, time_ms) = app.service.view(&request.query)?;
     // Nodes before 0.8.0 ask for no time. One such deposit would leave them unable to read a close.
     if asked.time.is_none() {
-        view.deposits.retain(|(_, it)| !it.entries.iter().any(|it| it.address.is_sub_account()));
+        let is_old = |entry: &Entry| entry.asset.is_coin() && !entry.address.is_sub_account();
+        view.deposits.retain(|(_, deposit)| deposit.entries.iter().all(is_old));
     }
     let mut reply = encode(&view);
     reply.extend(asked.nonce.iter().flat_map(|&nonce| encode(&TipAge { nonce, ms })));
@@ -180,8 +183,13 @@ async fn blocks(State(app): Shared, Query(query): Query<BlocksQuery>) -> Reply {
     offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
-async fn supply(State(app): Shared) -> Reply {
-    offload(&app, &app.audit_threads, |app| json(app.service.read(Ledger::supply)?)).await
+async fn assets(State(app): Shared) -> Reply {
+    json(app.service.read(|ledger| ledger.units().to_vec())?)
+}
+
+async fn supply(State(app): Shared, Query(AssetQuery { asset }): Query<AssetQuery>) -> Reply {
+    let supply = move |ledger: &Ledger| ledger.supply(asset);
+    offload(&app, &app.audit_threads, move |app| json(app.service.read(supply)?)).await
 }
 
 async fn head(State(app): Shared, Path(id): Path<HeadId>) -> Reply {
@@ -233,7 +241,7 @@ async fn entries_by_address(
         }
     };
     let limit = query.limit.unwrap_or(DEFAULT_ENTRIES).clamp(1, MAX_ENTRIES);
-    let page = move |ledger: &Ledger| ledger.entries(&address, after, limit);
+    let page = move |ledger: &Ledger| ledger.entries(&address, query.asset, after, limit);
     offload(&app, &app.audit_threads, move |app| json(app.service.read(page)?)).await
 }
 
@@ -244,6 +252,13 @@ async fn command<T: DeserializeOwned>(
     run: impl FnOnce(&App, T) -> Reply + Send + 'static,
 ) -> Reply {
     offload(app, &app.admin_threads, move |app| run(app, parse(&body)?)).await
+}
+
+async fn issue(State(app): Shared, body: Bytes) -> Reply {
+    command(&app, body, |app, IssueRequest { code, decimals }| {
+        json(app.service.issue(code, decimals)?)
+    })
+    .await
 }
 
 async fn faucet(State(app): Shared, body: Bytes) -> Reply {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use headwater_format::{
-    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, LedgerId, Phase, ViewQuery, decode, encode,
-    pace_ms,
+    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, LedgerId, Phase, Unit, ViewQuery, decode,
+    encode, pace_ms,
 };
 use headwater_ledger::{
     ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
@@ -227,6 +227,12 @@ impl Service {
         })?;
         tracing::info!(depth, height = done.height, transfers = done.erased.len(), "rolled back");
         Ok(done)
+    }
+
+    pub fn issue(&self, code: String, decimals: u8) -> Result<Unit, Failure> {
+        self.commit(|ledger| {
+            Ok((ledger.issue(&code, decimals)?, vec![Record::Issued { code, decimals }]))
+        })
     }
 
     pub fn faucet(&self, entries: Vec<Entry>) -> Result<Vec<EntryId>, Failure> {

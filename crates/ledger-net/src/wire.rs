@@ -1,7 +1,7 @@
 //! What the client and the server exchange. Views and offers are Borsh, and the rest is JSON.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
+use headwater_format::{Asset, BlockRef, EntryId, Hash, LedgerId, TransferId, ViewQuery};
 use headwater_ledger::{Block, Config, Erased, Flood};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -144,7 +144,22 @@ pub(crate) struct BlockPart {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct AssetQuery {
+    #[serde(default)]
+    pub asset: Asset,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct IssueRequest {
+    pub code: String,
+    pub decimals: u8,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct EntriesQuery {
+    #[serde(default)]
+    pub asset: Asset,
     pub after_amount: Option<u64>,
     pub after_id: Option<EntryId>,
     pub limit: Option<usize>,

@@ -1,6 +1,6 @@
 //! What a client concludes from the ledger's answers.
 
-use headwater_format::{Address, Body, Entry, EntryId, Operation, PublicKey};
+use headwater_format::{Address, Asset, Body, Entry, EntryId, Operation, PublicKey};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger_net::*;
 use tempfile::TempDir;
@@ -25,7 +25,10 @@ impl Running {
 
     async fn include(&self, operation: Operation) -> headwater_format::TransferId {
         let payer = testkit::key("payer", 0);
-        let grant = Entry::new(1 + operation.locked_value() as u64, testkit::address(&payer));
+        let grant = Entry::new(
+            1 + operation.locked_value().of(Asset::COIN) as u64,
+            testkit::address(&payer),
+        );
         let body = Body::new(self.admin.faucet(&[grant]).await.unwrap(), Vec::new());
         let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
         self.client.offer(&transfer).await.unwrap();

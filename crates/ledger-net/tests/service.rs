@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
 use headwater_format::{
-    Body, Entry, EntryId, HeadId, Invalid, LedgerId, Operation, Output, Phase, SecretKey, Transfer,
-    ViewQuery, encode,
+    Asset, Body, Entry, EntryId, HeadId, Invalid, LedgerId, Operation, Output, Phase, SecretKey,
+    Transfer, ViewQuery, encode,
 };
 use headwater_http::TlsFiles;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -57,7 +57,7 @@ impl Running {
     }
 
     async fn funded(&self, key: &SecretKey, fee: u64, operation: Option<Operation>) -> Transfer {
-        let locked = operation.as_ref().map_or(0, Operation::locked_value) as u64;
+        let locked = operation.as_ref().map_or(0, |it| it.locked_value().of(Asset::COIN)) as u64;
         let address = testkit::address(key);
         let inputs = self.admin.faucet(&[Entry::new(fee + locked + 1, address)]).await;
         let body = Body::new(inputs.unwrap(), vec![Output::new(1, address)]);
@@ -78,7 +78,7 @@ impl Running {
 
     async fn everything(&self) -> (Info, Vec<Block>, Supply) {
         let info = Info { slowest_block_ms: 0, ..self.client.info().await.unwrap() };
-        (info, self.client.blocks(0).await.unwrap(), self.client.supply().await.unwrap())
+        (info, self.client.blocks(0).await.unwrap(), self.client.supply(Asset::COIN).await.unwrap())
     }
 }
 
@@ -116,10 +116,10 @@ async fn an_auditor_can_follow_a_heads_money_from_deposit_to_payout() {
     let paid = LedgerEntry { id: payouts[1].id, entry: payouts[1].entry, height: 4 };
     assert_eq!(paid.entry.amount, 40);
     assert_eq!(client.entry(paid.id).await.unwrap(), Some(paid));
-    assert_eq!(client.all_entries(&paid.entry.address).await.unwrap(), [paid]);
-    let ids = [EntryId::of_member_payout(head.id, 1), paid.id];
+    assert_eq!(client.all_entries(&paid.entry.address, Asset::COIN).await.unwrap(), [paid]);
+    let ids = [EntryId::of_member_payout(head.id, 1, Asset::COIN), paid.id];
     assert_eq!(client.entries_by_id(&ids).await.unwrap(), [None, Some(paid)]);
-    assert!(client.supply().await.unwrap().adds_up());
+    assert!(client.supply(Asset::COIN).await.unwrap().adds_up());
     assert_eq!(client.blocks(u64::MAX).await.unwrap(), []);
 }
 
@@ -129,7 +129,7 @@ async fn long_lists_come_in_pages() {
     let ledger = start(options(&folder)).await;
     let address = testkit::address(&payer());
     let ids = ledger.admin.faucet(&vec![Entry::new(1, address); 10_001]).await.unwrap();
-    assert_eq!(ledger.client.all_entries(&address).await.unwrap().len(), ids.len());
+    assert_eq!(ledger.client.all_entries(&address, Asset::COIN).await.unwrap().len(), ids.len());
     let found = ledger.client.entries_by_id(&ids).await.unwrap();
     assert!(found.iter().map(|found| found.unwrap().id).eq(ids));
 

@@ -4,7 +4,7 @@
 
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
-    Certificate, Operation, OwnerTotal, Page, Phase, PublicKey, Terms, TransferId,
+    Asset, Certificate, Operation, OwnerTotal, Page, Phase, PublicKey, Terms, TransferId,
     UNBROKEN_RUN_BLOCKS, hash_of,
 };
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -79,8 +79,7 @@ fn open_heads(ledger: &mut Ledger, leaves: impl Fn(u64) -> u64) -> Vec<Exiting> 
         keys.credit(0, DEPOSIT);
         let stale = keys.certify();
         (1..members).for_each(|member| keys.pay(0, member, 1_000));
-        let owner =
-            |leaf| OwnerTotal { owner: PublicKey(hash_of("owner", &(seed, leaf)).0), total: 1 };
+        let owner = |leaf| OwnerTotal::new(PublicKey(hash_of("owner", &(seed, leaf)).0), 1);
         let pages = keys.set_owners(0, &(0..leaves(key_count)).map(owner).collect::<Vec<_>>());
         Exiting { fresh: keys.certify(), keys, stale, pages }
     };
@@ -132,7 +131,7 @@ fn exit_all(rules: Rules, trouble: Trouble, leaves: impl Fn(u64) -> u64) -> Outc
             ledger.roll_back(&Rollback::new(FINALITY_BLOCKS, Erased::Drop)).expect("not final");
         }
     }
-    assert!(ledger.supply().adds_up());
+    assert!(ledger.supply(Asset::COIN).adds_up());
 
     let won =
         |head: &&Exiting| ledger.head(head.keys.id).is_some_and(|h| h.certificate == head.stale);

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use headwater_format::{
-    BlockRef, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, Transfer, TransferId, hash_of,
+    Asset, BlockRef, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, Transfer, TransferId,
+    hash_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -86,10 +87,10 @@ pub enum PayoutReason {
 }
 
 impl PayoutReason {
-    pub(crate) fn entry_id(self, head: HeadId) -> EntryId {
+    pub(crate) fn entry_id(self, head: HeadId, asset: Asset) -> EntryId {
         match self {
             Self::Withdrawal { number } => EntryId::of_withdrawal(head, number),
-            Self::Member { member } => EntryId::of_member_payout(head, member),
+            Self::Member { member } => EntryId::of_member_payout(head, member, asset),
             Self::Owner { leaf } => EntryId::of_owner_payout(head, leaf),
             Self::Refund { deposit } => EntryId::of_refund(deposit),
         }

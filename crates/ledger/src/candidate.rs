@@ -147,9 +147,8 @@ impl Candidate {
     }
 }
 
-/// The ledger has issued no asset but the coin.
 pub(crate) fn is_payable(entry: &Entry) -> bool {
-    entry.amount > 0 && entry.asset.is_coin() && !entry.address.has_small_order_key()
+    entry.amount > 0 && !entry.address.has_small_order_key()
 }
 
 fn certificate_of(operation: &Operation) -> Option<&Certificate> {
@@ -168,7 +167,7 @@ fn check_operation(operation: &Operation) -> Result<(), Violation> {
     match operation {
         Operation::Deposit(Deposit { entries, refund, .. }) => require(
             (1..=MAX_DEPOSIT_ENTRIES).contains(&entries.len())
-                && entries.iter().all(is_payable)
+                && entries.iter().all(|it| is_payable(it) && it.asset == entries[0].asset)
                 && !refund.has_small_order_key(),
             Violation::MalformedDeposit,
         ),
@@ -192,6 +191,7 @@ fn check_operation(operation: &Operation) -> Result<(), Violation> {
 /// pushed over the limit by its own author.
 fn most_payouts(operation: &Operation) -> usize {
     match operation {
+        // For a head with assets, the contract leaves more room.
         Operation::Settle { .. } => MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED,
         Operation::Fanout { page, .. } => page.owners.len(),
         Operation::Recover { .. } => 1,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{BlockRef, Entry, EntryId, HeadId, LedgerId};
+use headwater_format::{Amounts, Asset, BlockRef, Entry, EntryId, HeadId, LedgerId, Unit};
 
 use crate::candidate::is_payable;
 use crate::error::require;
@@ -45,7 +45,7 @@ pub struct Ledger {
     /// One for each block that is not final, oldest first.
     pub(crate) undo: VecDeque<Vec<Change>>,
     pub(crate) grants: Vec<LedgerEntry>,
-    pub(crate) granted: u64,
+    pub(crate) granted: Amounts,
     pub(crate) forks: u64,
 }
 
@@ -67,7 +67,7 @@ impl Ledger {
             blocks: vec![Arc::new(Block::genesis(id))],
             undo: VecDeque::new(),
             grants: Vec::new(),
-            granted: 0,
+            granted: Amounts::default(),
             forks: 0,
         })
     }
@@ -138,14 +138,35 @@ impl Ledger {
         self.blocks[self.blocks.len() - 1 - self.undo.len()].reference()
     }
 
+    /// By number, from the coin.
+    pub fn units(&self) -> &[Unit] {
+        &self.state.units
+    }
+
+    /// Lists an asset for good, so that the faucet can grant it. Asking again changes nothing.
+    pub fn issue(&mut self, code: &str, decimals: u8) -> Result<Unit, ControlError> {
+        let units = &mut self.state.units;
+        if let Some(same) = units.iter().find(|it| (&*it.code, it.decimals) == (code, decimals)) {
+            return Ok(same.clone());
+        }
+        let unit = Unit { asset: Asset(units.len() as u32), code: code.into(), decimals };
+        unit.check(&*units)?;
+        units.push(unit.clone());
+        Ok(unit)
+    }
+
     /// Makes money that counts as there from block 0: spendable and final at once.
     pub fn faucet(&mut self, entries: &[Entry]) -> Result<Vec<EntryId>, ControlError> {
         let is_grantable = |entry: &Entry| is_payable(entry) && !entry.address.is_sub_account();
         require(entries.iter().all(is_grantable), ControlError::MalformedGrant)?;
-        // With all money within 64 bits, no balance can overflow.
-        self.granted = (entries.iter())
-            .try_fold(self.granted, |sum, entry| sum.checked_add(entry.amount))
-            .ok_or(ControlError::SupplyExhausted)?;
+        let is_issued = |entry: &Entry| self.state.unit(entry.asset).is_some();
+        require(entries.iter().all(is_issued), ControlError::MalformedGrant)?;
+        let mut granted = self.granted.clone();
+        granted.extend(entries.iter().map(Entry::value));
+        // With each asset's supply within 64 bits, no balance can overflow.
+        let fits = granted.iter().all(|(_, supply)| supply <= u64::MAX.into());
+        require(fits, ControlError::SupplyExhausted)?;
+        self.granted = granted;
         let grant = |&entry| {
             let id = EntryId::of_genesis(self.id(), self.grants.len() as u64);
             let granted = LedgerEntry { id, entry, height: 0 };

@@ -3,10 +3,10 @@
 
 use std::sync::Arc;
 
-use headwater_format::limits::{MAX_UNCREDITED, PAGE_OWNERS};
+use headwater_format::limits::{MAX_OUTPUTS, PAGE_OWNERS};
 use headwater_format::{
-    Address, Certificate, Deposit, DepositId, Entry, EntryId, EventKind, HeadId, Header, Manifest,
-    Operation, Page, PublicKey, check_spend,
+    Address, Amounts, AssetTotals, Certificate, Deposit, DepositId, Entry, EntryId, EventKind,
+    HeadAsset, HeadId, Header, Manifest, Operation, Page, PublicKey, check_spend,
 };
 use headwater_mutants::mutant;
 
@@ -84,7 +84,12 @@ impl Plan {
             state.set_entry(input, None);
         }
         let payouts: Vec<_> = (self.payouts.into_iter())
-            .map(|(reason, entry)| Payout { id: reason.entry_id(head), entry, head, reason })
+            .map(|(reason, entry)| Payout {
+                id: reason.entry_id(head, entry.asset),
+                entry,
+                head,
+                reason,
+            })
             .collect();
         let outputs = (transfer.body.outputs.iter().enumerate())
             .map(|(index, output)| (EntryId::of_output(id, index), output.entry()));
@@ -137,9 +142,24 @@ impl<'a> Planner<'a> {
     fn open(&self, manifest: &Manifest, certificate: &Certificate) -> Checked<HeadRecord> {
         require(!self.state.heads.contains_key(&self.plan.head_id), Violation::AlreadyOpened)?;
         require(manifest.ledger == self.state.ledger, Violation::OtherLedger)?;
+        self.require_issued(manifest)?;
         require(certificate.header == Header::first(manifest), Violation::NotFirstHeader)?;
         let (manifest, certificate) = (Arc::new(manifest.clone()), Arc::new(certificate.clone()));
-        Ok(HeadRecord { manifest, certificate, stage: Stage::Open, balance: 0, absorbed: 0 })
+        Ok(HeadRecord {
+            manifest,
+            certificate,
+            stage: Stage::Open,
+            balance: Amounts::default(),
+            absorbed: 0,
+        })
+    }
+
+    /// So whoever has a head's manifest can read its amounts without asking the ledger.
+    fn require_issued(&self, manifest: &Manifest) -> Checked {
+        manifest.assets.iter().try_for_each(|HeadAsset { unit, .. }| {
+            let is_issued = self.state.unit(unit.asset) == Some(unit);
+            require(is_issued, Violation::UnknownAsset(unit.code.clone()))
+        })
     }
 
     /// The head need not exist: such a deposit is recovered after its deadline like any other.
@@ -168,8 +188,11 @@ impl<'a> Planner<'a> {
         let mut head = self.head()?;
         require(head.stage == Stage::Open, Violation::NotOpen)?;
         let is_raised = self.raise(&mut head, Some(certificate))?;
-        let room =
-            MAX_UNCREDITED - (head.absorbed - head.certificate.header.deposits.count) as usize;
+        let uncredited = head.absorbed - head.certificate.header.deposits.count;
+        let room = head
+            .manifest
+            .most_uncredited(&head.certificate.header)
+            .saturating_sub(uncredited as usize);
         let mut absorbs: Vec<_> = self.candidate.absorbs().collect();
         if self.takes_the_rest {
             absorbs.retain(|&id| self.open_deposit(id).is_ok());
@@ -181,10 +204,12 @@ impl<'a> Planner<'a> {
             let record = self.open_deposit(id)?;
             require(record.terms.head == self.plan.head_id, Violation::DepositUnavailable(id))?;
             require(self.plan.height <= record.terms.deadline, Violation::DepositExpired(id))?;
+            let asset = record.terms.asset();
+            require(head.manifest.min_deposit(asset).is_some(), Violation::OtherAsset(id))?;
             let (number, entries) = (head.absorbed, record.terms.entries.clone());
             self.plan.events.push(EventKind::Absorbed { number, id, entries });
             self.move_deposit(id, record, DepositState::Absorbed { number });
-            head.balance += refund_of(record).amount;
+            head.balance.add(asset, record.terms.value());
             head.absorbed += 1;
         }
         require(absorbs.len() <= room, Violation::TooManyUncredited)?;
@@ -218,6 +243,9 @@ impl<'a> Planner<'a> {
 
     fn settle(&mut self, last: Option<&Certificate>) -> Checked<HeadRecord> {
         let mut head = self.disputed_head()?;
+        let outputs = self.candidate.transfer.body.outputs.len();
+        let most_outputs = outputs + head.manifest.most_payouts(&head.certificate.header);
+        require(most_outputs <= MAX_OUTPUTS, Violation::TooManyOutputs)?;
         self.raise(&mut head, last)?;
         let certificate = head.certificate.clone();
         let header = &certificate.header;
@@ -232,11 +260,11 @@ impl<'a> Planner<'a> {
             _ => Err(Violation::NotClosed)?,
         }
         let manifest = head.manifest.clone();
-        for (member, (card, &amount)) in
-            manifest.members.iter().zip(&header.member_totals).enumerate()
-        {
-            let entry = Entry::new(amount, Address::owner_only(card.keys.funds));
-            self.pay(&mut head, PayoutReason::Member { member }, entry)?;
+        for AssetTotals { asset, member_totals, .. } in header.all_totals() {
+            for (member, (card, amount)) in manifest.members.iter().zip(member_totals).enumerate() {
+                let entry = Entry { amount, address: Address::owner_only(card.keys.funds), asset };
+                self.pay(&mut head, PayoutReason::Member { member }, entry)?;
+            }
         }
         for number in
             (header.deposits.count..head.absorbed).filter(|_| !mutant("no-refund-at-settle"))
@@ -259,8 +287,7 @@ impl<'a> Planner<'a> {
         require(self.candidate.proves_page(page, owners), Violation::ForgedPage)?;
         for (offset, owner) in page.owners.iter().enumerate() {
             let leaf = page.index * PAGE_OWNERS as u64 + offset as u64;
-            let entry = Entry::new(owner.total, Address::owner_only(owner.owner));
-            self.pay(&mut head, PayoutReason::Owner { leaf }, entry)?;
+            self.pay(&mut head, PayoutReason::Owner { leaf }, owner.payout())?;
         }
         self.plan.page = Some(page.index);
         Ok(head)
@@ -276,7 +303,7 @@ impl<'a> Planner<'a> {
         }
         let credited = self.state.absorbed_total(self.plan.head_id, new.deposits.count);
         let is_credit_backed =
-            new.deposits.count >= old.deposits.count && credited == Some(new.deposits.total);
+            new.deposits.count >= old.deposits.count && credited == Some(new.deposited());
         require(is_credit_backed, Violation::CreditMismatch)?;
         let due = certificate.withdrawals_after(old).ok_or(Violation::WithdrawalMismatch)?;
         let is_as_paid = certificate.lists_as_paid(&head.certificate);
@@ -293,7 +320,7 @@ impl<'a> Planner<'a> {
 
     /// The only way that value leaves a head. Even members who all lie reach no one else's money.
     fn pay(&mut self, head: &mut HeadRecord, reason: PayoutReason, entry: Entry) -> Checked {
-        head.balance = head.balance.checked_sub(entry.amount).ok_or(Violation::Overdrawn)?;
+        head.balance.take(entry.asset, entry.amount).ok_or(Violation::Overdrawn)?;
         self.plan.payouts.extend((entry.amount > 0).then_some((reason, entry)));
         Ok(())
     }
@@ -324,5 +351,5 @@ impl<'a> Planner<'a> {
 
 fn refund_of(record: &DepositRecord) -> Entry {
     let amount = record.terms.value().try_into().expect("a transfer's amounts fit in 64 bits");
-    Entry::new(amount, record.terms.refund)
+    Entry { amount, address: record.terms.refund, asset: record.terms.asset() }
 }

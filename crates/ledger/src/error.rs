@@ -1,8 +1,8 @@
 //! Why the ledger says no.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::{MAX_DEPOSIT_ENTRIES, MAX_OUTPUTS, MAX_UNCREDITED};
-use headwater_format::{BadCertificate, DepositId, Invalid};
+use headwater_format::limits::{MAX_DEPOSIT_ENTRIES, MAX_OUTPUTS};
+use headwater_format::{BadCertificate, BadUnit, DepositId, Invalid};
 
 /// Why a transfer was not queued.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -84,8 +84,8 @@ pub enum Violation {
     #[error("outputs and payouts together could be more than {MAX_OUTPUTS}")]
     TooManyOutputs,
     #[error(
-        "a deposit needs 1 to {MAX_DEPOSIT_ENTRIES} entries above zero, and no key that anyone \
-         could sign for"
+        "a deposit needs 1 to {MAX_DEPOSIT_ENTRIES} entries of one asset, each above zero, and no \
+         key that anyone could sign for"
     )]
     MalformedDeposit,
     #[error("a deposit to absorb is repeated, or not on the certificate's approved list")]
@@ -96,12 +96,16 @@ pub enum Violation {
     DepositExpired(DepositId),
     #[error("the deposit can be recovered after height {deadline}, or once its head closes")]
     DeadlineNotPassed { deadline: u64 },
-    #[error("at most {MAX_UNCREDITED} absorbed deposits may wait to be credited")]
+    #[error("too many absorbed deposits would wait to be credited")]
     TooManyUncredited,
     #[error("the page is not one of the final header's")]
     ForgedPage,
     #[error("the page has been paid")]
     PagePaid,
+    #[error("the ledger does not list the asset {0} with the manifest's number and decimals")]
+    UnknownAsset(String),
+    #[error("deposit {0} is of an asset that the head's manifest does not name")]
+    OtherAsset(DepositId),
 }
 
 impl From<BadCertificate> for OfferError {
@@ -116,10 +120,13 @@ pub enum ControlError {
     #[error("{name} must be from {least} to {most}")]
     Setting { name: &'static str, least: u64, most: u64 },
     #[error(
-        "a grant needs coins above zero, no sub-account, and no key that anyone could sign for"
+        "a grant needs an amount above zero of an issued asset, no sub-account, and no key that \
+         anyone could sign for"
     )]
     MalformedGrant,
-    #[error("all grants together must fit in 64 bits")]
+    #[error(transparent)]
+    Unit(#[from] BadUnit),
+    #[error("all grants of one asset together must fit in 64 bits")]
     SupplyExhausted,
     #[error("only the last {most} blocks can be rolled back: the others are final")]
     PastFinal { most: u64 },

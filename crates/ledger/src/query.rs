@@ -5,8 +5,9 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use headwater_format::{
-    Address, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent, HeadId, HeadOnLedger,
-    HeadView, Manifest, MemberCard, Operation, Phase, PublicKey, Transfer, TransferId, ViewQuery,
+    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent,
+    HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Operation, Phase, PublicKey, Transfer,
+    TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
@@ -53,8 +54,11 @@ pub struct DepositStatus {
 pub struct HeadStatus {
     pub manifest: Arc<Manifest>,
     pub certificate: Arc<Certificate>,
+    /// Of the coin.
     #[serde_as(as = "DisplayFromStr")]
     pub balance: u64,
+    #[serde(default, skip_serializing_if = "Amounts::is_empty")]
+    pub other_balances: Amounts,
     pub absorbed: u64,
     /// Set from the close until the head settles.
     pub blocks_left: Option<u64>,
@@ -92,7 +96,7 @@ pub struct EntryPage {
     pub next: Option<EntryCursor>,
 }
 
-/// Where all money is. `granted` is always the sum of the rest.
+/// Where all of one asset is. `granted` is always the sum of the rest.
 #[serde_as]
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Supply {
@@ -118,7 +122,9 @@ impl Ledger {
     pub fn view(&self, query: &ViewQuery) -> HeadView {
         let (tip, last_final) = (self.tip(), self.last_final());
         let (events, events_through) = self.final_events(query.head, query.events_after);
-        let fuel = self.entries(&Address::owner_only(query.fuel), None, VIEW_FUEL_ENTRIES).entries;
+        let fuel = self
+            .entries(&Address::owner_only(query.fuel), Asset::COIN, None, VIEW_FUEL_ENTRIES)
+            .entries;
         let to_fuel = |LedgerEntry { id, entry, height }| FuelEntry { id, entry, height };
         HeadView {
             ledger: self.id(),
@@ -161,7 +167,12 @@ impl Ledger {
             }
         };
         let certificate = Certificate::clone(&head.certificate);
-        Some(HeadOnLedger { certificate, phase, balance: head.balance, absorbed: head.absorbed })
+        Some(HeadOnLedger {
+            certificate,
+            phase,
+            balance: head.balance.clone(),
+            absorbed: head.absorbed,
+        })
     }
 
     pub fn head_status(&self, id: HeadId) -> Option<HeadStatus> {
@@ -174,7 +185,8 @@ impl Ledger {
         Some(HeadStatus {
             manifest: head.manifest.clone(),
             certificate: head.certificate.clone(),
-            balance: head.balance,
+            balance: head.balance.of(Asset::COIN) as u64,
+            other_balances: head.balance.without_coin(),
             absorbed: head.absorbed,
             blocks_left,
             settled_height,
@@ -195,28 +207,38 @@ impl Ledger {
         self.state.entries.get(id).copied()
     }
 
-    /// The unspent entries of exactly this address, largest first.
+    /// The unspent entries of exactly this address and asset, largest first.
     pub fn entries(
         &self,
         address: &Address,
+        asset: Asset,
         after: Option<EntryCursor>,
         limit: usize,
     ) -> EntryPage {
         let start = match after {
-            Some(EntryCursor { amount, id }) => Excluded((*address, Reverse(amount), id)),
-            None => Included((*address, Reverse(u64::MAX), EntryId::default())),
+            Some(EntryCursor { amount, id }) => Excluded((*address, asset, Reverse(amount), id)),
+            None => Included((*address, asset, Reverse(u64::MAX), EntryId::default())),
         };
-        let end = Included((*address, Reverse(0), EntryId([u8::MAX; 32])));
+        let end = Included((*address, asset, Reverse(0), EntryId([u8::MAX; 32])));
         let mut found = self.state.by_address.range((start, end));
         let entries: Vec<_> =
-            found.by_ref().take(limit).map(|(_, _, id)| self.state.entries[id]).collect();
+            found.by_ref().take(limit).map(|(.., id)| self.state.entries[id]).collect();
         let last = found.next().and(entries.last());
         let next = last.map(|last| EntryCursor { amount: last.entry.amount, id: last.id });
         EntryPage { entries, next }
     }
 
+    /// Of the coin.
     pub fn balance(&self, address: &Address) -> u64 {
-        self.entries(address, None, usize::MAX).entries.iter().map(|found| found.entry.amount).sum()
+        self.balance_in(address, Asset::COIN)
+    }
+
+    pub fn balance_in(&self, address: &Address, asset: Asset) -> u64 {
+        self.entries(address, asset, None, usize::MAX)
+            .entries
+            .iter()
+            .map(|found| found.entry.amount)
+            .sum()
     }
 
     pub fn transfer(&self, id: &TransferId) -> TransferStatus {
@@ -267,16 +289,24 @@ impl Ledger {
     }
 
     /// Adds up the whole ledger, so it takes time in proportion to it.
-    pub fn supply(&self) -> Supply {
+    pub fn supply(&self, asset: Asset) -> Supply {
         let state = &self.state;
         let open = state.open_deposits.iter().map(|(_, _, id)| &state.deposits[id]);
         let included = self.blocks.iter().flat_map(|block| &block.transactions);
+        let entries = state.entries.values().map(|found| found.entry);
+        let fees = included.map(|included| u128::from(included.transfer.body.fee));
         Supply {
-            granted: self.granted.into(),
-            in_entries: state.entries.values().map(|found| u128::from(found.entry.amount)).sum(),
-            in_deposits: open.map(|record| record.terms.value()).sum(),
-            in_heads: state.heads.values().map(|head| u128::from(head.balance)).sum(),
-            fees: included.map(|included| u128::from(included.transfer.body.fee)).sum(),
+            granted: self.granted.of(asset),
+            in_entries: entries
+                .filter(|it| it.asset == asset)
+                .map(|it| u128::from(it.amount))
+                .sum(),
+            in_deposits: open
+                .filter(|it| it.terms.asset() == asset)
+                .map(|it| it.terms.value())
+                .sum(),
+            in_heads: state.heads.values().map(|head| head.balance.of(asset)).sum(),
+            fees: if asset.is_coin() { fees.sum() } else { 0 },
         }
     }
 
@@ -320,14 +350,17 @@ impl Ledger {
     /// that its members would pay for: their own first, and then the largest.
     fn most_pressing<'a>(&self, id: HeadId, open: Vec<OpenDeposit<'a>>) -> Vec<OpenDeposit<'a>> {
         let head = self.state.heads.get(&id);
-        let least = head.map_or(0, |head| head.manifest.terms.min_deposit);
+        let (manifest, fee) = (head.map(|head| &head.manifest), self.config.min_fee);
         let members = head.map_or(&[][..], |head| &head.manifest.members);
         let has_ended = head.is_some_and(|head| head.stage != Stage::Open);
         let is_lapsed = |terms: &Deposit| has_ended || terms.deadline <= self.tip().height;
-        let (mut wanted, mut rest): (Vec<_>, Vec<_>) =
-            open.into_iter().partition(|(_, it)| !is_lapsed(it) && it.value() >= least.into());
+        let (mut wanted, mut rest): (Vec<_>, Vec<_>) = open
+            .into_iter()
+            .partition(|(_, it)| !is_lapsed(it) && manifest.is_none_or(|head| head.takes(it)));
         rest.sort_by_cached_key(|(_, terms)| {
-            let is_due = is_lapsed(terms) && terms.value() > self.config.min_fee.into();
+            let is_due = is_lapsed(terms)
+                && manifest
+                    .map_or(terms.value() > fee.into(), |it| it.is_worth_refunding(terms, fee));
             let is_members = members.iter().any(|card| card.keys.funds == terms.refund.owner);
             Reverse((is_due, is_members, terms.value()))
         });

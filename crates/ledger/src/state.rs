@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Address, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header, LedgerId,
-    Manifest, PublicKey, TransferId,
+    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header,
+    LedgerId, Manifest, PublicKey, TransferId, Unit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub(crate) struct HeadRecord {
     /// Its withdrawal count is the cursor: all below it are paid.
     pub certificate: Arc<Certificate>,
     pub stage: Stage,
-    pub balance: u64,
+    pub balance: Amounts,
     pub absorbed: u64,
 }
 
@@ -56,11 +56,11 @@ pub(crate) struct DepositRecord {
     pub state_height: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct Absorption {
     pub deposit: DepositId,
     /// The value of this deposit and of all that the head absorbed before it.
-    pub running_total: u128,
+    pub running_total: Amounts,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -89,9 +89,11 @@ pub(crate) enum Change {
 pub(crate) struct State {
     pub ledger: LedgerId,
     pub rules: Rules,
+    /// By number, from the coin. No rollback takes one out.
+    pub units: Vec<Unit>,
     pub entries: BTreeMap<EntryId, LedgerEntry>,
-    /// Each address's entries, largest first.
-    pub by_address: BTreeSet<(Address, Reverse<u64>, EntryId)>,
+    /// Each address's entries of each asset, largest first.
+    pub by_address: BTreeSet<(Address, Asset, Reverse<u64>, EntryId)>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
     /// By head and height, the header that each block raised it to.
     numbers: BTreeMap<(HeadId, u64), Raised>,
@@ -112,13 +114,17 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(ledger: LedgerId, rules: Rules) -> Self {
-        Self { ledger, rules, ..Self::default() }
+        Self { ledger, rules, units: vec![Unit::coin()], ..Self::default() }
+    }
+
+    pub fn unit(&self, asset: Asset) -> Option<&Unit> {
+        self.units.get(asset.0 as usize)
     }
 
     /// The value of the first `count` deposits that `head` absorbed, if there are that many.
-    pub fn absorbed_total(&self, head: HeadId, count: u64) -> Option<u128> {
-        let Some(last) = count.checked_sub(1) else { return Some(0) };
-        self.absorptions.get(&(head, last)).map(|absorption| absorption.running_total)
+    pub fn absorbed_total(&self, head: HeadId, count: u64) -> Option<Amounts> {
+        let Some(last) = count.checked_sub(1) else { return Some(Amounts::default()) };
+        self.absorptions.get(&(head, last)).map(|absorption| absorption.running_total.clone())
     }
 
     /// The head's header after the block at `height`.
@@ -151,10 +157,12 @@ impl State {
     }
 
     pub fn set_deposit(&mut self, id: DepositId, new: DepositRecord) {
-        let (head, value) = (new.terms.head, new.terms.value());
+        let head = new.terms.head;
         if let DepositState::Absorbed { number } = new.state {
-            let before = self.absorbed_total(head, number).expect("deposit numbers have no gaps");
-            let absorption = Absorption { deposit: id, running_total: before + value };
+            let mut running_total =
+                self.absorbed_total(head, number).expect("deposit numbers have no gaps");
+            running_total.add(new.terms.asset(), new.terms.value());
+            let absorption = Absorption { deposit: id, running_total };
             self.absorptions.insert((head, number), absorption);
             self.changes.push(Change::Absorption(head, number));
         }
@@ -201,7 +209,7 @@ impl State {
 
     fn swap_entry(&mut self, id: EntryId, new: Option<LedgerEntry>) -> Option<LedgerEntry> {
         swap(&mut self.entries, &mut self.by_address, id, new, |LedgerEntry { entry, .. }| {
-            Some((entry.address, Reverse(entry.amount), id))
+            Some((entry.address, entry.asset, Reverse(entry.amount), id))
         })
     }
 

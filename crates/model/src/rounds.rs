@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Account, Address, DepositId, Entry, EntryId, EventKind, Flaw, Hash, HeadEvent, HeadId, Invalid,
-    Manifest, PublicKey, RecordLeaf, RoundInputs, RoundResults, Seal, SealVersion, Transfer, Venue,
-    check_shape, decode, sealed_version,
+    Account, Address, Asset, Body, Debit, DepositId, Entry, EntryId, EventKind, Flaw, Hash,
+    HeadEvent, HeadId, Invalid, Manifest, Offer, PublicKey, RecordLeaf, RoundInputs, RoundResults,
+    Seal, SealVersion, Transfer, Venue, check_shape, decode, sealed_version,
 };
 
 use crate::{Owner, Totals};
@@ -14,6 +14,8 @@ use crate::{Owner, Totals};
 #[derive(Clone)]
 pub struct Model {
     pub entries: BTreeMap<EntryId, Entry>,
+    /// Of those entries that carry one.
+    pub offers: BTreeMap<EntryId, Offer>,
     /// All ever made, by number.
     pub withdrawals: Vec<Entry>,
     /// How many of them the main ledger has paid for good.
@@ -45,6 +47,7 @@ impl Model {
     pub fn new(manifest: &Manifest) -> Self {
         Self {
             entries: BTreeMap::new(),
+            offers: BTreeMap::new(),
             withdrawals: Vec::new(),
             paid: 0,
             credited: Vec::new(),
@@ -97,7 +100,9 @@ impl Model {
                     Ok(self.apply(lane, &transfer))
                 });
                 match debits {
-                    Ok(debits) => results.debits.extend(debits.iter().map(|it| (position, *it))),
+                    Ok(debits) => {
+                        results.debits.extend(debits.into_iter().map(|it| (position, it)))
+                    }
                     Err(reason) => results.skipped.push((position, reason)),
                 }
             }
@@ -115,6 +120,8 @@ impl Model {
         let (first, named) = self.named_by(transfer).unzip();
         require(first.is_none_or(|first| first == body.inputs[0]), Invalid::InputMissing)?;
         let money = body.inputs.iter().skip(first.iter().len());
+        let offered: Vec<_> = money.clone().filter(|id| self.offers.contains_key(id)).collect();
+        let own = money.clone().filter(|id| link.is_none() || !offered.contains(id));
         let spent: Option<Vec<_>> = money.map(|id| self.entries.get(id)).collect();
         let spent = spent.ok_or(Invalid::InputMissing)?;
         let mut left = BTreeMap::<_, i128>::new();
@@ -126,7 +133,7 @@ impl Model {
             let keys = [Some(address.owner), self.record(address).key];
             transfer.witnesses.iter().any(|witness| keys.contains(&Some(witness.key)))
         };
-        let mut signers: Vec<_> = spent.iter().map(|entry| entry.address).collect();
+        let mut signers: Vec<_> = own.map(|id| self.entries[id].address).collect();
         require(left.values().all(|&left| left == 0), Invalid::Unbalanced)?;
         require(self.height <= body.valid_until.unwrap_or(u64::MAX), Invalid::Expired)?;
         require(
@@ -139,6 +146,10 @@ impl Model {
             rekey.is_none_or(|it| transfer.is_witnessed_by(&it.account.owner)),
             Invalid::BadWitness,
         )?;
+        require(offered.len() <= usize::from(link.is_some()), Invalid::OfferNeedsLink)?;
+        if let Some((id, link)) = offered.first().zip(link) {
+            check_offer(self.offers[id], self.entries[id], link.from, body)?;
+        }
         let mut books = named.iter().flatten().filter_map(|account| self.record(*account).book);
         require(link.is_none_or(|link| books.all(|it| it == link.book)), Invalid::OtherBook)?;
         let is_closed = |book: Address| {
@@ -152,13 +163,17 @@ impl Model {
         require(self.version < 3 || !has_memo, Invalid::OldMemo)
     }
 
-    /// Each address's entries, oldest first.
-    pub fn by_address(&self) -> BTreeMap<Address, Vec<(EntryId, u64)>> {
-        let mut oldest_first: Vec<_> = self.entries.iter().collect();
-        oldest_first.sort_by_key(|(id, _)| self.ages[id]);
+    pub fn oldest_first(&self) -> impl Iterator<Item = (&EntryId, &Entry)> {
+        let mut all: Vec<_> = self.entries.iter().collect();
+        all.sort_by_key(|(id, _)| self.ages[id]);
+        all.into_iter()
+    }
+
+    /// Each address's entries in each asset, oldest first, without its offers.
+    pub fn by_address(&self) -> BTreeMap<(Address, Asset), Vec<(EntryId, u64)>> {
         let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for (id, entry) in oldest_first {
-            lists.entry(entry.address).or_default().push((*id, entry.amount));
+        for (id, entry) in self.oldest_first().filter(|(id, _)| !self.offers.contains_key(id)) {
+            lists.entry((entry.address, entry.asset)).or_default().push((*id, entry.amount));
         }
         lists
     }
@@ -169,16 +184,16 @@ impl Model {
     }
 
     /// Of every owner who has entries.
-    pub fn owner_totals(&self) -> BTreeMap<PublicKey, u64> {
+    pub fn owner_totals(&self) -> BTreeMap<(PublicKey, Asset), u64> {
         let mut totals = BTreeMap::new();
         for entry in self.entries.values() {
-            *totals.entry(entry.address.owner).or_default() += entry.amount;
+            *totals.entry((entry.address.owner, entry.asset)).or_default() += entry.amount;
         }
         totals
     }
 
-    pub fn owner_total(&self, owner: PublicKey) -> u64 {
-        self.owner_totals().get(&owner).copied().unwrap_or(0)
+    pub fn owner_total(&self, owner: PublicKey, asset: Asset) -> u64 {
+        self.owner_totals().get(&(owner, asset)).copied().unwrap_or(0)
     }
 
     fn take_in(&mut self, event: &HeadEvent) {
@@ -191,24 +206,26 @@ impl Model {
                 for (index, entry) in entries.iter().enumerate() {
                     self.add(EntryId::of_deposit(*id, index), *entry, None);
                 }
-                self.totals.count_deposit(entries.iter().map(|it| u128::from(it.amount)).sum());
+                self.totals.count_deposit(entries.iter().map(Entry::value));
                 self.credited.push(*id);
             }
         }
     }
 
     /// Returns what it took from each address.
-    fn apply(&mut self, lane: usize, transfer: &Transfer) -> Vec<Entry> {
-        let (mut debits, mut freed) = (Vec::<Entry>::new(), Vec::new());
+    fn apply(&mut self, lane: usize, transfer: &Transfer) -> Vec<Debit> {
+        let (mut debits, mut freed) = (Vec::<Debit>::new(), Vec::new());
         self.change_records(lane, transfer);
         for input in transfer.body.money_inputs() {
             let entry = self.entries.remove(input).expect("the transfer was checked");
-            self.totals.take(self.owner_of(&entry), entry.amount);
+            self.totals.take(self.owner_of(&entry), entry.value());
             self.ages.remove(input);
             freed.push(self.charged.remove(input));
-            match debits.iter_mut().find(|debit| debit.address == entry.address) {
-                Some(debit) => debit.amount += entry.amount,
-                None => debits.push(entry),
+            let offer = self.offers.remove_entry(input).map(Box::new);
+            let kind = |entry: Entry| (entry.address, entry.asset);
+            match debits.iter_mut().find(|it| kind(it.entry) == kind(entry) && it.offer == offer) {
+                Some(debit) => debit.entry.amount += entry.amount,
+                None => debits.push(Debit { entry, offer }),
             }
         }
         let (id, lane) = (transfer.id(), (self.version > 1).then_some(lane));
@@ -220,13 +237,11 @@ impl Model {
                 let (mut paid, key) = (output.entry(), self.record(output.address).key);
                 paid.address.account.take_if(|first| Some(*first) != key);
                 self.withdrawals.push(paid);
-                self.totals.count_withdrawal(output.amount);
+                self.totals.count_withdrawal(paid.value());
             } else {
-                self.add(
-                    EntryId::of_output(id, index),
-                    output.entry(),
-                    freed.next().unwrap_or(lane),
-                );
+                let id = EntryId::of_output(id, index);
+                self.offers.extend(output.offer.as_deref().map(|offer| (id, *offer)));
+                self.add(id, output.entry(), freed.next().unwrap_or(lane));
             }
         }
         debits
@@ -234,7 +249,7 @@ impl Model {
 
     fn add(&mut self, id: EntryId, entry: Entry, lane: Option<usize>) {
         self.entries.insert(id, entry);
-        self.totals.add(self.owner_of(&entry), entry.amount);
+        self.totals.add(self.owner_of(&entry), entry.value());
         self.charged.extend(lane.map(|lane| (id, lane)));
         self.ages.insert(id, self.made);
         self.made += 1;
@@ -243,5 +258,27 @@ impl Model {
     fn owner_of(&self, entry: &Entry) -> Owner<PublicKey> {
         let member = self.funds_keys.iter().position(|key| *key == entry.address.owner);
         member.map_or(Owner::Other(entry.address.owner), Owner::Member)
+    }
+}
+
+/// Whether a link `from` this address may spend the offer that `entry` carries.
+fn check_offer(offer: Offer, entry: Entry, from: Address, body: &Body) -> Result<(), Invalid> {
+    let (first, last) = (body.valid_from.unwrap_or(0), body.valid_until);
+    if from == entry.address {
+        let is_bound = offer.until.is_some_and(|until| first <= until);
+        return if is_bound { Err(Invalid::OfferInterval) } else { Ok(()) };
+    }
+    let paid = body.outputs.first().filter(|it| it.address == entry.address && !it.to_main_ledger);
+    let paid = paid.map(|it| (it.asset, it.amount));
+    if from != offer.taker {
+        Err(Invalid::NotAtFrom)
+    } else if offer.until.is_some() && (last.is_none() || last > offer.until) {
+        Err(Invalid::OfferInterval)
+    } else if offer.price.is_some_and(|it| paid != Some((it.asset, it.amount)))
+        && paid != Some(entry.value())
+    {
+        Err(Invalid::WrongPrice)
+    } else {
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::Header;
+use headwater_format::{Asset, AssetTotals, Header};
 
 /// `Key` names an owner who is no member.
 #[derive(Debug, Clone, Copy)]
@@ -13,64 +13,80 @@ pub enum Owner<Key> {
 
 #[derive(Clone)]
 pub struct Totals<Key> {
-    members: Vec<u128>,
+    /// For the coin, and for each asset that the head has held.
+    assets: BTreeMap<Asset, AssetTotals>,
     /// None of them is zero.
-    others: BTreeMap<Key, u128>,
-    others_sum: u128,
-    /// A count and a sum, as is the next.
-    deposits: (u64, u128),
-    withdrawals: (u64, u128),
+    others: BTreeMap<(Key, Asset), u64>,
+    deposits: u64,
+    withdrawals: u64,
+}
+
+fn zeros(asset: Asset, members: usize) -> AssetTotals {
+    AssetTotals {
+        asset,
+        member_totals: vec![0; members],
+        other_total: 0,
+        deposited: 0,
+        withdrawn: 0,
+    }
 }
 
 impl<Key: Ord + Copy> Totals<Key> {
     pub fn new(members: usize) -> Self {
-        let (others, others_sum, deposits, withdrawals) = Default::default();
-        Self { members: vec![0; members], others, others_sum, deposits, withdrawals }
+        let assets = [(Asset::COIN, zeros(Asset::COIN, members))].into();
+        Self { assets, others: BTreeMap::new(), deposits: 0, withdrawals: 0 }
     }
 
-    pub fn members(&self) -> &[u128] {
-        &self.members
+    pub fn member(&self, member: usize, asset: Asset) -> u64 {
+        self.assets.get(&asset).map_or(0, |it| it.member_totals[member])
     }
 
-    pub fn others(&self) -> &BTreeMap<Key, u128> {
+    pub fn others(&self) -> &BTreeMap<(Key, Asset), u64> {
         &self.others
     }
 
     /// For an entry that is made.
-    pub fn add(&mut self, owner: Owner<Key>, amount: u64) {
-        self.change(owner, |total| total + u128::from(amount));
+    pub fn add(&mut self, owner: Owner<Key>, (asset, amount): (Asset, u64)) {
+        self.change(owner, asset, |total| total + amount);
     }
 
     /// For an entry that is spent.
-    pub fn take(&mut self, owner: Owner<Key>, amount: u64) {
-        self.change(owner, |total| total - u128::from(amount));
+    pub fn take(&mut self, owner: Owner<Key>, (asset, amount): (Asset, u64)) {
+        self.change(owner, asset, |total| total - amount);
     }
 
-    pub fn count_deposit(&mut self, amount: u128) {
-        self.deposits = (self.deposits.0 + 1, self.deposits.1 + amount);
+    pub fn count_deposit(&mut self, entries: impl IntoIterator<Item = (Asset, u64)>) {
+        self.deposits += 1;
+        entries.into_iter().for_each(|(asset, it)| self.of(asset).deposited += u128::from(it));
     }
 
-    pub fn count_withdrawal(&mut self, amount: u64) {
-        self.withdrawals = (self.withdrawals.0 + 1, self.withdrawals.1 + u128::from(amount));
+    pub fn count_withdrawal(&mut self, (asset, amount): (Asset, u64)) {
+        self.withdrawals += 1;
+        self.of(asset).withdrawn += u128::from(amount);
     }
 
     pub fn are_those_of(&self, header: &Header) -> bool {
-        header.member_totals.iter().map(|&total| u128::from(total)).eq(self.members.iter().copied())
-            && u128::from(header.other_owners.total) == self.others_sum
+        header.all_totals().eq(self.assets.values().cloned())
             && header.other_owners.count == self.others.len() as u64
-            && (header.deposits.count, header.deposits.total) == self.deposits
-            && (header.withdrawals.count, header.withdrawals.total) == self.withdrawals
+            && (header.deposits.count, header.withdrawals.count)
+                == (self.deposits, self.withdrawals)
     }
 
-    fn change(&mut self, owner: Owner<Key>, by: impl Fn(u128) -> u128) {
+    fn of(&mut self, asset: Asset) -> &mut AssetTotals {
+        let members = self.assets[&Asset::COIN].member_totals.len();
+        self.assets.entry(asset).or_insert_with(|| zeros(asset, members))
+    }
+
+    fn change(&mut self, owner: Owner<Key>, asset: Asset, by: impl Fn(u64) -> u64) {
+        let sums = self.of(asset);
         match owner {
-            Owner::Member(member) => self.members[member] = by(self.members[member]),
+            Owner::Member(member) => sums.member_totals[member] = by(sums.member_totals[member]),
             Owner::Other(key) => {
-                self.others_sum = by(self.others_sum);
-                let total = self.others.entry(key).or_default();
+                sums.other_total = by(sums.other_total);
+                let total = self.others.entry((key, asset)).or_default();
                 *total = by(*total);
                 if *total == 0 {
-                    self.others.remove(&key);
+                    self.others.remove(&(key, asset));
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::{PAYOUT_FILE, Payout};
-use headwater_format::{Address, Entry, EntryId};
+use headwater_format::{Address, Asset, Entry, EntryId};
 use headwater_head::{Condition, ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
@@ -49,7 +49,7 @@ async fn write(backend: &Backend, member: usize) -> Result<()> {
         snapshot: header.number,
         accounts,
         total: Entry::new(amount, Address::owner_only(owner)),
-        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member)),
+        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member, Asset::COIN)),
     };
     let path = backend.data_dir.join(PAYOUT_FILE);
     let file = path.display().to_string();

@@ -1,7 +1,7 @@
 //! A statement's opening or closing balance, and its proof.
 
 use anyhow::{Result, ensure};
-use headwater_format::{HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof};
+use headwater_format::{Asset, HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,7 @@ impl Edge {
         let backing = backing.filter(|_| member.is_some() || !header.is_v1());
         let proof = backing.map(|Backing { links, certificate }| EdgeProof {
             header: HeaderProof::new(links, certificate),
-            total: member.and_then(|member| header.total_proof(member)),
+            total: member.and_then(|member| header.total_proof(member, Asset::COIN)),
         });
         let time = time_of(header).map(|time| format!("{time:.3}"));
         Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
@@ -73,7 +73,8 @@ impl Edge {
             "its time is not the one that was signed"
         );
         let Some(member) = member else { return Ok(Signed::Snapshot) };
-        let is_proven = |it| header.proves_total(manifest, member, it, total.as_ref());
+        let is_proven =
+            |it| header.proves_total(manifest, member, (Asset::COIN, it), total.as_ref());
         ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
         Ok(Signed::Balance)
     }

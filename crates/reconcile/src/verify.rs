@@ -4,10 +4,10 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, ensure};
 use headwater_format::{
-    Account, Address, AppliedRound, AppliedTransfer, Entry, EntryId, HeadId, Header, Manifest,
-    Venue, all_valid, check_shape, check_spend_in_head,
+    Account, Address, AppliedRound, AppliedTransfer, Debit, EntryId, HeadEntry, HeadId, Header,
+    Manifest, Venue, all_valid, check_shape, check_spend_in_head,
 };
-use headwater_store::{MovementKind, Party, movements};
+use headwater_store::{Lens, MovementKind, Party};
 use serde::Serialize;
 
 use crate::{Archive, chain::Chain};
@@ -45,29 +45,26 @@ pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
 
 #[derive(Default)]
 struct Replay {
-    unspent: HashMap<EntryId, Entry>,
+    unspent: HashMap<EntryId, HeadEntry>,
     records: HashMap<Address, Account>,
 }
 
 impl Replay {
     fn run(&mut self, round: &AppliedRound) -> Result<()> {
-        for movement in movements(round, Party::Everyone) {
+        for movement in Lens::ALL.movements(round, Party::Everyone) {
             let MovementKind::Deposit { entry, .. } = movement.kind else { break };
-            self.unspent.insert(entry, Entry::new(movement.amount, movement.address));
+            self.unspent.insert(entry, movement.entry().into());
         }
         round.transfers.iter().try_for_each(|applied| self.apply(applied, &round.header))
     }
 
     fn apply(&mut self, applied: &AppliedTransfer, header: &Header) -> Result<()> {
-        let (transfer, mut debits) = (&applied.transfer, Vec::<Entry>::new());
+        let (transfer, mut debits) = (&applied.transfer, Vec::new());
         check_shape(transfer, Venue::Head)?;
         let record = |it: &Address| self.records.get(it).copied().unwrap_or(Account::initial(it));
         let spend = |input: &EntryId| {
             let entry = self.unspent.remove(input)?;
-            match debits.iter_mut().find(|debit| debit.address == entry.address) {
-                Some(debit) => debit.amount = debit.amount.saturating_add(entry.amount),
-                None => debits.push(entry),
-            }
+            Debit::note(&mut debits, 0, input, entry.clone());
             Some(entry)
         };
         check_spend_in_head(transfer, header.head, header.ledger_height, spend, record)?;
@@ -76,10 +73,11 @@ impl Replay {
             let record = self.records.entry(account).or_insert(Account::initial(&account));
             *record = body.record_after(id, &account, *record);
         }
-        ensure!(debits == applied.debits, "others paid for transfer {id}");
+        ensure!(debits.iter().map(|it| &it.1).eq(&applied.debits), "others paid for transfer {id}");
         let kept = body.outputs.iter().enumerate().filter(|(_, it)| !it.to_main_ledger);
-        self.unspent
-            .extend(kept.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
+        self.unspent.extend(
+            kept.map(|(index, output)| (EntryId::of_output(id, index), output.head_entry())),
+        );
         Ok(())
     }
 }

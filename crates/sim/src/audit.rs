@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{Address, DepositId, EventKind, Operation, Round};
+use headwater_format::{Address, Asset, DepositId, EventKind, Operation, Round};
 use headwater_ledger::{Included, Payout, PayoutReason, TransferStatus};
 
 use crate::Verdict;
@@ -55,7 +55,7 @@ impl Head {
                 self.books.withdrawals_paid += 1;
             }
             PayoutReason::Member { .. } | PayoutReason::Owner { .. } => {
-                let owed = snapshot.owner_total(entry.address.owner);
+                let owed = snapshot.owner_total(entry.address.owner, entry.asset);
                 require!(P2, entry.amount == owed, "{payout:?} was paid, but {owed} owed");
             }
             PayoutReason::Refund { deposit } => {
@@ -144,7 +144,7 @@ impl World {
             for entry in &last.withdrawals {
                 *owed.entry(entry.address).or_default() += entry.amount;
             }
-            for (owner, total) in last.owner_totals() {
+            for ((owner, _), total) in last.owner_totals() {
                 *owed.entry(Address::owner_only(owner)).or_default() += total;
             }
             let status = self.ledger.head_status(head.id).expect("a settled head is on the ledger");
@@ -174,7 +174,12 @@ impl World {
             let held = self.ledger.balance(&address);
             require!(P2, held == owed, "{address:?} was paid {held} in all, but owed {owed}");
         }
-        require!(P2, self.ledger.supply().adds_up(), "the ledger has {:?}", self.ledger.supply());
+        require!(
+            P2,
+            self.ledger.supply(Asset::COIN).adds_up(),
+            "the ledger has {:?}",
+            self.ledger.supply(Asset::COIN)
+        );
         Ok(())
     }
 

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Invalid, Manifest, Refusal, Rejection, Transfer, TransferId, Venue, check_shape, decode,
+    Answer, Asset, Invalid, Manifest, Refusal, Rejection, Transfer, TransferId, Venue, check_shape,
+    decode,
 };
 use headwater_head::{Failure, ReadValue, Reply, Request, Ticket};
 
@@ -298,7 +299,7 @@ fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
             (held.iter().sum(), held.len() as u64) == (*amount, *entries)
         }
         (Request::OwnerTotal { owner }, ReadValue::OwnerTotal(total)) => {
-            snapshot.owner_total(*owner) == *total
+            snapshot.owner_total(*owner, Asset::COIN) == *total
         }
         (Request::Entries { address, limit, .. }, ReadValue::Entries { entries, next }) => {
             let held: BTreeSet<_> = snapshot.at(*address).collect();
@@ -311,11 +312,13 @@ fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
                 }
         }
         (Request::Page { owner }, ReadValue::Page(Some(page))) => {
-            let total = snapshot.owner_total(*owner);
+            let total = snapshot.owner_total(*owner, Asset::COIN);
             page.belongs_to(&snapshot.header.other_owners)
                 && page.owners.iter().any(|leaf| (leaf.owner, leaf.total) == (*owner, total))
         }
-        (Request::Page { owner }, ReadValue::Page(None)) => snapshot.owner_total(*owner) == 0,
+        (Request::Page { owner }, ReadValue::Page(None)) => {
+            snapshot.owner_total(*owner, Asset::COIN) == 0
+        }
         _ => false,
     }
 }

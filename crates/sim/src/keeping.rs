@@ -84,7 +84,7 @@ impl World {
         match (how, round.transfers.first_mut()) {
             (0, _) => return *offer = Offer::Gone,
             (1, Some(applied)) if !applied.debits.is_empty() => {
-                applied.debits[0].address.owner.0[0] ^= 1
+                applied.debits[0].entry.address.owner.0[0] ^= 1
             }
             (2, Some(applied)) => applied.position += 1,
             (3, _) => round.transfers.clear(),

@@ -1,12 +1,14 @@
-//! The unspent entries, grouped by address and then by owner.
+//! The unspent entries, grouped by address and then by owner, in each asset by itself.
 
 mod frozen;
 pub mod item;
 mod kept;
 mod load;
+mod offers;
 mod prefetch;
 mod reads;
 mod sub_accounts;
+mod totals;
 mod version_1;
 
 use std::hash::BuildHasher;
@@ -14,13 +16,17 @@ use std::hash::BuildHasher;
 use foldhash::SharedSeed;
 use foldhash::quality::SeedableRandomState;
 use headwater_format::limits::MAX_MEMBERS;
-use headwater_format::{Address, Entry, EntryId, Header, Manifest, PublicKey};
+use headwater_format::{Address, Asset, Entry, EntryId, HeadEntry, Header, Manifest, PublicKey};
 
 use self::frozen::Frozen;
+pub use self::frozen::OfferCount;
 pub use self::item::Contents;
+use self::offers::Offers;
+pub use self::offers::OpenOffer;
 use self::sub_accounts::SubAccounts;
+use self::totals::Totals;
 use crate::owner_tree::OwnerTree;
-use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OwnerRecord};
+use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OTHERS, OwnerRecord};
 use crate::table::Table;
 
 /// How many entries have each [`Charge`].
@@ -33,17 +39,25 @@ pub struct Book {
     entries: Table<EntryRecord>,
     accounts: Table<AccountRecord>,
     sub_accounts: SubAccounts,
-    /// The members' funds keys have the first slots, for good.
+    offers: Offers,
     owners: Table<OwnerRecord>,
     all_owners: List,
-    members: u32,
-    others_total: u64,
+    /// The funds keys, in the manifest's order.
+    members: Vec<PublicKey>,
+    totals: Totals,
     tree: OwnerTree,
     /// Slots of the other owners whose totals this round has changed, each with a change.
     touched: Vec<(u32, u64)>,
     charges: Charges,
     frozen: Option<Frozen>,
     hasher: KeyHasher,
+}
+
+/// Where the book keeps an unspent entry.
+#[derive(Clone, Copy)]
+pub enum Slot {
+    Entry(u32),
+    Offer(u64),
 }
 
 #[derive(Clone)]
@@ -58,9 +72,13 @@ impl KeyHasher {
         self.0.hash_one(halves(key))
     }
 
-    fn address(&self, address: &Address) -> u64 {
+    fn owner(&self, key: &[u8; 32], asset: u32) -> u64 {
+        self.0.hash_one((halves(key), asset))
+    }
+
+    fn address(&self, address: &Address, asset: u32) -> u64 {
         let account = address.account.unwrap_or_default();
-        self.0.hash_one((halves(&address.owner.0), halves(&account.0), address.number))
+        self.0.hash_one((halves(&address.owner.0), halves(&account.0), address.number, asset))
     }
 }
 
@@ -75,51 +93,79 @@ fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
 
 impl Book {
     pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
+        let hasher = KeyHasher::new(hash_seed);
         let mut book = Self {
+            offers: Offers::new(hasher.clone()),
             entries: Table::after(0),
             accounts: Table::after(0),
             sub_accounts: SubAccounts::default(),
             owners: Table::after(0),
             all_owners: List::EMPTY,
-            members: manifest.members.len() as u32,
-            others_total: 0,
+            members: manifest.members.iter().map(|card| card.keys.funds).collect(),
+            totals: Totals::default(),
             tree: OwnerTree::default(),
             touched: Vec::new(),
             charges: [0; _],
             frozen: None,
-            hasher: KeyHasher::new(hash_seed),
+            hasher,
         };
         for card in &manifest.members {
-            book.add_owner(&card.keys.funds);
+            book.add_owner(&card.keys.funds, Asset::COIN);
         }
         book
     }
 
     pub fn entry_count(&self) -> u64 {
-        self.entries.len().into()
+        u64::from(self.entries.len()) + self.offers.all.size() as u64
     }
 
     pub fn charges(&self) -> &Charges {
         &self.charges
     }
 
-    pub fn charge_of(&self, slot: u32) -> Charge {
-        self.entries.slots[slot].charge
+    pub fn charge_of(&self, slot: Slot) -> Charge {
+        match slot {
+            Slot::Entry(slot) => self.entries.slots[slot].charge,
+            Slot::Offer(sequence) => Charge(self.offers.all[&sequence].1.into()),
+        }
     }
 
     /// An unspent entry, and its slot for [`Self::spend`].
-    pub fn find(&self, id: &EntryId) -> Option<(u32, Entry)> {
-        let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0)?;
+    pub fn find(&self, id: &EntryId) -> Option<(Slot, HeadEntry)> {
+        let Some(slot) = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0) else {
+            return self.offers.find(id).map(|(at, it)| (Slot::Offer(at), it.head_entry()));
+        };
         let entry = &self.entries.slots[slot];
-        let address = self.address(&self.accounts.slots[entry.account]);
-        Some((slot, Entry::new(entry.amount, address)))
+        Some((Slot::Entry(slot), self.at(&self.accounts.slots[entry.account], entry.amount).into()))
     }
 
-    pub fn add(&mut self, id: &EntryId, amount: u64, address: &Address, charge: Charge) {
-        let slot = self.find_account(address).unwrap_or_else(|| self.add_account(address));
+    pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: HeadEntry, charge: Charge) {
+        self.charges[charge.0 as usize] += 1;
+        let Some(offer) = offer else { return self.add_entry(id, &entry, charge) };
+        self.offers.last_sequence += 1;
+        let open = OpenOffer { id: *id, entry, offer: *offer };
+        self.offers.insert(self.offers.last_sequence, open, charge.0 as u8);
+        let owner = self.owner_of(&entry);
+        self.add_to_total(owner, entry.amount);
+    }
+
+    pub fn spend(&mut self, slot: Slot) {
+        self.charges[self.charge_of(slot).0 as usize] -= 1;
+        match slot {
+            Slot::Entry(slot) => self.spend_entry(slot),
+            Slot::Offer(sequence) => {
+                let entry = self.offers.remove(sequence).entry;
+                let owner = self.owner_of(&entry);
+                self.add_to_total(owner, entry.amount.wrapping_neg());
+            }
+        }
+    }
+
+    fn add_entry(&mut self, id: &EntryId, entry: &Entry, charge: Charge) {
+        let Entry { amount, ref address, asset } = *entry;
+        let slot = self.find_account(address, asset).unwrap_or_else(|| self.add_account(entry));
         let account = &mut self.accounts.slots[slot];
         let record = EntryRecord::new(id.0, amount, slot, charge);
-        self.charges[charge.0 as usize] += 1;
         self.entries.insert(&mut account.entries, self.hasher.key(&id.0), record);
         account.balance = account.balance.wrapping_add(amount);
         self.sub_accounts.count(account, amount, 1);
@@ -127,13 +173,12 @@ impl Book {
         self.add_to_total(owner, amount);
     }
 
-    pub fn spend(&mut self, slot: u32) {
+    fn spend_entry(&mut self, slot: u32) {
         let entry = self.entries.slots[slot];
         let account = &mut self.accounts.slots[entry.account];
         self.entries.remove(&mut account.entries, self.hasher.key(&entry.id), slot);
         account.balance = account.balance.wrapping_sub(entry.amount);
         self.sub_accounts.count(account, entry.amount, -1);
-        self.charges[entry.charge.0 as usize] -= 1;
         let owner_slot = account.owner;
         if let Some(frozen) = &mut self.frozen {
             let (place, item) = account.item(&self.owners.slots[owner_slot]);
@@ -144,7 +189,7 @@ impl Book {
         }
         if account.entries.len == 0 {
             let owner = &mut self.owners.slots[owner_slot];
-            let hash = self.hasher.address(&address_of(account, owner));
+            let hash = self.hasher.address(&address_of(account, owner), owner.asset);
             self.sub_accounts.remove(&self.accounts.slots, entry.account);
             self.accounts.remove(&mut owner.accounts, hash, entry.account);
         }
@@ -168,9 +213,9 @@ impl Book {
             touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence);
         }
         for (slot, _) in touched {
-            let OwnerRecord { key, accounts, leaf, .. } = self.owners.slots[slot];
-            match (accounts.len, leaf) {
-                (0, _) => {
+            let OwnerRecord { key, accounts, leaf, total, asset, .. } = self.owners.slots[slot];
+            match (accounts.len == 0 && total == 0, leaf) {
+                (true, _) => {
                     if leaf != NO_SLOT {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
                         if let Some(frozen) = &mut self.frozen {
@@ -179,58 +224,65 @@ impl Book {
                         }
                         self.owners.slots[moved].leaf = leaf;
                     }
-                    self.owners.remove(&mut self.all_owners, self.hasher.key(&key), slot);
+                    self.owners.remove(&mut self.all_owners, self.hasher.owner(&key, asset), slot);
                 }
                 (_, NO_SLOT) => self.owners.slots[slot].leaf = self.tree.push(slot),
                 _ => self.tree.mark_changed(leaf),
             }
         }
         self.tree.rehash(&self.owners.slots);
-        header.member_totals =
-            (0..self.members).map(|slot| self.owners.slots[slot].total).collect();
-        header.other_owners = self.tree.summary(self.others_total);
+        (header.other_owners.count, header.other_owners.root) = self.tree.count_and_root();
+        self.totals.write(self.members.len(), header);
     }
 
     pub fn forget_pages_below(&mut self, number: u64) {
         self.tree.forget_below(number);
     }
 
-    fn address(&self, account: &AccountRecord) -> Address {
-        address_of(account, &self.owners.slots[account.owner])
+    fn at(&self, account: &AccountRecord, amount: u64) -> Entry {
+        let owner = &self.owners.slots[account.owner];
+        Entry { amount, address: address_of(account, owner), asset: Asset(owner.asset) }
     }
 
-    fn find_account(&self, address: &Address) -> Option<u32> {
-        self.accounts.find(self.hasher.address(address), |found| {
+    fn find_account(&self, address: &Address, Asset(asset): Asset) -> Option<u32> {
+        self.accounts.find(self.hasher.address(address, asset), |found| {
+            let owner = &self.owners.slots[found.owner];
             (found.has_key != 0).then_some(&found.key) == address.account.as_ref().map(|it| &it.0)
-                && found.number == address.number
-                && self.owners.slots[found.owner].key == address.owner.0
+                && (found.number, owner.asset) == (address.number, asset)
+                && owner.key == address.owner.0
         })
     }
 
-    fn find_owner(&self, key: &PublicKey) -> Option<u32> {
-        self.owners.find(self.hasher.key(&key.0), |owner| owner.key == key.0)
+    fn find_owner(&self, key: &PublicKey, Asset(asset): Asset) -> Option<u32> {
+        self.owners
+            .find(self.hasher.owner(&key.0, asset), |it| it.key == key.0 && it.asset == asset)
     }
 
-    fn add_account(&mut self, address: &Address) -> u32 {
-        let owner = self.find_owner(&address.owner);
-        let owner = owner.unwrap_or_else(|| self.add_owner(&address.owner));
+    fn add_account(&mut self, entry @ Entry { address, asset, .. }: &Entry) -> u32 {
+        let owner = self.owner_of(entry);
         let record = AccountRecord::new(address.account.map(|key| key.0), address.number, owner);
-        let hash = self.hasher.address(address);
+        let hash = self.hasher.address(address, asset.0);
         let slot = self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record);
         self.sub_accounts.add(&self.accounts.slots, slot);
         slot
     }
 
-    fn add_owner(&mut self, key: &PublicKey) -> u32 {
-        let record = OwnerRecord::new(key.0);
-        self.owners.insert(&mut self.all_owners, self.hasher.key(&key.0), record)
+    /// Makes its record, if there is none.
+    fn owner_of(&mut self, &Entry { address, asset, .. }: &Entry) -> u32 {
+        self.find_owner(&address.owner, asset)
+            .unwrap_or_else(|| self.add_owner(&address.owner, asset))
+    }
+
+    fn add_owner(&mut self, key: &PublicKey, asset: Asset) -> u32 {
+        let record = OwnerRecord::new(key.0, asset, &self.members);
+        self.owners.insert(&mut self.all_owners, self.hasher.owner(&key.0, asset.0), record)
     }
 
     fn add_to_total(&mut self, slot: u32, amount: u64) {
         let owner = &mut self.owners.slots[slot];
         owner.total = owner.total.wrapping_add(amount);
-        if slot >= self.members {
-            self.others_total = self.others_total.wrapping_add(amount);
+        self.totals.add(owner, amount);
+        if owner.member == OTHERS {
             self.touched.push((slot, amount));
         }
     }

@@ -1,6 +1,6 @@
 //! All that judging some transfers needs of the state, copied out so that rounds can go on.
 
-use headwater_format::{Entry, Header};
+use headwater_format::{HeadEntry, Header};
 
 use crate::accounts::Records;
 use crate::book::Charges;
@@ -19,7 +19,7 @@ pub struct Excerpt {
     records_made: RecordsMade,
     pub(crate) records: Records,
     /// The money inputs of each sound transfer in turn. None for one that is not unspent.
-    inputs: Vec<Option<Entry>>,
+    inputs: Vec<Option<HeadEntry>>,
     /// Where each transfer's inputs end.
     ends: Vec<usize>,
 }
@@ -58,7 +58,7 @@ impl Excerpt {
         &self.header
     }
 
-    pub(crate) fn inputs_of(&self, index: usize) -> &[Option<Entry>] {
+    pub(crate) fn inputs_of(&self, index: usize) -> &[Option<HeadEntry>] {
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
         &self.inputs[start..self.ends[index]]
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED};
 use headwater_format::{
-    DepositId, Entry, EntryId, EventKind, Header, RoundInputs, approved_hash, unpaid_hash,
+    Asset, DepositId, Entry, EntryId, EventKind, Header, RoundInputs, approved_hash, unpaid_hash,
 };
 
 use crate::book::Book;
@@ -41,8 +41,11 @@ impl Funding {
                     // The ledger already holds this money, so no limit of the head may refuse it.
                     for (index, entry) in entries.iter().enumerate() {
                         let id = EntryId::of_deposit(*id, index);
-                        book.add(&id, entry.amount, &entry.address, Charge::NONE);
-                        header.deposits.total += u128::from(entry.amount);
+                        book.add(&id, (*entry).into(), Charge::NONE);
+                        *match entry.asset {
+                            Asset::COIN => &mut header.deposits.total,
+                            asset => &mut header.asset_mut(asset).deposited,
+                        } += u128::from(entry.amount);
                     }
                     header.deposits.count += 1;
                     self.approved.retain(|approval| approval.id != *id);
@@ -66,7 +69,10 @@ impl Funding {
     pub fn withdraw(&mut self, entry: Entry, header: &mut Header) {
         self.unpaid.push(entry);
         header.withdrawals.count += 1;
-        header.withdrawals.total += u128::from(entry.amount);
+        *match entry.asset {
+            Asset::COIN => &mut header.withdrawals.total,
+            asset => &mut header.asset_mut(asset).withdrawn,
+        } += u128::from(entry.amount);
     }
 
     pub fn close_round(&self, header: &mut Header) {

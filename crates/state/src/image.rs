@@ -1,7 +1,8 @@
 //! Checkpoint images: the whole state as a run of pieces, byte for byte the same at every member.
 //!
-//! The first piece is a version byte and a [`Summary`]. The next list the book's [`Item`]s, and
-//! the last the accounts' records. An image has the version of its round, so that a member that
+//! The first piece is a version byte and a [`Summary`]. The next list the book's [`Item`]s, then
+//! the accounts' records, and the last the offers.
+//! An image has the version of its round, so that a member that
 //! writes an old round's after an upgrade agrees with those that wrote it before.
 //!
 //! [`Item`]: crate::book::item::Item
@@ -13,7 +14,7 @@ use headwater_format::{Header, Manifest, decode, encode};
 
 use crate::State;
 use crate::accounts::RecordCount;
-use crate::book::Contents;
+use crate::book::{Contents, OfferCount};
 use crate::funding::Funding;
 use crate::schedule::Schedule;
 
@@ -54,6 +55,7 @@ impl State {
     pub fn next_piece(&mut self) -> Option<Vec<u8>> {
         let first = self.frozen.as_mut()?.first_piece.take();
         let piece = first.or_else(|| self.book.next_piece()).or_else(|| self.accounts.next_piece());
+        let piece = piece.or_else(|| self.book.next_offers());
         if piece.is_none() {
             self.thaw();
         }
@@ -89,11 +91,12 @@ impl State {
                 state.book.load(contents, &mut pieces)?;
             }
             [3, summary @ ..] => {
-                let (contents, records): (Contents, RecordCount);
-                (state.withdrawal_lanes, contents, state.records_made, records) =
+                let (contents, records, offers): (Contents, RecordCount, OfferCount);
+                (state.withdrawal_lanes, contents, state.records_made, records, offers) =
                     state.read_summary(summary)?;
                 state.book.load(contents, &mut pieces)?;
                 state.accounts.load(records, &mut pieces)?;
+                state.book.load_offers(offers, &mut pieces)?;
             }
             _ => return Err(damaged("it is from another version of Headwater")),
         }
@@ -120,7 +123,7 @@ impl State {
     }
 
     pub(crate) fn freeze(&mut self) {
-        let (contents, records) = (self.book.freeze(), self.accounts.freeze());
+        let ((contents, offers), records) = (self.book.freeze(), self.accounts.freeze());
         let summary = Summary {
             header: self.header.clone(),
             funding: self.funding.clone(),
@@ -128,10 +131,10 @@ impl State {
             rest: (self.withdrawal_lanes.clone(), contents),
         };
         let first_piece = Some(match self.header.version_number() {
-            3 => encode(&(3u8, summary, self.records_made, records)),
+            3 => encode(&(3u8, summary, self.records_made, records, offers)),
             _ => encode(&(2u8, summary)),
         });
-        let pieces = 1 + contents.pieces() + records.pieces();
+        let pieces = 1 + contents.pieces() + records.pieces() + offers.pieces();
         self.frozen = Some(Frozen { number: self.header.number, first_piece, pieces });
     }
 }

@@ -21,12 +21,13 @@ mod slab;
 mod table;
 
 use headwater_format::{
-    Account, AccountProof, Address, Body, DepositId, Entry, EntryId, Header, Manifest, Page,
-    PublicKey,
+    Account, AccountProof, Address, Asset, Body, DepositId, Entry, EntryId, HeadEntry, Header,
+    Manifest, Page, PublicKey,
 };
 
 use crate::accounts::Accounts;
 use crate::book::Book;
+pub use crate::book::OpenOffer;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
 pub use crate::excerpt::Excerpt;
 use crate::funding::Funding;
@@ -89,7 +90,7 @@ impl State {
     }
 
     /// The entry with this id, if it is unspent.
-    pub fn entry(&self, id: &EntryId) -> Option<Entry> {
+    pub fn entry(&self, id: &EntryId) -> Option<HeadEntry> {
         self.book.find(id).map(|(_, entry)| entry)
     }
 
@@ -99,14 +100,14 @@ impl State {
             || body.money_inputs().iter().any(|input| self.entry(input).is_some())
     }
 
-    /// The value and the number of the entries at exactly this address.
-    pub fn balance(&self, address: &Address) -> (u64, u64) {
-        self.book.balance(address)
+    /// The value and the number of the entries at exactly this address. Offers are in no balance.
+    pub fn balance(&self, address: &Address, asset: Asset) -> (u64, u64) {
+        self.book.balance(address, asset)
     }
 
-    /// What this owner is paid if the head ends now.
-    pub fn owner_total(&self, owner: &PublicKey) -> u64 {
-        self.book.owner_total(owner)
+    /// What this owner is paid if the head ends now, with its open offers.
+    pub fn owner_total(&self, owner: &PublicKey, asset: Asset) -> u64 {
+        self.book.owner_total(owner, asset)
     }
 
     /// An address's entries, oldest first, and a cursor if there are more.
@@ -116,15 +117,16 @@ impl State {
     pub fn entries(
         &self,
         address: &Address,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<(EntryId, u64)>, Option<u64>) {
-        self.book.entries(address, after, limit)
+        self.book.entries(address, asset, after, limit)
     }
 
     /// As [`Self::balance`], for an account together with its sub-accounts.
-    pub fn account_balance(&self, account: &Address) -> (u64, u64) {
-        self.book.account_balance(account)
+    pub fn account_balance(&self, account: &Address, asset: Asset) -> (u64, u64) {
+        self.book.account_balance(account, asset)
     }
 
     /// An owner's addresses with their balances, paged like [`Self::entries`]. An address that is
@@ -132,20 +134,33 @@ impl State {
     pub fn addresses(
         &self,
         owner: &PublicKey,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
-        self.book.addresses(owner, after, limit)
+        self.book.addresses(owner, asset, after, limit)
     }
 
     /// As [`Self::addresses`], without the sub-accounts. Their number does not slow this down.
     pub fn accounts(
         &self,
         owner: &PublicKey,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
-        self.book.accounts(owner, after, limit)
+        self.book.accounts(owner, asset, after, limit)
+    }
+
+    /// The offers that this address has made or can take, in all assets, paged like [`Self::entries`].
+    pub fn offers(
+        &self,
+        address: &Address,
+        with_sub_accounts: bool,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        self.book.offers((address, with_sub_accounts), after, limit)
     }
 
     /// The record of this address's account, if a link or a `Rekey` has made one.
@@ -179,7 +194,7 @@ impl State {
         self.book.forget_pages_below(number);
     }
 
-    pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
-        self.book.page_of(owner)
+    pub fn page_of(&self, owner: &PublicKey, asset: Asset) -> Option<Page> {
+        self.book.page_of(owner, asset)
     }
 }

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Account, Address, Entry, EntryId, Invalid, Rekey, Transfer, TransferId, check_spend_in_head,
+    Account, Address, EntryId, HeadEntry, Invalid, Rekey, Transfer, TransferId, check_spend_in_head,
 };
 use headwater_mutants::mutant;
 
@@ -13,7 +13,7 @@ use crate::{Checked, Excerpt, Room};
 pub struct OwnLane {
     member: usize,
     spent: HashMap<EntryId, TransferId>,
-    made: HashMap<EntryId, Entry>,
+    made: HashMap<EntryId, HeadEntry>,
     /// The newest `Rekey` of each account.
     rekeyed: HashMap<Address, (TransferId, Rekey)>,
     /// The newest link that names each account, and that link's book.
@@ -45,8 +45,8 @@ impl OwnLane {
     /// It has place `index` in the `excerpt`. `final_height` is the member's own. An idle head's height lags behind it, so the transfer
     /// passes if it is valid at any height in between, and at most [`MAX_HEIGHT_LAG`] below.
     ///
-    /// With `only_at`, an input at an address that none of those covers counts as one that does
-    /// not exist. So does the key entry or tip, unless they cover every address that it names.
+    /// With `only_at`, an input counts as missing unless one of those covers its address, or its
+    /// taker. So does the key entry or tip, unless they cover every address that it names.
     pub fn judge(
         &self,
         excerpt: &Excerpt,
@@ -69,10 +69,13 @@ impl OwnLane {
             return Err(Objection::Invalid(Invalid::InputMissing));
         }
         let inputs = || body.money_inputs().iter().zip(excerpt.inputs_of(index));
-        let entry = |(id, in_state): (&EntryId, &Option<Entry>)| {
-            in_state.or_else(|| self.made.get(id).copied())
+        let entry = |(id, in_state): (&EntryId, &Option<HeadEntry>)| {
+            in_state.as_ref().or_else(|| self.made.get(id)).cloned()
         };
-        let is_seen = |input| entry(input).is_none_or(|it| !is_hidden(&it.address));
+        let is_shown = |HeadEntry { entry, offer }| {
+            !is_hidden(&entry.address) || offer.is_some_and(|it| !is_hidden(&it.taker))
+        };
+        let is_seen = |input| entry(input).is_none_or(is_shown);
         let seen = || inputs().filter(|input| is_seen(*input));
         let chained = body.chained_account().and(body.inputs.first());
         let mut spends = chained.into_iter().chain(seen().map(|(id, _)| id));
@@ -112,7 +115,7 @@ impl OwnLane {
     fn check(
         &self,
         excerpt: &Excerpt,
-        entries: impl Iterator<Item = Option<Entry>> + Clone,
+        entries: impl Iterator<Item = Option<HeadEntry>> + Clone,
         record: impl Fn(&Address) -> Account,
         transfer: &Transfer,
         final_height: u64,
@@ -122,7 +125,7 @@ impl OwnLane {
         let mut unread = entries.clone();
         check_spend_in_head(transfer, header.head, height, |_| unread.next()?, record)
             .map_err(Objection::Invalid)?;
-        let payers = entries.flatten().map(|entry| entry.address);
+        let payers = entries.flatten().map(|it| it.entry.address);
         if transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address)) {
             return Err(Objection::Invalid(Invalid::OldMemo));
         }
@@ -164,7 +167,7 @@ impl OwnLane {
         for input in &sound.transfer.body.inputs {
             self.spent.entry(*input).or_insert(one.id);
         }
-        self.made.extend(sound.staying().map(|(id, output)| (*id, output.entry())));
+        self.made.extend(sound.staying().map(|(id, output)| (*id, output.head_entry())));
         let body = &sound.transfer.body;
         self.rekeyed.extend(body.rekey().map(|rekey| (rekey.account, (one.id, *rekey))));
         if let Some(link) = body.link() {

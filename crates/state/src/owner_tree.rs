@@ -1,11 +1,12 @@
 //! The Merkle tree over the owners who are not members, kept dense and updated once a round.
+//! An owner has a leaf for each of its assets.
 
 mod earlier;
 
 use std::collections::VecDeque;
 
 use headwater_format::limits::PAGE_OWNERS;
-use headwater_format::{Hash, OtherOwners, OwnerTotal, Page, PublicKey, merkle};
+use headwater_format::{Asset, Hash, OwnerTotal, Page, PublicKey, merkle};
 
 pub use self::earlier::EarlierPages;
 use self::earlier::Undo;
@@ -26,7 +27,7 @@ pub struct OwnerTree {
 }
 
 fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
-    OwnerTotal { owner: PublicKey(owner.key), total: owner.total }
+    OwnerTotal { owner: PublicKey(owner.key), total: owner.total, asset: Asset(owner.asset) }
 }
 
 /// The hashes of some rising `nodes` of the level above `children`.
@@ -97,9 +98,9 @@ impl OwnerTree {
         *changed = Vec::new();
     }
 
-    pub fn summary(&self, total: u64) -> OtherOwners {
+    pub fn count_and_root(&self) -> (u64, Hash) {
         let root = self.levels.last().map_or_else(Hash::default, |top| Hash(top[0]));
-        OtherOwners { total, count: self.leaves.len().into(), root }
+        (self.leaves.len().into(), root)
     }
 
     pub fn page(&self, index: u64, owners: &Slab<OwnerRecord>) -> Option<Page> {

@@ -4,7 +4,7 @@
 //! rules again, and enough to move the same entries in the same order.
 
 use headwater_format::{
-    AppliedRound, EntryId, EventKind, Header, Manifest, Page, PublicKey, Transfer, Venue,
+    AppliedRound, Asset, EntryId, EventKind, Header, Manifest, Page, PublicKey, Transfer, Venue,
     check_shape, check_spend_in_head,
 };
 
@@ -35,8 +35,8 @@ impl Pages {
         self.book.page(index)
     }
 
-    pub fn page_of(&self, owner: &PublicKey) -> Option<Page> {
-        self.book.page_of(owner)
+    pub fn page_of(&self, owner: &PublicKey, asset: Asset) -> Option<Page> {
+        self.book.page_of(owner, asset)
     }
 
     /// It can be read, but must run no round: history lacks what the head's rules need.
@@ -59,7 +59,7 @@ impl Pages {
                 credited += 1;
                 for (index, entry) in entries.iter().enumerate() {
                     let id = EntryId::of_deposit(*id, index);
-                    self.book.add(&id, entry.amount, &entry.address, Charge::NONE);
+                    self.book.add(&id, (*entry).into(), Charge::NONE);
                 }
             }
         }
@@ -82,7 +82,7 @@ impl Pages {
         self.accounts.apply(id, transfer, self.header.inputs);
         for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
             let id = EntryId::of_output(id, index);
-            self.book.add(&id, output.amount, &output.address, Charge::NONE);
+            self.book.add(&id, output.head_entry(), Charge::NONE);
         }
         slots.into_iter().for_each(|slot| self.book.spend(slot));
         Some(())

@@ -1,10 +1,14 @@
-//! The fixed-size records of the state. Version 1 images have their bytes, so a change of
-//! layout must leave a copy of them in `book/version_1.rs`.
+//! The fixed-size records of the state. Version 1 images have the bytes of the first two kinds, so a
+//! change of layout must leave a copy of them in `book/version_1.rs`.
 
 use borsh::BorshDeserialize;
 use bytemuck::{Pod, Zeroable};
+use headwater_format::limits::MAX_MEMBERS;
+use headwater_format::{Asset, PublicKey};
 
 pub const NO_SLOT: u32 = u32::MAX;
+/// Stands for all owners who are not members, where a member has its place.
+pub const OTHERS: u32 = MAX_MEMBERS as u32;
 
 /// A record's place in its parent's list, or in the list of free slots.
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -60,7 +64,7 @@ pub struct EntryRecord {
     pub charge: Charge,
 }
 
-/// An address that has entries.
+/// An address that has entries of its owner record's asset.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct AccountRecord {
@@ -75,7 +79,7 @@ pub struct AccountRecord {
     pub number: u32,
 }
 
-/// A member's funds key, or another owner who has entries.
+/// What one owner has of one asset. Its accounts and their entries are all of that asset.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct OwnerRecord {
@@ -85,6 +89,9 @@ pub struct OwnerRecord {
     pub accounts: List,
     /// Its place among the other owners. `NO_SLOT` for a member, and until its first round ends.
     pub leaf: u32,
+    pub asset: u32,
+    /// The place of the member whose funds key this is, or [`OTHERS`]. A member's records stay.
+    pub member: u32,
 }
 
 impl EntryRecord {
@@ -106,8 +113,11 @@ impl AccountRecord {
 }
 
 impl OwnerRecord {
-    pub fn new(key: [u8; 32]) -> Self {
-        Self { key, total: 0, link: Link::default(), accounts: List::EMPTY, leaf: NO_SLOT }
+    /// `members` are the funds keys, in order.
+    pub fn new(key: [u8; 32], Asset(asset): Asset, members: &[PublicKey]) -> Self {
+        let member = members.iter().position(|it| it.0 == key).map_or(OTHERS, |it| it as u32);
+        let (link, accounts) = (Link::default(), List::EMPTY);
+        Self { key, total: 0, link, accounts, leaf: NO_SLOT, asset, member }
     }
 }
 

@@ -1,12 +1,13 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Entry, Hash, HeadEvent, Header, Invalid, Output, Parcel, Round, RoundInputs,
-    RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height, record_hash,
-    sealed_version,
+    Chunk, Debit, Entry, Hash, HeadEntry, HeadEvent, Header, Invalid, Output, Parcel, Round,
+    RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height,
+    record_hash, sealed_version,
 };
 use headwater_mutants::mutant;
 
+use crate::book::Slot;
 use crate::checked::{Checked, Sound, recall_checks};
 use crate::records::Charge;
 use crate::{Room, State};
@@ -119,7 +120,9 @@ impl State {
                 Ok(sound) => {
                     witnesses.push(&sound.transfer.witnesses[..]);
                     applied.push(Hash(one.id.0));
-                    record_debits(&mut results.debits, position, &spent);
+                    for (id, (_, entry)) in one.money_inputs().iter().zip(spent.drain(..)) {
+                        Debit::note(&mut results.debits, position, id, entry);
+                    }
                 }
                 Err(reason) => results.skipped.push((position, reason)),
             }
@@ -136,14 +139,16 @@ impl State {
         lane: usize,
         id: TransferId,
         sound: &Sound,
-        spent: &mut Vec<(u32, Entry)>,
+        spent: &mut Vec<(Slot, HeadEntry)>,
     ) -> Result<(), Invalid> {
         let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
-        let find = |id: &_| self.book.find(id).inspect(|found| spent.push(*found)).map(|it| it.1);
+        let find =
+            |id: &_| self.book.find(id).inspect(|found| spent.push(found.clone())).map(|it| it.1);
         check_spend_in_head(&sound.transfer, *head, *ledger_height, find, |it| {
             records.or_initial(it)
         })?;
-        let pays_from = |output: &Output| spent.iter().any(|(_, it)| it.address == output.address);
+        let pays_from =
+            |output: &Output| spent.iter().any(|(_, it)| it.entry.address == output.address);
         if sound.transfer.body.has_old_memo(pays_from) && self.header.version_number() > 2 {
             return Err(Invalid::OldMemo);
         }
@@ -163,7 +168,7 @@ impl State {
         for (index, (id, output)) in sound.staying().enumerate() {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.
             let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
-            self.book.add(id, output.amount, &output.address, charge);
+            self.book.add(id, output.head_entry(), charge);
         }
         for output in body.outputs.iter().filter(|output| output.to_main_ledger) {
             if is_shared {
@@ -174,16 +179,5 @@ impl State {
         }
         spent.iter().for_each(|&(slot, _)| self.book.spend(slot));
         Ok(())
-    }
-}
-
-/// One debit for each address, in the order of the inputs.
-fn record_debits(debits: &mut Vec<(u32, Entry)>, position: u32, spent: &[(u32, Entry)]) {
-    let first = debits.len();
-    for (_, entry) in spent {
-        match debits[first..].iter_mut().find(|(_, debit)| debit.address == entry.address) {
-            Some((_, debit)) => debit.amount += entry.amount,
-            None => debits.push((position, *entry)),
-        }
     }
 }

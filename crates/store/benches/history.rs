@@ -117,7 +117,10 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let signatures = (0..MEMBERS).map(|_| Signature(rng.random())).collect();
     let certificate = Certificate { header: header.clone(), signatures, unpaid: Vec::new() };
     let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
-    let (ids, debits) = (transfers.iter().map(Transfer::id).collect(), (0..).zip(debits).collect());
+    let (ids, debits) = (
+        transfers.iter().map(Transfer::id).collect(),
+        (0..).zip(debits).map(|(at, it)| (at, it.into())).collect(),
+    );
     let results = RoundResults { ids, skipped: Vec::new(), debits };
     [
         Record::Round(Arc::new(Round { header, inputs, results })),

@@ -85,7 +85,10 @@ fn records(number: u64, count: u64) -> [Record; 2] {
         parcels.push(Parcel { seal, signature, chunks });
     }
     parcels.rotate_right(number as usize % MEMBERS);
-    let debits = (0..).zip(transfers.iter().map(|it| it.body.outputs[1].entry())).collect();
+    let debits = (0..)
+        .zip(transfers.iter().map(|it| it.body.outputs[1].entry()))
+        .map(|(at, it)| (at, it.into()))
+        .collect();
     let ids = transfers.iter().map(Transfer::id).collect();
     let (ledger, nonce, terms, members) = Default::default();
     let first = Header::first(&Manifest::new(ledger, nonce, terms, members));

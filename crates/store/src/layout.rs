@@ -1,6 +1,7 @@
 //! Finds a transfer's keys in its bytes. Decoding it would cost more than all else that the store does.
 
-use headwater_format::{Address, Entry, EntryId, PublicKey};
+use borsh::BorshDeserialize;
+use headwater_format::{Address, Entry, EntryId, Offer, PublicKey};
 
 const KEY_BYTES: usize = 32;
 /// The operation's flag, its tag, and the kind of the book's address.
@@ -11,6 +12,8 @@ const WITNESS_BYTES: usize = KEY_BYTES + 64;
 pub struct Layout<'a> {
     inputs: &'a [[u8; KEY_BYTES]],
     outputs_left: usize,
+    /// Of the output that was read last.
+    taker: Option<Address>,
     rest: &'a [u8],
 }
 
@@ -43,16 +46,16 @@ impl<'a> Layout<'a> {
             Some((inputs, take_length(&mut rest)?))
         };
         let (inputs, outputs_left) = read().unwrap_or_default();
-        Self { inputs, outputs_left, rest }
+        Self { inputs, outputs_left, taker: None, rest }
     }
 
     pub fn inputs(&self) -> impl Iterator<Item = EntryId> + use<'a> {
         self.inputs.iter().copied().map(EntryId)
     }
 
-    /// The address of each output.
+    /// The address of each output, and each offer's taker.
     pub fn payees(&mut self) -> impl Iterator<Item = Address> {
-        std::iter::from_fn(move || self.next_payee().map(|(_, address)| address))
+        std::iter::from_fn(move || self.taker.take().or_else(|| Some(self.next_payee()?.1)))
     }
 
     /// With how far from the end its owner's key starts.
@@ -67,7 +70,10 @@ impl<'a> Layout<'a> {
         let (left, account) = (rest.len(), take_account(rest)?);
         let number = if kind == 0 { 0 } else { u32::from_le_bytes(take(rest)?) };
         let reference_bytes = take_length(rest)?;
-        let (_reference, [_to_main_ledger]) = (rest.split_off(..reference_bytes)?, take(rest)?);
+        let (_reference, [flags]) = (rest.split_off(..reference_bytes)?, take(rest)?);
+        if flags > 1 {
+            self.taker = Some(Offer::deserialize(rest).ok()?.taker);
+        }
         Some((left, account.sub_account(number)))
     }
 
@@ -120,7 +126,7 @@ mod tests {
             let output = |(amount, owner, account, reference, to_main_ledger, number, asset)| {
                 let address = Address::new(PublicKey(owner), Option::map(account, PublicKey));
                 let (address, asset) = (address.sub_account(Option::unwrap_or(number, 0)), Asset(Option::unwrap_or(asset, 0)));
-                Output { amount, address, asset, reference, to_main_ledger }
+                Output { amount, address, asset, reference, to_main_ledger, offer: None }
             };
             let inputs = inputs.into_iter().map(EntryId).collect();
             let body = Body::new(inputs, outputs.into_iter().map(output).collect());

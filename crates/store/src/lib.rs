@@ -13,6 +13,7 @@ mod frame;
 mod history;
 mod index;
 mod layout;
+mod lens;
 mod links;
 mod log;
 mod movement;
@@ -41,6 +42,7 @@ pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
     Thinning, Trust, check_rounds, decode_part, encode_part,
 };
+pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};
 pub use log::Log;
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};

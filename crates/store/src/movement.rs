@@ -3,14 +3,18 @@
 use std::{cell::LazyCell, fmt, slice, str::FromStr};
 
 use headwater_format::{
-    Address, AppliedRound, AppliedTransfer, Entry, EntryId, EventKind, HeadEvent, Header, Output,
-    PublicKey, Transfer, TransferId,
+    Address, AppliedRound, AppliedTransfer, Asset, Body, Debit, Entry, EntryId, EventKind,
+    HeadEvent, Header, Offer, Output, PublicKey, Transfer, TransferId,
 };
+
+use crate::Lens;
 
 /// Positions that each ledger event and each transfer has to itself: more than its most movements.
 const STEP_POSITIONS: u64 = 1000;
-/// Past a transfer's debits and outputs: the change of outputs that are also partly new money.
-const SPLIT_CHANGE_POSITION: usize = 500;
+/// Past a transfer's debits and outputs: the second movement of each output that has two.
+const SECOND_PART_POSITION: usize = 500;
+/// Past those: the taker's side of the offer that the transfer spent.
+const ENDED_OFFER_POSITION: usize = 900;
 
 /// A place in a head's history, the same at every member. Written `snapshot.position`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,6 +83,7 @@ pub struct Movement {
     /// The transfer, or the deposit.
     pub id: TransferId,
     pub address: Address,
+    pub asset: Asset,
     pub amount: u64,
     pub kind: MovementKind,
 }
@@ -96,21 +101,66 @@ pub enum MovementKind {
     /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
     /// the head: the payers' `Spent` covers it.
     Withdrawal { number: u64, reference: Vec<u8>, from: Vec<Address> },
+    /// In: what the address had set aside as the entry `offer`. It is not new money.
+    Returned { entry: EntryId, reference: Vec<u8>, offer: EntryId },
+    /// An offer is made. Its maker and its taker each have this movement, and neither's balance
+    /// changes: the maker's `Spent` covers it.
+    Offered { entry: EntryId, reference: Vec<u8>, maker: Address, offer: Box<Offer> },
+    /// Likewise for an offer that a link from `by` has spent, of which the maker got `returned` back.
+    OfferEnded { entry: EntryId, maker: Address, offer: Box<Offer>, by: Address, returned: u64 },
 }
 
-impl Movement {
-    /// What this adds to the address's balance in the head.
-    pub fn change(&self) -> i128 {
-        match self.kind {
-            MovementKind::Deposit { .. } | MovementKind::Received { .. } => self.amount.into(),
-            MovementKind::Spent { .. } => -i128::from(self.amount),
-            MovementKind::Withdrawal { .. } => 0,
+impl MovementKind {
+    /// How many addresses, inputs and outputs it lists.
+    pub fn listed(&self) -> usize {
+        match self {
+            Self::Received { from, .. } | Self::Withdrawal { from, .. } => from.len(),
+            Self::Spent { inputs, outputs } => inputs.len() + outputs.len(),
+            _ => 0,
         }
     }
 }
 
-/// The party's movements in `round`: deposits, and then each transfer's debits and outputs.
+impl Movement {
+    pub fn entry(&self) -> Entry {
+        Entry { amount: self.amount, address: self.address, asset: self.asset }
+    }
+
+    /// What this adds to the address's open offers, which count in its owner's total.
+    pub fn change_in_offers(&self) -> i128 {
+        match self.kind {
+            MovementKind::Offered { maker, .. } if maker == self.address => self.amount.into(),
+            MovementKind::OfferEnded { maker, .. } if maker == self.address => {
+                -i128::from(self.amount)
+            }
+            _ => 0,
+        }
+    }
+
+    /// What this adds to the address's balance of its asset.
+    pub fn change(&self) -> i128 {
+        match self.kind {
+            MovementKind::Deposit { .. }
+            | MovementKind::Received { .. }
+            | MovementKind::Returned { .. } => self.amount.into(),
+            MovementKind::Spent { .. } => -i128::from(self.amount),
+            MovementKind::Withdrawal { .. }
+            | MovementKind::Offered { .. }
+            | MovementKind::OfferEnded { .. } => 0,
+        }
+    }
+}
+
+/// The party's movements of the coin, as a reader that knows no offers sees them. See [`Lens`].
 pub fn movements(round: &AppliedRound, party: Party) -> impl Iterator<Item = Movement> + '_ {
+    Lens::of(Asset::COIN).movements(round, party)
+}
+
+/// The party's movements in `round`: deposits, and then each transfer's debits and outputs.
+pub(crate) fn all_movements(
+    round: &AppliedRound,
+    party: Party,
+) -> impl Iterator<Item = Movement> + '_ {
     let mut walk = Walk::new(&round.header, &round.events);
     walk.count_back(count_withdrawals(&round.transfers));
     let deposits = walk.deposits(party).into_iter();
@@ -127,12 +177,12 @@ fn movement(
     step: u64,
     item: usize,
     id: TransferId,
-    Entry { amount, address, .. }: Entry,
+    Entry { amount, address, asset }: Entry,
     kind: MovementKind,
 ) -> Movement {
     let position = step * STEP_POSITIONS + item as u64;
     let cursor = Cursor { snapshot: header.number, position };
-    Movement { cursor, time_ms: header.time_ms, id, address, amount, kind }
+    Movement { cursor, time_ms: header.time_ms, id, address, asset, amount, kind }
 }
 
 /// Goes through some of a round's applied transfers, in order.
@@ -200,61 +250,110 @@ impl<'a> Walk<'a> {
         let (header, step) = (self.header, self.step_of(applied));
         // Most transfers are none of the party's business, and need not be hashed.
         let id = LazyCell::new(|| body.id());
-        let payers = || debits.iter().map(|debit| debit.address).collect();
-
         let mut found = Vec::new();
+        let mut add =
+            |item, entry, kind| found.push(movement(header, step, item, *id, entry, kind));
+        let own_parts = LazyCell::new(|| own_parts(debits, &body.outputs));
+        let ended = debits.iter().find_map(|debit| debit.offer.as_deref());
+        let sides = |offered: Entry, offer: &Offer, makers_item: usize, takers_item| {
+            let both =
+                [(makers_item, offered), (takers_item, Entry { address: offer.taker, ..offered })];
+            both.into_iter().filter(|(_, side)| party.includes(&side.address))
+        };
+
         for (item, debit) in debits.iter().enumerate() {
-            if party.includes(&debit.address) {
+            if let Some(&(entry, offer)) = debit.offer.as_deref() {
+                for (item, side) in sides(debit.entry, &offer, item, ENDED_OFFER_POSITION) {
+                    let (maker, offer) = (debit.address, offer.into());
+                    let by = body.link().map_or(maker, |link| link.from);
+                    let returned = own_parts.iter().map(|it| it.returned).sum();
+                    add(item, side, MovementKind::OfferEnded { entry, maker, offer, by, returned });
+                }
+            } else if party.includes(&debit.address) {
                 let (inputs, outputs) = (body.money_inputs().to_vec(), body.outputs.clone());
-                let kind = MovementKind::Spent { inputs, outputs };
-                found.push(movement(header, step, item, *id, *debit, kind));
+                add(item, debit.entry, MovementKind::Spent { inputs, outputs });
             }
         }
-        let is_payer = !found.is_empty();
-        let (changes, mut split_changes) = (changes(&found, &body.outputs), Vec::new());
         for (index, output) in body.outputs.iter().enumerate() {
-            let withdrawal = output.to_main_ledger.then(|| self.take_withdrawal_number());
-            if !(party.includes(&output.address) || (is_payer && withdrawal.is_some())) {
-                continue;
-            }
-            let part = |item, amount, is_change| {
-                let (reference, from) = (output.reference.clone(), payers());
-                let kind = match withdrawal {
-                    Some(number) => MovementKind::Withdrawal { number, reference, from },
-                    None => {
-                        let entry = EntryId::of_output(*id, index);
-                        MovementKind::Received { entry, reference, from, is_change }
+            let items = [debits.len() + index, SECOND_PART_POSITION + index];
+            let (made, reference) =
+                (|| EntryId::of_output(*id, index), || output.reference.clone());
+            if output.to_main_ledger {
+                let (number, from) = (self.take_withdrawal_number(), payers(body, debits, output));
+                if from.iter().chain([&output.address]).any(|it| party.includes(it)) {
+                    let kind = MovementKind::Withdrawal { number, reference: reference(), from };
+                    add(items[0], output.entry(), kind);
+                }
+            } else if let Some(offer) = &output.offer {
+                for (item, side) in sides(output.entry(), offer, items[0], items[1]) {
+                    let (entry, reference, maker) = (made(), reference(), output.address);
+                    let offer = offer.clone();
+                    add(item, side, MovementKind::Offered { entry, reference, maker, offer });
+                }
+            } else if party.includes(&output.address) {
+                let (entry, OwnPart { returned, change }) = (made(), own_parts[index]);
+                // An offer's maker pays in only if the link is its own, and then nothing is new.
+                let mut items = items.into_iter();
+                let mut part = |amount, kind: &dyn Fn() -> MovementKind| {
+                    if amount > 0
+                        && let Some(item) = items.next()
+                    {
+                        add(item, Entry { amount, ..output.entry() }, kind());
                     }
                 };
-                movement(header, step, item, *id, Entry { amount, ..output.entry() }, kind)
-            };
-            let (item, change) = (debits.len() + index, changes.get(index).copied().unwrap_or(0));
-            if change == output.amount {
-                found.push(part(item, change, true));
-                continue;
-            }
-            found.push(part(item, output.amount - change, false));
-            if change > 0 {
-                split_changes.push(part(SPLIT_CHANGE_POSITION + index, change, true));
+                let received = |is_change| {
+                    let from = payers(body, debits, output);
+                    MovementKind::Received { entry, reference: reference(), from, is_change }
+                };
+                part(output.amount - returned - change, &|| received(false));
+                part(change, &|| received(true));
+                if let Some(&(offer, _)) = ended {
+                    part(returned, &|| MovementKind::Returned {
+                        entry,
+                        reference: reference(),
+                        offer,
+                    });
+                }
             }
         }
-        found.extend(split_changes);
+        found.sort_by_key(|it| it.cursor);
         found
     }
 }
 
-/// How much of each output returns what its own address `spent`. Empty if none spent anything.
-fn changes(spent: &[Movement], outputs: &[Output]) -> Vec<u64> {
-    let mut changes = vec![0; if spent.is_empty() { 0 } else { outputs.len() }];
-    for debit in spent {
-        let mut left = debit.amount;
-        // Wallets put change last.
-        for (output, change) in outputs.iter().zip(&mut changes).rev() {
-            if output.address == debit.address && !output.to_main_ledger {
-                *change = left.min(output.amount);
-                left -= *change;
-            }
+/// What a taker does with an offer is its own payment. Only the taker is paid by the maker.
+fn payers(body: &Body, debits: &[Debit], output: &Output) -> Vec<Address> {
+    let of_its_asset = debits.iter().filter(|debit| debit.asset == output.asset);
+    match body.link().map(|link| link.from) {
+        None => of_its_asset.map(|debit| debit.address).collect(),
+        Some(from) if from != output.address || output.to_main_ledger => vec![from],
+        Some(from) => {
+            vec![of_its_asset.map(|it| it.address).find(|it| *it != from).unwrap_or(from)]
         }
     }
-    changes
+}
+
+/// What of an output is no new money to its address.
+#[derive(Clone, Copy, Default)]
+struct OwnPart {
+    returned: u64,
+    change: u64,
+}
+
+/// One for each output.
+fn own_parts(debits: &[Debit], outputs: &[Output]) -> Vec<OwnPart> {
+    let mut parts = vec![OwnPart::default(); outputs.len()];
+    for debit in debits {
+        let is_back = |it: &Output| {
+            (it.address, it.asset) == (debit.address, debit.asset) && !it.to_main_ledger
+        };
+        let mut left = debit.amount;
+        // Wallets put change last.
+        for (output, part) in outputs.iter().zip(&mut parts).rev().filter(|it| is_back(it.0)) {
+            let amount = left.min(output.amount - part.returned - part.change);
+            *if debit.offer.is_some() { &mut part.returned } else { &mut part.change } += amount;
+            left -= amount;
+        }
+    }
+    parts
 }

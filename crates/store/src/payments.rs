@@ -5,7 +5,7 @@ use headwater_format::AppliedTransfer;
 use crate::history::Key;
 use crate::movement::Walk;
 use crate::scan::{Bounds, Sieve};
-use crate::{Cursor, Database, HistoryError, Horizon, Movement, MovementKind, Party};
+use crate::{Cursor, Database, HistoryError, Horizon, Movement, Party};
 
 const MAX_MOVEMENTS: usize = 10_000;
 const WORK_TRANSFERS: usize = 50_000;
@@ -62,12 +62,6 @@ impl Sieve for Party {
     }
 
     fn weight(movement: &Movement) -> usize {
-        1 + match &movement.kind {
-            MovementKind::Deposit { .. } => 0,
-            MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => {
-                from.len()
-            }
-            MovementKind::Spent { inputs, outputs } => inputs.len() + outputs.len(),
-        }
+        1 + movement.kind.listed()
     }
 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
+use headwater_format::{Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
 use headwater_guard::Guard;
 use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
 use serde::Serialize;
@@ -101,7 +101,10 @@ impl Exit {
         let mut forecast = self.forecast_at(&view, best).context(NOT_OPENED)?;
         if forecast.fuel < forecast.fees {
             // A view lists only the largest entries. The guard merges them, to reach the rest.
-            let all = self.ledger.all_entries(&Address::owner_only(self.fuel.public())).await?;
+            let all = self
+                .ledger
+                .all_entries(&Address::owner_only(self.fuel.public()), Asset::COIN)
+                .await?;
             forecast.fuel = all.iter().map(|found| found.entry.amount).sum();
         }
         Ok(forecast)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use headwater_claim::pay_page;
 use headwater_files::ExitKit;
 use headwater_format::{
-    Certificate, Entry, Hash, Operation, OwnerTotal, SecretKey, TransferId, encode,
+    Asset, Certificate, Entry, Hash, Operation, OwnerTotal, SecretKey, TransferId, encode,
 };
 use headwater_guard::fuel_plan;
 use headwater_http::TlsFiles;
@@ -64,7 +64,7 @@ impl Stage {
     /// Member 0 gets `operation` into the next block.
     async fn post(&self, operation: Operation) -> TransferId {
         let (key, fee) = (&self.head.members[0].head, testkit::terms().dispute_fee);
-        let amount = fee + operation.locked_value() as u64;
+        let amount = fee + operation.locked_value().of(Asset::COIN) as u64;
         let inputs = self.admin.faucet(&[Entry::new(amount, testkit::address(key))]).await.unwrap();
         let body = headwater_format::Body::new(inputs, Vec::new());
         let transfer =
@@ -89,7 +89,7 @@ impl Stage {
     }
 
     async fn balance(&self, key: &SecretKey) -> u64 {
-        let entries = self.ledger.all_entries(&testkit::address(key)).await.unwrap();
+        let entries = self.ledger.all_entries(&testkit::address(key), Asset::COIN).await.unwrap();
         entries.iter().map(|found| found.entry.amount).sum()
     }
 
@@ -303,8 +303,7 @@ async fn an_exit_does_what_it_forecast_and_outlasts_rollbacks() {
 async fn an_owner_claims_its_page_through_a_flood() {
     let mut stage = Stage::new().await;
     let (owner, payer) = (testkit::key("owner", 0), stage.fuel("payer").await);
-    let page =
-        stage.head.set_owners(0, &[OwnerTotal { owner: owner.public(), total: 77 }]).remove(0);
+    let page = stage.head.set_owners(0, &[OwnerTotal::new(owner.public(), 77)]).remove(0);
     stage.head.header.last = true;
     let settle = Operation::Settle { head: stage.head.id, last: Some(stage.head.certify()) };
     stage.post(settle).await;
@@ -327,7 +326,7 @@ async fn an_owner_claims_its_page_through_a_flood() {
 async fn a_claim_whose_payment_a_rollback_moves_is_final_only_with_its_new_block() {
     let mut stage = Stage::new().await;
     let (owner, payer) = (testkit::key("owner", 0), stage.fuel("payer").await);
-    let owners = [OwnerTotal { owner: owner.public(), total: 77 }];
+    let owners = [OwnerTotal::new(owner.public(), 77)];
     let page = stage.head.set_owners(0, &owners).remove(0);
     stage.head.header.last = true;
     let settle = Operation::Settle { head: stage.head.id, last: Some(stage.head.certify()) };

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
-use headwater_format::Address;
+use headwater_format::{Address, Asset};
 use headwater_ledger_net::LedgerClient;
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
@@ -48,14 +48,14 @@ impl Report {
     pub async fn audit(mut accounts: Vec<Account>, ledger: &LedgerClient) -> Result<Self> {
         let mut problems = Vec::new();
         for account in &mut accounts {
-            let entries = ledger.all_entries(&account.address).await?;
+            let entries = ledger.all_entries(&account.address, Asset::COIN).await?;
             account.paid = entries.iter().map(|found| found.entry.amount).sum();
             let (name, owed, paid) = (account.name, account.owed(), account.paid);
             if paid != owed {
                 problems.push(format!("{name} is owed {owed}, and was paid {paid}"));
             }
         }
-        let supply = ledger.supply().await?;
+        let supply = ledger.supply(Asset::COIN).await?;
         if !supply.adds_up() || supply.in_heads + supply.in_deposits > 0 {
             problems.push(format!("the main ledger's books are off: {supply:?}"));
         }

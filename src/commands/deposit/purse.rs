@@ -5,8 +5,9 @@ use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
-    Address, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId, HeadView, Invalid,
-    Manifest, Operation, PublicKey, SecretKey, Transfer, Venue, Witness, check_shape, hash_of,
+    Address, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId, HeadView,
+    Invalid, Manifest, Operation, PublicKey, SecretKey, Transfer, Venue, Witness, check_shape,
+    hash_of,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
@@ -251,7 +252,7 @@ impl Purse {
     }
 
     async fn coins(&self) -> Result<Vec<Unspent>> {
-        let entries = self.ledger().all_entries(&self.address).await?.into_iter();
+        let entries = self.ledger().all_entries(&self.address, Asset::COIN).await?.into_iter();
         let free = entries.filter(|it| !self.taken.contains(&it.id));
         Ok(free.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect())
     }
@@ -305,7 +306,7 @@ impl Purse {
         valid_until: u64,
         view: &HeadView,
     ) -> Result<Body> {
-        let needs = operation.locked_value() + u128::from(fee);
+        let needs = operation.locked_value().of(Asset::COIN) + u128::from(fee);
         let coins = self.coins().await?;
         let (address, has) = (self.address, total(&coins));
         let coins = select_coins(coins, needs).with_context(|| {

@@ -133,7 +133,7 @@ impl Search {
         block_ms: u64,
         is_second_half: &Cell<bool>,
     ) -> ! {
-        let payout = |certificate: &Certificate| certificate.header.member_totals[member];
+        let fee = self.manifest.terms.dispute_fee;
         let ask = async |source: &Source| {
             if let Ok(new) = source.best().await {
                 let mut shown = source.shown.borrow_mut();
@@ -144,8 +144,8 @@ impl Search {
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
             let has_turn = source.raises.get() <= u8::from(is_second_half.get());
-            let gain = payout(&shown).saturating_sub(payout(&self.best()));
-            if gain > self.manifest.terms.dispute_fee {
+            if self.manifest.is_worth_contesting(member, [&self.best().header, &shown.header], fee)
+            {
                 let _ = self.found.consider(shown);
             } else if has_turn && self.found.consider(shown).unwrap_or(false) {
                 source.raises.update(|raises| raises + 1);

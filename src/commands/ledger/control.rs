@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use headwater_format::{Entry, HeadAddress};
+use headwater_format::{Asset, Entry, HeadAddress};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::{Erased, Flood, Info, LedgerAdmin, LedgerClient, Rollback};
 use serde_json::json;
@@ -106,7 +106,7 @@ impl Control {
         match self {
             Self::Info(target) => show(out, &target.client()?.info().await?),
             Self::Balance { address, target } => {
-                let entries = target.client()?.all_entries(&address.plain()).await?;
+                let entries = target.client()?.all_entries(&address.plain(), Asset::COIN).await?;
                 let amount: u128 = entries.iter().map(|found| u128::from(found.entry.amount)).sum();
                 out.result(
                     &json!({ "amount": amount.to_string(), "entries": entries.len() }),

@@ -1,7 +1,7 @@
 //! What a head sends to the main ledger for an address whose key it has replaced.
 
 use headwater_files::read_json;
-use headwater_format::Address;
+use headwater_format::{Address, Asset};
 use serde_json::Value;
 
 use super::Shell;
@@ -20,7 +20,7 @@ async fn withdrawals_and_refunds_go_to_the_owner_alone_and_an_id_still_deposits_
     for (report, address) in
         [(before, desk), (run(&folder, &format!("{withdraw} --id w --from {named}")), owner)]
     {
-        let entries = net.ledger_client().all_entries(&address).await.unwrap();
+        let entries = net.ledger_client().all_entries(&address, Asset::COIN).await.unwrap();
         assert!(entries.iter().any(|it| it.id.to_string() == text(&report["withdrawal"]["entry"])));
     }
 

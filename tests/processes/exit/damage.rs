@@ -1,5 +1,6 @@
 //! Leaving, and guarding, with disks that fail and sources that lie.
 
+use headwater_format::Asset;
 use std::os::unix::fs::symlink;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -364,7 +365,7 @@ async fn a_source_that_shows_certificates_one_by_one_costs_two_contests_at_most(
     let liar = axum::Router::new().route("/v1/exit-kit", axum::routing::get(drip));
     tokio::spawn(axum::serve(listener, liar).into_future());
 
-    let fees = async || anyhow::Ok(net.ledger_client().supply().await?.fees);
+    let fees = async || anyhow::Ok(net.ledger_client().supply(Asset::COIN).await?.fees);
     let before = fees().await?;
     let exit = "exit old.json --key head.key --fuel-key fuel.key --yes";
     stage.result_of(&format!("{exit} --ask-node {url},token")).await?;

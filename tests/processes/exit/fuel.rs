@@ -1,6 +1,6 @@
 //! A node says when its fuel will not do.
 
-use headwater_format::MemberCard;
+use headwater_format::{Asset, MemberCard};
 use headwater_ledger::testkit::{self, TestHead};
 
 use super::*;
@@ -22,7 +22,7 @@ async fn a_node_whose_last_fee_went_to_a_contest_asks_for_one_to_settle() -> Res
     net.members().filter(|(id, _)| *id != HONEST).for_each(|(_, node)| node.kill());
     let fuel = read_key(&net.folder(HONEST).join("fuel.key"))?;
     let (address, amount) = (Address::owner_only(fuel.public()), net.plan().spec.terms.dispute_fee);
-    let entries = ledger.all_entries(&address).await?;
+    let entries = ledger.all_entries(&address, Asset::COIN).await?;
     let fee = entries.iter().map(|it| it.entry.amount).sum::<u64>() - amount;
     let body =
         Body::new(entries.iter().map(|it| it.id).collect(), vec![Output::new(amount, address)]);

@@ -14,7 +14,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use headwater_client::api::{Condition, Status};
 use headwater_devnet::{MemberId, Plan, Process, Signal, Spec, wait_for};
 use headwater_files::{ExitKit, read_key, read_secret, write_key, write_manifest};
-use headwater_format::{Address, Body, Certificate, Entry, Hash, Output, SecretKey, ViewQuery};
+use headwater_format::{
+    Address, Asset, Body, Certificate, Entry, Hash, Output, SecretKey, ViewQuery,
+};
 use headwater_guard::fuel_plan;
 use headwater_ledger_net::{Erased, Flood, HeadStatus, Rollback};
 use headwater_marks::{Contact, Memory};
@@ -140,7 +142,7 @@ impl Stage {
 
     /// What the main ledger has paid out to `address`, as opposed to what it started with.
     async fn payouts(&self, address: Address) -> Result<Vec<u64>> {
-        let entries = self.devnet.ledger_client().all_entries(&address).await?;
+        let entries = self.devnet.ledger_client().all_entries(&address, Asset::COIN).await?;
         Ok(entries
             .iter()
             .filter(|found| found.height > 0)
@@ -239,7 +241,7 @@ async fn a_close_with_no_fuel_fails_and_leaves_the_head_open() -> Result<()> {
     let stage = Stage::start(Stage::plan()?).await?;
     let (plan, ledger) = (stage.devnet.plan().member(HONEST), stage.devnet.ledger_client());
     let fuel = read_key(&stage.devnet.folder(HONEST).join("fuel.key"))?;
-    let entries = ledger.all_entries(&Address::owner_only(fuel.public())).await?;
+    let entries = ledger.all_entries(&Address::owner_only(fuel.public()), Asset::COIN).await?;
     let fee = entries.iter().map(|it| it.entry.amount).sum();
     let burning = Body { fee, ..Body::new(entries.iter().map(|it| it.id).collect(), Vec::new()) };
     ledger.offer(&burning.sign([&fuel])).await?;

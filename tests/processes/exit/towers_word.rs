@@ -1,7 +1,7 @@
 //! When a member goes by what its watchtower says, and when it must not.
 
 use headwater_client::api::CloseHold;
-use headwater_format::Transfer;
+use headwater_format::{Asset, Transfer};
 use headwater_ledger_net::BY_HAND_BLOCK_MS;
 
 use super::*;
@@ -190,7 +190,7 @@ async fn a_bypass_needs_no_working_fuel_and_leaves_the_reserve_whole() -> Result
     let fuel = read_key(&net.folder(HONEST).join("fuel.key"))?;
     let address = Address::owner_only(fuel.public());
     let amount = headwater_guard::reserve_amount(&net.plan().spec.terms);
-    let entries = ledger.all_entries(&address).await?;
+    let entries = ledger.all_entries(&address, Asset::COIN).await?;
     let fee = entries.iter().map(|it| it.entry.amount).sum::<u64>() - amount;
     let reserve = vec![Output::new(amount / 3, address); 3];
     let body = Body::new(entries.iter().map(|it| it.id).collect(), reserve);
@@ -199,7 +199,10 @@ async fn a_bypass_needs_no_working_fuel_and_leaves_the_reserve_whole() -> Result
     bypassed.remove("tower");
     std::fs::write(&file, bypassed.to_string())?;
     let is_spent = || async {
-        ensure!(ledger.all_entries(&address).await?.len() == 3, "it still has working fuel");
+        ensure!(
+            ledger.all_entries(&address, Asset::COIN).await?.len() == 3,
+            "it still has working fuel"
+        );
         Ok(())
     };
     wait_for(net.ledger(), is_spent).await?;

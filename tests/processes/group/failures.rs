@@ -1,6 +1,6 @@
 //! One machine of the group fails, in each way that it can.
 
-use headwater_format::EntryId;
+use headwater_format::{Asset, EntryId};
 
 use super::*;
 
@@ -113,7 +113,7 @@ async fn a_follower_that_is_left_alone_contests_and_settles() {
     [1, 2].into_iter().for_each(|number| net.member(member(number)).kill());
     assert!(machine(&net, gone).pid().is_none());
 
-    let payout = EntryId::of_member_payout(stale.header.head, 0);
+    let payout = EntryId::of_member_payout(stale.header.head, 0, Asset::COIN);
     net.close_with(member(1), stale).await.unwrap();
     let find = || async { net.ledger_client().entry(payout).await?.context("unpaid") };
     let paid = wait_for(Some(machine(&net, last)), find).await.unwrap();

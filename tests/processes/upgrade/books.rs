@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use headwater_files::read_json;
+use headwater_format::Asset;
 use serde_json::{Value, json};
 
 use super::fixture::{FIRMS, Files, Release, lay_out, plan_for};
@@ -18,7 +19,7 @@ async fn the_ledger_replays_its_old_journal_to_the_same_chain(release: Release) 
         let info = ledger.info().await?;
         let head = ledger.head(net.plan().manifests[0].head_id()).await?.unwrap();
         assert_eq!(json!([info.height, info.hash]), json!([old["height"], old["hash"]]));
-        assert_eq!(json!(ledger.supply().await?), old["supply"]);
+        assert_eq!(json!(ledger.supply(Asset::COIN).await?), old["supply"]);
         assert_eq!(head.certificate.number(), old["snapshot"]);
         assert_eq!(json!(head.blocks_left), old["blocks_left"]);
         assert_eq!(json!(head.settled_height), old["settled_height"]);

@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, anyhow, ensure};
 use headwater_devnet::{MACHINE_NAMES, Plan, Process, Spec, wait_for};
 use headwater_files::{read_json, read_key, read_manifest, read_secret};
-use headwater_format::{Address, Answer, TransferId};
+use headwater_format::{Address, Answer, Asset, TransferId};
 use headwater_ledger_net::HeadStatus;
 use serde::Deserialize;
 use serde_json::Value;
@@ -195,7 +195,7 @@ impl Upgraded {
     pub async fn wait_until_paid(&self, owner: &str, wealth: u64) -> Result<()> {
         let probe = || async {
             let address = self.facts().addresses[owner];
-            let entries = self.net.ledger_client().all_entries(&address).await?;
+            let entries = self.net.ledger_client().all_entries(&address, Asset::COIN).await?;
             let has: u64 = entries.iter().map(|found| found.entry.amount).sum();
             ensure!(has == wealth, "{owner} has {has} on the main ledger, not {wealth}");
             Ok(())

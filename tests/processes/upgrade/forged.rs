@@ -24,7 +24,7 @@ fn forge_payers(history: &Path) -> Result<()> {
             let old = rounds.iter_mut().filter(|round| round.header.is_v1());
             for paid in old.flat_map(|it| &mut it.transfers).filter(|it| it.debits.len() == 1) {
                 paid.transfer = paid.transfer.body.clone().sign([&key]);
-                paid.debits[0].address.account = Some(key.public());
+                paid.debits[0].entry.address.account = Some(key.public());
                 forged += 1;
             }
             let (name, bytes) = encode_part(&rounds)?;

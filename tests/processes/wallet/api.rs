@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use headwater_devnet::{Signal, wait_for};
 use headwater_files::write_key;
-use headwater_format::{Address, HeadId, Output, SecretKey};
+use headwater_format::{Address, Asset, HeadId, Output, SecretKey};
 use headwater_http::Token;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -41,7 +41,7 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     let owner = firm.net.address(member(0));
     assert_eq!((text(&withdrawn["status"]), &withdrawn["to"]), ("saved", &json!(owner)));
     let is_on_ledger = || async {
-        let entries = firm.net.ledger_client().all_entries(&owner).await?;
+        let entries = firm.net.ledger_client().all_entries(&owner, Asset::COIN).await?;
         ensure!(entries.iter().any(|found| found.entry.amount == 70));
         Ok(())
     };

@@ -139,7 +139,10 @@ async fn a_made_up_item_ends_no_id_and_is_credited_to_nobody() {
     let (address, snapshot, entry) = (firm.account, newest(&firm).await, EntryId([1; 32]));
     let made_up = |kind| {
         let (cursor, id) = (format!("{snapshot}.1"), TransferId([2; 32]));
-        Lie::Invents(Payment { cursor, snapshot, time_ms: 1, id, address, amount: 5, kind }.into())
+        Lie::Invents(
+            Payment { unit: None, cursor, snapshot, time_ms: 1, id, address, amount: 5, kind }
+                .into(),
+        )
     };
     let reference = Memo::Cancelled(IdHash::of("rent")).reference([0; 7]);
     let outputs = vec![Output { reference, ..Output::new(5, address) }];

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use headwater_format::{Address, Entry, Phase, PublicKey};
+use headwater_format::{Address, Asset, Entry, Phase, PublicKey};
 
 use super::model::Model;
 use super::{Breaches, Case, Findings};
@@ -60,8 +60,8 @@ fn conservation(case: Case, breaches: &mut Breaches) {
         _ => true,
     });
     let paid_out: u128 = from_head.map(|payout| u128::from(payout.entry.amount)).sum();
-    let held = ledger.head.balance;
-    if paid_out + u128::from(held) != paid_in {
+    let held = ledger.head.balance.of(Asset::COIN);
+    if paid_out + held != paid_in {
         breaches.add(6, format_args!("{paid_in} went in, {paid_out} came out and {held} is held"));
     }
 }
@@ -110,10 +110,11 @@ fn members(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Bre
     }
     for (member, card) in case.head.manifest.members.iter().enumerate() {
         let got = paid.take(PaidFor::Member { member });
-        let (amount, due) = (got.map_or(0, |entry| entry.amount), model.totals.members()[member]);
+        let (amount, due) =
+            (got.map_or(0, |entry| entry.amount), model.totals.member(member, Asset::COIN));
         if got.is_some_and(|entry| entry.address != Address::owner_only(card.keys.funds)) {
             breaches.add(9, format_args!("member {member}'s funds key cannot spend its payout"));
-        } else if u128::from(amount) != due {
+        } else if amount != due {
             breaches.add(6, format_args!("member {member} was paid {amount}, not {due}"));
         }
     }
@@ -126,8 +127,9 @@ fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Brea
     let Some(snapshot) = head.snapshots[..last].last() else { return };
     let all = &snapshot.certificate.header.other_owners;
     let others = model.totals.others().iter();
-    let due: BTreeMap<PublicKey, u128> =
-        others.map(|(&key, &total)| (head.addresses[key as usize].owner, total)).collect();
+    let due: BTreeMap<PublicKey, u128> = others
+        .map(|(&(key, _), &total)| (head.addresses[key as usize].owner, total.into()))
+        .collect();
     let mut shown = Vec::new();
     for page in &head.pages {
         if !page.belongs_to(all) {

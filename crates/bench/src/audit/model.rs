@@ -1,7 +1,7 @@
 //! Gives the reference model each snapshot's transfers as planned, and compares totals.
 
 use foldhash::HashMap;
-use headwater_format::TransferId;
+use headwater_format::{Asset, TransferId};
 use headwater_model::{Owner, Totals};
 use rayon::prelude::*;
 
@@ -85,7 +85,7 @@ impl Model {
                 return;
             };
             self.credited_count += 1;
-            self.totals.count_deposit(case.head.plan.sole_coin(step).amount.into());
+            self.totals.count_deposit([(Asset::COIN, case.head.plan.sole_coin(step).amount)]);
             self.applied_in[step] = snapshot;
             self.make_outputs(case, step);
         }
@@ -112,11 +112,11 @@ impl Model {
             self.unspent[coin as usize] = false;
             let coin = plan.coins[coin as usize];
             self.balances[coin.key as usize] -= u128::from(coin.amount);
-            self.totals.take(owner_of(plan, coin), coin.amount);
+            self.totals.take(owner_of(plan, coin), (Asset::COIN, coin.amount));
         }
         if kind == Kind::Withdrawal {
             self.withdrawals.push(step);
-            self.totals.count_withdrawal(plan.sole_coin(step).amount);
+            self.totals.count_withdrawal((Asset::COIN, plan.sole_coin(step).amount));
         } else {
             self.make_outputs(case, step);
         }
@@ -128,7 +128,7 @@ impl Model {
             self.unspent[coin] = true;
             let coin = plan.coins[coin];
             self.balances[coin.key as usize] += u128::from(coin.amount);
-            self.totals.add(owner_of(plan, coin), coin.amount);
+            self.totals.add(owner_of(plan, coin), (Asset::COIN, coin.amount));
         }
     }
 }

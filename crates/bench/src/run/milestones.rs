@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use headwater_format::{Address, Entry, SecretKey, hash_of};
+use headwater_format::{Address, Asset, Entry, SecretKey, hash_of};
 use headwater_ledger_net::{LedgerAdmin, LedgerClient};
 
 use super::clock::unix_ms;
@@ -95,7 +95,7 @@ impl Milestones {
 
     async fn amounts(&self, milestone: Milestone) -> Result<Vec<u64>> {
         let address = milestone.address();
-        let entries = patiently(|| self.ledger.all_entries(&address)).await?;
+        let entries = patiently(|| self.ledger.all_entries(&address, Asset::COIN)).await?;
         Ok(entries.iter().map(|found| found.entry.amount).collect())
     }
 }

@@ -202,8 +202,15 @@ fn no_certificate_makes_the_main_ledger_pay_a_sub_account_or_another_asset() {
 
 #[test]
 fn a_header_adds_up_in_each_asset_by_itself() {
-    assert_eq!(certify(with_asset(5)).verify(&manifest()), Ok(()));
-    assert_eq!(certify(with_asset(6)).verify(&manifest()), Err(BadCertificate::Unbalanced));
+    let naming_it = &crate::trades::manifests()[0].value;
+    let verify = |mut header: Header| {
+        let HeaderVersion::V3 { manifest, .. } = &mut header.version else { unreachable!() };
+        (header.head, *manifest) = (naming_it.head_id(), naming_it.hash());
+        certify(header).verify(naming_it)
+    };
+    assert_eq!(verify(with_asset(5)), Ok(()));
+    assert_eq!(verify(with_asset(6)), Err(BadCertificate::Unbalanced));
+    assert_eq!(certify(with_asset(5)).verify(&manifest()), Err(BadCertificate::Unbalanced));
     assert_ne!(with_asset(5).hash(), with_asset(6).hash());
 }
 

@@ -60,7 +60,7 @@ pub fn approved() -> Vec<DepositId> {
 
 pub fn other_owners() -> Vec<OwnerTotal> {
     [(1, 70), (2, 5), (3, 25)]
-        .map(|(seed, total)| OwnerTotal { owner: key(seed).public(), total })
+        .map(|(seed, total)| OwnerTotal::new(key(seed).public(), total))
         .into()
 }
 

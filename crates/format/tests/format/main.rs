@@ -7,6 +7,7 @@ mod heads;
 mod merkle_trees;
 mod receipts;
 mod signatures;
+mod trades;
 mod transfers;
 mod vectors;
 mod versions;

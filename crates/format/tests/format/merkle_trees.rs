@@ -34,7 +34,7 @@ fn an_inner_node_does_not_pass_for_a_leaf() {
 
 #[test]
 fn only_a_whole_unchanged_page_belongs_to_the_owners() {
-    let owner = |total: u64| OwnerTotal { owner: PublicKey(hash_of("key", &total).0), total };
+    let owner = |total: u64| OwnerTotal::new(PublicKey(hash_of("key", &total).0), total);
     let owners: Vec<_> = (1..=600).map(owner).collect();
     let root = |owners: &[OwnerTotal]| merkle::root(owners.iter().map(OwnerTotal::leaf).collect());
     let all = OtherOwners { total: 600 * 601 / 2, count: 600, root: root(&owners) };

@@ -226,7 +226,7 @@ pub fn entry_ids(source: [u8; 32], index: usize) -> [(&'static str, EntryId); 7]
         ("deposit", EntryId::of_deposit(TransferId(source), index)),
         ("refund", EntryId::of_refund(TransferId(source))),
         ("withdrawal", EntryId::of_withdrawal(HeadId(source), index as u64)),
-        ("member_payout", EntryId::of_member_payout(HeadId(source), index)),
+        ("member_payout", EntryId::of_member_payout(HeadId(source), index, Asset::COIN)),
         ("owner_payout", EntryId::of_owner_payout(HeadId(source), index as u64)),
         ("genesis", EntryId::of_genesis(LedgerId(source), index as u64)),
     ]

@@ -7,7 +7,7 @@ use headwater_format::*;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
-use crate::{accounts, addresses, heads, signatures, transfers};
+use crate::{accounts, addresses, heads, signatures, trades, transfers};
 
 /// Cases at the size limits would swamp the files.
 const LARGEST_CASE_BYTES: usize = 1024;
@@ -205,6 +205,34 @@ fn head_v3() {
         "receipts": crate::receipts::of_version_3(),
     });
     pin("head_v3", vectors);
+}
+
+#[test]
+fn trades() {
+    let (valid, invalid): (Vec<_>, _) =
+        trades::cases().into_iter().partition(|it| it.expected.is_ok());
+    let invalid = invalid.iter().map(|Case { name, value, expected }| {
+        json!({ "name": name, "bytes": bytes(value), "id": value.id(), "error": error(expected) })
+    });
+    let manifests = trades::manifests().into_iter().map(|Case { name, value, expected }| {
+        json!({ "name": name, "manifest": value, "head_id": value.head_id(), "error": error(&expected) })
+    });
+    let amounts = trades::amounts().into_iter().map(|(unit, text, amount)| {
+        json!({ "unit": unit, "text": text, "amount": amount.map(|it| it.to_string()), "shown": amount.map(|it| unit.show(it)) })
+    });
+    let page = trades::page();
+    let vectors = json!({
+        "head_id": header().head,
+        "keys": trades::SIGNERS.map(key).map(key_pair),
+        "height": trades::HEIGHT,
+        "unspent": trades::unspent().map(|(id, output)| json!({ "id": id, "output": output })),
+        "valid": array(valid.iter().map(|case| transfer(case.name, &case.value))),
+        "invalid": array(invalid),
+        "manifests": array(manifests),
+        "amounts": array(amounts),
+        "page": { "page": page, "bytes": bytes(&page), "leaves": array(page.owners.iter().map(|it| json!(it.leaf()))) },
+    });
+    pin("trades", vectors);
 }
 
 fn certificate(Case { name, value, expected }: Case<Certificate, BadCertificate>) -> Value {

@@ -1,5 +1,5 @@
-use headwater_format::Phase;
 use headwater_format::limits::FINALITY_BLOCKS;
+use headwater_format::{Asset, Phase};
 use headwater_guard::{RESERVE_DISPUTES, fuel_plan, reserve_amount};
 use headwater_ledger::{Erased, Flood, Rollback, testkit};
 
@@ -214,7 +214,9 @@ fn the_reserve_pays_for_pages_once_the_settle_is_final() {
     world.heads[0].give_pages(20);
     world.heads[0].members[1].closing = true;
     world.run_until(WINDOW + 2, World::are_all_settled);
-    let left = |world: &World| world.ledger.head(world.heads[0].script.id).unwrap().balance;
+    let left = |world: &World| {
+        world.ledger.head(world.heads[0].script.id).unwrap().balance.of(Asset::COIN)
+    };
     world.run(FINALITY_BLOCKS);
     assert_eq!(left(&world), 20 * 256);
     world.run_until(10, |world| left(world) == 0);

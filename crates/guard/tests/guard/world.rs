@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use headwater_format::{
-    Address, Certificate, DepositId, Entry, EventKind, HeadView, Header, Operation, OwnerTotal,
-    Page, Phase, PublicKey, SecretKey, Transfer, ViewQuery, hash_of,
+    Address, Asset, Certificate, DepositId, Entry, EventKind, HeadView, Header, Operation,
+    OwnerTotal, Page, Phase, PublicKey, SecretKey, Transfer, ViewQuery, hash_of,
 };
 use headwater_guard::{Guard, Knowledge, fuel_plan};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -53,6 +53,7 @@ impl Head {
 
     pub fn give_pages(&mut self, count: usize) {
         let owner = |leaf: usize| OwnerTotal {
+            asset: Asset::COIN,
             owner: PublicKey(hash_of("owner", &(self.script.id, leaf as u64)).0),
             total: 1,
         };
@@ -222,7 +223,7 @@ impl World {
                 assert_eq!(self.ledger.balance(&head.funds(member)), total);
             }
         }
-        assert!(self.ledger.supply().adds_up());
+        assert!(self.ledger.supply(Asset::COIN).adds_up());
     }
 
     /// Lets every guard act on the tip. Duplicates lose in the queue, as they should.

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
+use headwater_format::{Account, Asset, CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Room, State};
 use headwater_step::{CheckedChunk, Executed};
 use headwater_store::Database;
@@ -150,25 +150,27 @@ pub(crate) fn read_cost(request: &Request) -> usize {
 pub(super) fn read(state: &State, request: &Request) -> ReadValue {
     match *request {
         Request::Balance { address } => {
-            let (amount, entries) = state.balance(&address);
+            let (amount, entries) = state.balance(&address, Asset::COIN);
             ReadValue::Balance { amount, entries }
         }
-        Request::OwnerTotal { owner } => ReadValue::OwnerTotal(state.owner_total(&owner)),
+        Request::OwnerTotal { owner } => {
+            ReadValue::OwnerTotal(state.owner_total(&owner, Asset::COIN))
+        }
         Request::Accounts { owner, after, limit, sub_accounts } => {
             let list = if sub_accounts { State::addresses } else { State::accounts };
-            let (accounts, next) = list(state, &owner, after, page_size(limit));
+            let (accounts, next) = list(state, &owner, Asset::COIN, after, page_size(limit));
             ReadValue::Accounts { accounts, next }
         }
         Request::Entries { address, after, limit } => {
-            let (entries, next) = state.entries(&address, after, page_size(limit));
+            let (entries, next) = state.entries(&address, Asset::COIN, after, page_size(limit));
             ReadValue::Entries { entries, next }
         }
-        Request::Holders { ref entries } => {
-            ReadValue::Holders(entries.iter().map(|id| Some(state.entry(id)?.address)).collect())
-        }
-        Request::Page { owner } => ReadValue::Page(state.page_of(&owner)),
+        Request::Holders { ref entries } => ReadValue::Holders(
+            entries.iter().map(|id| Some(state.entry(id)?.entry.address)).collect(),
+        ),
+        Request::Page { owner } => ReadValue::Page(state.page_of(&owner, Asset::COIN)),
         Request::AccountBalance { account } => {
-            let (amount, entries) = state.account_balance(&account);
+            let (amount, entries) = state.account_balance(&account, Asset::COIN);
             ReadValue::Balance { amount, entries }
         }
         Request::Records { ref addresses } => {

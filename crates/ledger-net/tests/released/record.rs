@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use headwater_format::limits::MIN_WINDOW_BLOCKS;
 use headwater_format::{
-    Body, Entry, EntryId, Hash, Operation, SecretKey, Transfer, ViewQuery, encode,
+    Asset, Body, Entry, EntryId, Hash, Operation, SecretKey, Transfer, ViewQuery, encode,
 };
 use headwater_http::Token;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -60,7 +60,8 @@ impl Released {
         more: u64,
         operation: Option<Operation>,
     ) -> Transfer {
-        let amount = more + operation.as_ref().map_or(0, Operation::locked_value) as u64;
+        let amount =
+            more + operation.as_ref().map_or(0, |it| it.locked_value().of(Asset::COIN)) as u64;
         let grant = Entry::new(amount, testkit::address(&self.payer));
         inputs.extend(self.admin.faucet(&[grant]).await.unwrap());
         let body = Body::new(inputs, Vec::new());

@@ -4,9 +4,9 @@ mod bidder;
 
 use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
-    Address, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadId, Header, LedgerId,
-    Manifest, MemberCard, Operation, OtherOwners, Output, OwnerTotal, Page, SecretKey, Terms,
-    Transfer, approved_hash, hash_of, merkle, unpaid_hash,
+    Address, Asset, AssetTotals, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadAsset,
+    HeadId, Header, LedgerId, Manifest, MemberCard, Operation, OtherOwners, Output, OwnerTotal,
+    Page, RoundInputs, SecretKey, Terms, Transfer, approved_hash, hash_of, merkle, unpaid_hash,
 };
 
 pub use self::bidder::{Bidder, Move};
@@ -36,8 +36,15 @@ pub fn terms() -> Terms {
 /// An unsigned transfer that carries `operation`, paid for by a new grant to `payer`.
 pub fn funded_body(ledger: &mut Ledger, payer: &SecretKey, fee: u64, operation: Operation) -> Body {
     let (change, address) = (1, address(payer));
-    let amount = u64::try_from(operation.locked_value()).expect("a small deposit") + fee + change;
-    let inputs = ledger.faucet(&[Entry::new(amount, address)]).expect("a valid grant");
+    let mut needs = operation.locked_value();
+    needs.add(Asset::COIN, fee + change);
+    let grant = |(asset, amount)| Entry {
+        amount: u64::try_from(amount).expect("a small deposit"),
+        address,
+        asset,
+    };
+    let inputs =
+        ledger.faucet(&needs.iter().map(grant).collect::<Vec<_>>()).expect("a valid grant");
     let outputs = vec![Output::new(change, address)];
     Body { fee, operation: Some(Box::new(operation)), ..Body::new(inputs, outputs) }
 }
@@ -56,7 +63,8 @@ pub fn pages(owners: &[OwnerTotal]) -> (OtherOwners, Vec<Page>) {
         owners: owners.to_vec(),
         proof: merkle::proof(roots.clone(), index),
     });
-    let (pages, total) = (pages.collect(), owners.iter().map(|owner| owner.total).sum());
+    let coins = owners.iter().filter(|owner| owner.asset.is_coin());
+    let (pages, total) = (pages.collect(), coins.map(|owner| owner.total).sum());
     (OtherOwners { total, count: owners.len() as u64, root: merkle::root(roots) }, pages)
 }
 
@@ -99,6 +107,16 @@ impl TestHead {
         Self { id, manifest, members, header, approved: Vec::new(), unpaid: Vec::new() }
     }
 
+    /// Issues this many assets besides the coin, and names them in the manifest.
+    pub fn with_assets(self, ledger: &mut Ledger, count: usize) -> Self {
+        let issue = |at| ledger.issue(&format!("ASSET{at:07}"), 2).expect("a valid code");
+        let assets = (1..=count).map(issue).map(|unit| HeadAsset { unit, min_deposit: 1 });
+        let mut head = Self::of(self.manifest.with_assets(assets), self.members);
+        let (parcels, events, forged) = Default::default();
+        head.header.begin_round(&RoundInputs { number: 1, parcels, events, forged }, 3);
+        head
+    }
+
     /// Has every member sign `header`, whatever it says.
     pub fn sign(&self, header: Header, unpaid: Vec<Entry>) -> Certificate {
         let hash = header.hash();
@@ -119,9 +137,27 @@ impl TestHead {
 
     /// Credits the next absorbed deposit, of `amount`, to `member`.
     pub fn credit(&mut self, member: usize, amount: u64) {
+        self.credit_in(member, (Asset::COIN, amount));
+    }
+
+    pub fn credit_in(&mut self, member: usize, (asset, amount): (Asset, u64)) {
         self.header.deposits.count += 1;
-        self.header.deposits.total += u128::from(amount);
-        self.header.member_totals[member] += amount;
+        self.edit(asset, |totals| {
+            totals.deposited += u128::from(amount);
+            totals.member_totals[member] += amount;
+        });
+    }
+
+    /// Changes the header's sums in one asset.
+    pub fn edit(&mut self, asset: Asset, change: impl FnOnce(&mut AssetTotals)) {
+        if !asset.is_coin() {
+            return change(self.header.asset_mut(asset));
+        }
+        let (mut totals, header) = (self.header.totals(asset), &mut self.header);
+        change(&mut totals);
+        (header.deposits.total, header.withdrawals.total) = (totals.deposited, totals.withdrawn);
+        (header.member_totals, header.other_owners.total) =
+            (totals.member_totals, totals.other_total);
     }
 
     pub fn pay(&mut self, from: usize, to: usize, amount: u64) {
@@ -130,17 +166,24 @@ impl TestHead {
     }
 
     pub fn withdraw(&mut self, member: usize, entry: Entry) {
-        self.header.member_totals[member] -= entry.amount;
         self.header.withdrawals.count += 1;
-        self.header.withdrawals.total += u128::from(entry.amount);
+        self.edit(entry.asset, |totals| {
+            totals.withdrawn += u128::from(entry.amount);
+            totals.member_totals[member] -= entry.amount;
+        });
         self.unpaid.push(entry);
     }
 
     /// Makes these the other owners, at `member`'s expense, and returns their pages.
     pub fn set_owners(&mut self, member: usize, owners: &[OwnerTotal]) -> Vec<Page> {
         let (all, pages) = pages(owners);
-        self.header.member_totals[member] += self.header.other_owners.total;
-        self.header.member_totals[member] -= all.total;
+        for AssetTotals { asset, .. } in self.header.clone().all_totals() {
+            let total = owners.iter().filter(|it| it.asset == asset).map(|it| it.total).sum();
+            self.edit(asset, |totals| {
+                totals.member_totals[member] += std::mem::replace(&mut totals.other_total, total);
+                totals.member_totals[member] -= total;
+            });
+        }
         self.header.other_owners = all;
         pages
     }

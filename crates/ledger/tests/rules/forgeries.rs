@@ -1,8 +1,8 @@
 //! Operations that are almost valid.
 
 use headwater_format::{
-    BadCertificate, Certificate, Hash, Header, Invalid, LedgerId, Manifest, Operation, OwnerTotal,
-    Page, Signature, Transfer, decode, encode, unpaid_hash,
+    Asset, BadCertificate, Certificate, Hash, Header, Invalid, LedgerId, Manifest, Operation,
+    OwnerTotal, Page, Signature, Transfer, decode, encode, unpaid_hash,
 };
 use headwater_ledger::testkit::{self, TestHead};
 use headwater_ledger::{Config, Offered, Violation};
@@ -179,7 +179,7 @@ fn forged_oversized_empty_and_repeated_pages_are_refused() {
         |page| page.owners[0].owner = stranger(9_999).owner,
         |page| page.owners[0].total += 1,
         |page| page.owners.swap(0, 1),
-        |page| page.owners.push(OwnerTotal { owner: stranger(9_999).owner, total: 1 }),
+        |page| page.owners.push(OwnerTotal::new(stranger(9_999).owner, 1)),
         |page| _ = page.owners.pop(),
         |page| page.owners.clear(),
         |page| page.index = (page.index + 1) % 3,
@@ -197,7 +197,7 @@ fn forged_oversized_empty_and_repeated_pages_are_refused() {
         world.refuses(world.fanout(page), Violation::PagePaid);
     }
     assert!((0..600).all(|index| world.ledger.balance(&stranger(index)) == index + 1));
-    assert_eq!(world.on_ledger().balance, 0);
+    assert_eq!(world.on_ledger().balance.of(Asset::COIN), 0);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Deposits and withdrawals: each coin ends up in exactly one place.
 
 use headwater_format::limits::{MAX_DEPOSIT_ENTRIES, MAX_UNCREDITED};
-use headwater_format::{Address, Deposit, EntryId, Flaw, Invalid, Operation, PublicKey};
+use headwater_format::{Address, Asset, Deposit, EntryId, Flaw, Invalid, Operation, PublicKey};
 use headwater_ledger::{DepositState, Violation};
 
 use crate::world::*;
@@ -37,7 +37,7 @@ fn a_malformed_or_oversized_deposit_is_refused_and_loses_nothing() {
     world.mine(1);
     let sync = world.head.absorb(&[valid.id()]);
     world.run(sync);
-    assert_eq!(world.on_ledger().balance, 50);
+    assert_eq!(world.on_ledger().balance.of(Asset::COIN), 50);
 }
 
 #[test]
@@ -52,11 +52,11 @@ fn at_every_height_a_deposit_is_either_absorbable_or_recoverable() {
             fork.refuses(recover.clone(), Violation::DeadlineNotPassed { deadline });
             fork.run(sync.clone());
             fork.mine(5);
-            assert_eq!((fork.on_ledger().balance, fork.funds_of(1)), (50, 0));
+            assert_eq!((fork.on_ledger().balance.of(Asset::COIN), fork.funds_of(1)), (50, 0));
         } else {
             fork.refuses(sync.clone(), Violation::DepositExpired(deposit));
             fork.run(recover.clone());
-            assert_eq!((fork.on_ledger().balance, fork.funds_of(1)), (0, 50));
+            assert_eq!((fork.on_ledger().balance.of(Asset::COIN), fork.funds_of(1)), (0, 50));
         }
         fork.refuses(sync.clone(), Violation::DepositUnavailable(deposit));
         fork.refuses(recover.clone(), Violation::DepositUnavailable(deposit));
@@ -100,7 +100,7 @@ fn a_close_leaves_each_deposit_credited_refunded_or_recoverable() {
     assert_eq!(world.state_of(skipped), Some(DepositState::Recovered));
     assert_eq!(world.state_of(credited), Some(DepositState::Absorbed { number: 0 }));
     assert_eq!(world.state_of(uncredited), Some(DepositState::Refunded { number: 1 }));
-    assert_eq!(world.on_ledger().balance, 0);
+    assert_eq!(world.on_ledger().balance.of(Asset::COIN), 0);
 }
 
 #[test]
@@ -112,7 +112,10 @@ fn an_older_certificate_still_absorbs_what_it_approved() {
     let newer = world.head.certify();
     world.run(show(newer.clone()));
     world.run(old);
-    assert_eq!((world.on_ledger().certificate, world.on_ledger().balance), (newer, 100));
+    assert_eq!(
+        (world.on_ledger().certificate, world.on_ledger().balance.of(Asset::COIN)),
+        (newer, 100)
+    );
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Random histories of every operation, with rival spends, floods and every kind of rollback.
 
 use headwater_format::{
-    Certificate, EntryId, EventKind, HeadEvent, Operation, Page, Phase, Transfer,
+    Asset, Certificate, EntryId, EventKind, HeadEvent, Operation, Page, Phase, Transfer,
 };
 use headwater_ledger::testkit;
 use headwater_ledger::{Config, Erased, Flood, Ledger, Rollback};
@@ -125,8 +125,9 @@ impl History {
         let by_id = ids.map(|id| (ledger.deposit(&id), ledger.entry(&EntryId::of_output(id, 0))));
         let members = self.world.head.members.iter().map(|keys| testkit::address(&keys.funds));
         let addresses = members.chain([0, 1, 2, 10].map(stranger));
-        let by_address = addresses.map(|address| ledger.entries(&address, None, usize::MAX));
-        let (view, supply) = (ledger.view(&self.world.query()), ledger.supply());
+        let by_address =
+            addresses.map(|address| ledger.entries(&address, Asset::COIN, None, usize::MAX));
+        let (view, supply) = (ledger.view(&self.world.query()), ledger.supply(Asset::COIN));
         (view, supply, by_id.collect::<Vec<_>>(), by_address.collect::<Vec<_>>())
     }
 }
@@ -147,7 +148,7 @@ proptest! {
                 (history.world.ledger.last_final(), matches!(step, Step::RollBack { .. }));
             history.take(step);
             let ledger = &history.world.ledger;
-            prop_assert!(ledger.supply().adds_up());
+            prop_assert!(ledger.supply(Asset::COIN).adds_up());
             prop_assert!(ledger.queued() <= 5 + 1, "besides the head's dispute");
             prop_assert!(ledger.last_final().height >= last_final.height);
             prop_assert_eq!(ledger.block(last_final.height).unwrap().hash, last_final.hash);

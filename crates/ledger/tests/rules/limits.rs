@@ -2,7 +2,8 @@
 
 use headwater_format::limits::*;
 use headwater_format::{
-    Address, Body, Deposit, Entry, Hash, Operation, OtherOwners, Output, Transfer, encoded_len,
+    Address, Asset, Body, Deposit, Entry, Hash, Operation, OtherOwners, Output, Transfer,
+    encoded_len,
 };
 use headwater_ledger::testkit;
 use headwater_ledger::{Config, ControlError, OfferError, Violation};
@@ -34,17 +35,22 @@ fn run_bulky(world: &mut World, operation: Operation) -> usize {
 
 fn fill_unpaid(world: &mut World) {
     world.head.unpaid.clear();
-    (0..MAX_UNPAID).for_each(|index| world.head.withdraw(0, long_entry(index)));
+    let entry = |index| Entry { asset: Asset(1), ..long_entry(index) };
+    (0..MAX_UNPAID).for_each(|index| world.head.withdraw(0, entry(index)));
 }
 
 #[test]
 fn the_largest_of_each_operation_fits_one_transaction() {
-    let mut world = World::unopened(Config::default(), MAX_MEMBERS);
+    let mut world = World::unopened(Config::default(), MAX_MEMBERS).with_assets(MAX_ASSETS - 1);
     let open = world.head.open();
     run_bulky(&mut world, open);
-    world.fund(0, 1_000_000);
-    (1..MAX_MEMBERS).for_each(|member| world.head.pay(0, member, 1));
-    let pages = world.head.set_owners(0, &owners(PAGE_OWNERS as u64));
+    for asset in (0..MAX_ASSETS as u32).map(Asset) {
+        world.fund_in(0, (asset, 100_000 * MAX_MEMBERS as u64));
+        world.head.edit(asset, |totals| totals.member_totals.fill(100_000));
+    }
+    let mut owners = owners(PAGE_OWNERS as u64);
+    owners.iter_mut().for_each(|it| it.asset = Asset(it.total as u32 % MAX_ASSETS as u32));
+    let pages = world.head.set_owners(0, &owners);
 
     let entries: Vec<_> = (0..MAX_DEPOSIT_ENTRIES).map(long_entry).collect();
     let deposit = Deposit { head: world.head.id, refund: entries[0].address, entries, deadline: 0 };
@@ -57,12 +63,18 @@ fn the_largest_of_each_operation_fits_one_transaction() {
         let certificate = world.head.certify();
         world.head.close(0, Some(certificate))
     };
+    let sync = |world: &mut World| {
+        let mut sync = world.head.absorb(&deposits);
+        let Operation::Sync { absorb, .. } = &mut sync else { unreachable!() };
+        absorb.truncate(MAX_UNCREDITED_WITH_ASSETS);
+        sync
+    };
     type Step<'a> = &'a dyn Fn(&mut World) -> Operation;
     let steps: [(Step, usize); 4] = [
-        (&|world| world.head.absorb(&deposits), MAX_UNPAID),
+        (&sync, MAX_UNPAID),
         (&close, MAX_UNPAID),
         (&|world| contest(world.head.certify()), MAX_UNPAID),
-        (&World::settle_last, MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED),
+        (&World::settle_last, MAX_UNPAID + MAX_MEMBERS * MAX_ASSETS + MAX_UNCREDITED_WITH_ASSETS),
     ];
     for (step, payouts) in steps {
         fill_unpaid(&mut world);
@@ -71,7 +83,7 @@ fn the_largest_of_each_operation_fits_one_transaction() {
     }
     let fanout = world.fanout(&pages[0]);
     assert_eq!(run_bulky(&mut world, fanout), PAGE_OWNERS);
-    assert_eq!(world.on_ledger().balance, 0);
+    assert!(world.on_ledger().balance.is_empty());
 
     let most_pages = OtherOwners { count: u64::MAX, ..OtherOwners::default() }.page_count();
     let mut deepest = pages[0].clone();
@@ -119,7 +131,7 @@ fn the_ledgers_own_size_and_fee_limits_hold() {
 fn the_faucet_grants_all_or_nothing_and_keeps_the_supply_within_64_bits() {
     let mut ledger = testkit::ledger(Config::default());
     let good = to_stranger(0, 5);
-    let other_asset = Entry { asset: headwater_format::Asset(1), ..good };
+    let other_asset = Entry { asset: Asset(1), ..good };
     for bad in [to_stranger(0, 0), other_asset, Entry::new(5, good.address.sub_account(1))] {
         assert_eq!(ledger.faucet(&[good, bad]), Err(ControlError::MalformedGrant));
     }
@@ -127,7 +139,7 @@ fn the_faucet_grants_all_or_nothing_and_keeps_the_supply_within_64_bits() {
         ledger.faucet(&[good, to_stranger(0, u64::MAX)]),
         Err(ControlError::SupplyExhausted)
     );
-    assert_eq!(ledger.supply().granted, 0);
+    assert_eq!(ledger.supply(Asset::COIN).granted, 0);
     ledger.faucet(&[good, to_stranger(0, u64::MAX - 5)]).unwrap();
     assert_eq!(ledger.balance(&stranger(0)), u64::MAX);
 }

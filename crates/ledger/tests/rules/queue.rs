@@ -1,6 +1,6 @@
 //! Who gets a place in the queue, and in which order.
 
-use headwater_format::{Body, EntryId, Invalid, Output};
+use headwater_format::{Asset, Body, EntryId, Invalid, Output};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger::{Config, OfferError, Offered, TransferStatus};
 
@@ -138,5 +138,5 @@ fn operations_compete_only_with_those_that_they_exclude() {
     queued.extend(pages.iter().map(|page| world.bid(1, world.fanout(page)).unwrap()));
     world.mine(1);
     assert!(queued.iter().all(|transfer| world.is_included(transfer)));
-    assert_eq!(world.on_ledger().balance, 0);
+    assert_eq!(world.on_ledger().balance.of(Asset::COIN), 0);
 }

@@ -1,7 +1,7 @@
 //! Routine work that several payers offer at once.
 
 use headwater_format::limits::MAX_UNCREDITED;
-use headwater_format::{Entry, Operation, Transfer};
+use headwater_format::{Asset, Entry, Operation, Transfer};
 use headwater_ledger::testkit::{self, LEDGER_ID};
 use headwater_ledger::{Config, DepositState, Ledger, OfferError, Rules};
 
@@ -13,7 +13,7 @@ fn ids(transfers: &[&Transfer]) -> Vec<headwater_format::TransferId> {
 
 fn mine(world: &mut World) -> Vec<headwater_format::TransferId> {
     let block = world.ledger.mine();
-    assert!(world.ledger.supply().adds_up());
+    assert!(world.ledger.supply(Asset::COIN).adds_up());
     assert_eq!(world.ledger.replayed(block.height).tip(), block.reference());
     block.transactions.iter().map(|included| included.id).collect()
 }

@@ -1,7 +1,7 @@
 //! What a rollback erases, and what comes back.
 
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{EntryId, Invalid, Phase, ViewQuery};
+use headwater_format::{Asset, EntryId, Invalid, Phase, ViewQuery};
 use headwater_ledger::testkit;
 use headwater_ledger::{ControlError, DepositState, Erased, Rollback};
 
@@ -72,7 +72,10 @@ fn erased_transfers_return_in_the_order_that_they_build_on_each_other() {
     assert_eq!((world.ledger.head(world.head.id), world.ledger.balance(&stranger(0))), (None, 0));
     world.mine(5);
     assert!(world.is_included(&payment));
-    assert_eq!((world.on_ledger().certificate, world.on_ledger().balance), (fresh, 970));
+    assert_eq!(
+        (world.on_ledger().certificate, world.on_ledger().balance.of(Asset::COIN)),
+        (fresh, 970)
+    );
     assert_eq!(world.ledger.balance(&stranger(0)), 30);
 }
 
@@ -93,7 +96,7 @@ fn a_dropped_deposit_credits_nobody_and_its_owner_keeps_the_money() {
     assert_eq!(world.ledger.offer(deposit.clone()), Err(Invalid::InputMissing.into()));
     world.mine(30);
     assert_eq!(world.state_of(deposit.id()), Some(DepositState::Dropped));
-    assert_eq!((world.on_ledger().balance, world.view().events), (0, vec![]));
+    assert_eq!((world.on_ledger().balance.of(Asset::COIN), world.view().events), (0, vec![]));
     assert_eq!(world.ledger.balance(&testkit::address(&world.payer)), before);
 }
 
@@ -129,5 +132,5 @@ fn a_subscriber_learns_when_finality_is_broken() {
     world.ledger.break_finality(FINALITY_BLOCKS + 1);
     assert!(world.ledger.view(&query).final_erased);
     assert_eq!(world.on_ledger().absorbed, 0);
-    assert!(world.ledger.supply().adds_up());
+    assert!(world.ledger.supply(Asset::COIN).adds_up());
 }

@@ -1,7 +1,7 @@
 //! What subscribers and wallets can read.
 
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_APPROVED};
-use headwater_format::{Address, EventKind, Terms, ViewQuery};
+use headwater_format::{Address, Asset, EventKind, Terms, ViewQuery};
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger::{Config, TransferStatus};
 
@@ -89,7 +89,7 @@ fn entries_are_listed_by_exact_address_largest_first() {
 
     let (mut listed, mut after) = (Vec::new(), None);
     for _ in 0..4 {
-        let page = world.ledger.entries(&address, after, 25);
+        let page = world.ledger.entries(&address, Asset::COIN, after, 25);
         listed.extend(page.entries.iter().map(|found| found.entry.amount));
         after = page.next;
     }

@@ -1,8 +1,8 @@
 //! A ledger with one open head, and short ways to act on it.
 
 use headwater_format::{
-    Address, Body, Certificate, DepositId, Entry, EntryId, HeadOnLedger, HeadView, Operation,
-    Output, OwnerTotal, Page, Phase, PublicKey, SecretKey, Transfer, ViewQuery, hash_of,
+    Address, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadOnLedger, HeadView,
+    Operation, Output, OwnerTotal, Page, Phase, PublicKey, SecretKey, Transfer, ViewQuery, hash_of,
 };
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_ledger::{
@@ -35,6 +35,24 @@ impl World {
     pub fn unopened(config: Config, members: usize) -> Self {
         let head = TestHead::new(LEDGER_ID, 0, members, testkit::terms());
         Self { ledger: testkit::ledger(config), payer: head.members[0].head.clone(), head }
+    }
+
+    /// For a head that is not opened yet: so many besides the coin, numbered from 1.
+    pub fn with_assets(mut self, count: usize) -> Self {
+        Self { head: self.head.with_assets(&mut self.ledger, count), ..self }
+    }
+
+    pub fn deposit_in(&mut self, member: usize, (asset, amount): (Asset, u64)) -> DepositId {
+        let refund = testkit::address(&self.head.members[member].funds);
+        let (head, entries) = (self.head.id, vec![Entry { amount, address: refund, asset }]);
+        self.run(Operation::Deposit(Deposit { head, entries, refund, deadline: FAR_DEADLINE })).id()
+    }
+
+    pub fn fund_in(&mut self, member: usize, value: (Asset, u64)) {
+        let deposit = self.deposit_in(member, value);
+        let sync = self.head.absorb(&[deposit]);
+        self.run(sync);
+        self.head.credit_in(member, value);
     }
 
     /// Member 0 has 1,000,000 in the head.
@@ -89,7 +107,7 @@ impl World {
         for _ in 0..blocks {
             assert!(self.ledger.mine().tx_count() <= self.ledger.config().tx_per_block);
         }
-        assert!(self.ledger.supply().adds_up());
+        assert!(self.ledger.units().iter().all(|it| self.ledger.supply(it.asset).adds_up()));
     }
 
     pub fn coin(&mut self, amount: u64) -> EntryId {
@@ -99,7 +117,7 @@ impl World {
     /// Spends `inputs` on `fee` and `operation`, with the rest as change.
     pub fn spend(&self, inputs: &[EntryId], fee: u64, operation: Option<Operation>) -> Transfer {
         let value: u64 = inputs.iter().map(|id| self.ledger.entry(id).unwrap().entry.amount).sum();
-        let locked = operation.as_ref().map_or(0, Operation::locked_value) as u64;
+        let locked = operation.as_ref().map_or(0, |it| it.locked_value().of(Asset::COIN)) as u64;
         let change = Output::new(value - fee - locked, testkit::address(&self.payer));
         let body = Body::new(inputs.to_vec(), vec![change]);
         Body { fee, operation: operation.map(Box::new), ..body }.sign([&self.payer])
@@ -191,5 +209,5 @@ pub fn to_stranger(index: u64, amount: u64) -> Entry {
 
 /// Stranger `i` owns `i + 1`.
 pub fn owners(count: u64) -> Vec<OwnerTotal> {
-    (0..count).map(|index| OwnerTotal { owner: stranger(index).owner, total: index + 1 }).collect()
+    (0..count).map(|index| OwnerTotal::new(stranger(index).owner, index + 1)).collect()
 }

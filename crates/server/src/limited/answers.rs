@@ -139,5 +139,6 @@ async fn saved_transfer(app: &App, grant: &Grant, id: TransferId) -> Result<(Bod
 fn names_own(body: &Body, grant: &Grant) -> bool {
     let payees = body.outputs.iter().map(|output| output.address);
     let subject = body.link().map(|link| link.from).or(body.rekey().map(|rekey| rekey.account));
-    payees.chain(subject).any(|address| grant.covers(&address))
+    let takers = body.outputs.iter().filter_map(|output| Some(output.offer.as_ref()?.taker));
+    payees.chain(takers).chain(subject).any(|address| grant.covers(&address))
 }

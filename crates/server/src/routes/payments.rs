@@ -10,7 +10,8 @@ use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     ApiError, ErrorCode, FROM_NOW, HeadMark, Payment, PaymentKind, Payments, PaymentsQuery,
 };
-use headwater_store::{self as store, Cursor, Horizon, Movement, MovementKind, Party};
+use headwater_format::{Asset, Manifest};
+use headwater_store::{self as store, Cursor, Horizon, Lens, Movement, MovementKind, Party};
 use tokio::time::{Instant, timeout};
 
 use self::places::{Count, Place};
@@ -84,6 +85,7 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         });
         let unknown = || Problem::bad_request("this feed never gave that cursor");
         let mut found = found.await?.ok_or_else(unknown)?;
+        found.movements.retain_mut(|movement| Lens::of(Asset::COIN).show(movement));
         if !query.sub_accounts {
             hide_sub_accounts(&mut found.movements);
         }
@@ -94,7 +96,10 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
             found.caught_up &= barrier.is_some();
-            return app.off_thread(move || Ok(Json(page(found, place)).into_response())).await;
+            let manifest = app.backend.manifest.clone();
+            return app
+                .off_thread(move || Ok(Json(page(found, &manifest, place)).into_response()))
+                .await;
         }
         from = place(found.next);
         if found.caught_up {
@@ -109,7 +114,6 @@ fn hide_sub_accounts(movements: &mut Vec<Movement>) {
     movements.retain(|movement| !movement.address.is_sub_account());
     for movement in movements {
         match &mut movement.kind {
-            MovementKind::Deposit { .. } => {}
             MovementKind::Spent { outputs, .. } => {
                 outputs.iter_mut().for_each(|it| it.address = it.address.account());
             }
@@ -118,32 +122,33 @@ fn hide_sub_accounts(movements: &mut Vec<Movement>) {
                 from.iter_mut().for_each(|payer| *payer = payer.account());
                 from.retain(|payer| named.insert(*payer));
             }
+            // A reader of offers knows sub-accounts, and must pay the maker's exact address.
+            _ => {}
         }
     }
 }
 
-fn page(mut found: store::Payments, place: impl Fn(Cursor) -> Place) -> Payments {
+fn page(
+    mut found: store::Payments,
+    manifest: &Manifest,
+    place: impl Fn(Cursor) -> Place,
+) -> Payments {
     let mut parts = 0;
     let fitting = found.movements.iter().take_while(|movement| {
-        parts += match &movement.kind {
-            MovementKind::Deposit { .. } => 1,
-            MovementKind::Spent { inputs, outputs } => inputs.len() + outputs.len(),
-            MovementKind::Received { from, .. } | MovementKind::Withdrawal { from, .. } => {
-                from.len()
-            }
-        };
+        parts += movement.kind.listed().max(1);
         parts <= MAX_PAGE_PARTS
     });
     if let Some(left_out) = found.movements.split_off(fitting.count()).first() {
         (found.next, found.caught_up) = (left_out.cursor, false);
     }
-    let payments = found.movements.into_iter().map(|it| payment(it, &place)).collect();
+    let payments = found.movements.into_iter().map(|it| payment(it, manifest, &place)).collect();
     let next = place(found.next).to_string();
     Payments { payments, next, caught_up: found.caught_up }
 }
 
 fn payment(
-    Movement { cursor, time_ms, id, address, amount, kind }: Movement,
+    Movement { cursor, time_ms, id, address, asset, amount, kind }: Movement,
+    manifest: &Manifest,
     place: impl Fn(Cursor) -> Place,
 ) -> Payment {
     let kind = match kind {
@@ -158,7 +163,17 @@ fn payment(
         MovementKind::Withdrawal { number, reference, from } => {
             PaymentKind::Withdrawal { number, reference, from }
         }
+        MovementKind::Returned { entry, reference, offer } => {
+            PaymentKind::Returned { entry, reference, offer }
+        }
+        MovementKind::Offered { entry, reference, maker, offer } => {
+            PaymentKind::Offered { entry, reference, maker, offer }
+        }
+        MovementKind::OfferEnded { entry, maker, offer, by, returned } => {
+            PaymentKind::OfferEnded { entry, maker, offer, by, returned }
+        }
     };
+    let unit = (!asset.is_coin()).then(|| manifest.unit(asset));
     let (snapshot, cursor) = (cursor.snapshot, place(cursor.after()).to_string());
-    Payment { cursor, snapshot, time_ms, id, address, amount, kind }
+    Payment { cursor, snapshot, time_ms, id, address, amount, unit, kind }
 }

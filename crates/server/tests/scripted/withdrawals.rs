@@ -1,6 +1,6 @@
 //! Which withdrawals a member calls paid.
 
-use headwater_format::{Body, Entry, Operation, Round, RoundInputs, RoundResults};
+use headwater_format::{Asset, Body, Entry, Operation, Round, RoundInputs, RoundResults};
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_http::Scope;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
@@ -22,7 +22,10 @@ async fn is_called_paid(payee: u64) -> bool {
     tokio::spawn(server.run(std::future::pending()));
     let include = async |operation: Operation| {
         let payer = testkit::key("payer", 0);
-        let grant = Entry::new(1 + operation.locked_value() as u64, testkit::address(&payer));
+        let grant = Entry::new(
+            1 + operation.locked_value().of(Asset::COIN) as u64,
+            testkit::address(&payer),
+        );
         let body = Body::new(admin.faucet(&[grant]).await.unwrap(), Vec::new());
         let transfer = Body { fee: 1, operation: Some(operation.into()), ..body }.sign([&payer]);
         ledger.offer(&transfer).await.unwrap();

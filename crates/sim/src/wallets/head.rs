@@ -223,11 +223,11 @@ impl Head {
     }
 
     pub fn coins(&self, address: Address) -> Vec<Coin> {
-        let (entries, _) = self.state.entries(&address, None, 1 << 20);
+        let (entries, _) = self.state.entries(&address, Asset::COIN, None, 1 << 20);
         entries.into_iter().map(|(id, amount)| Coin { id, amount }).collect()
     }
 
     pub fn balance(&self, address: Address) -> u64 {
-        self.state.balance(&address).0
+        self.state.balance(&address, Asset::COIN).0
     }
 }

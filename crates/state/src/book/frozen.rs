@@ -3,16 +3,38 @@
 //! What was made since has a higher sequence number, and is passed over. What has gone since is
 //! kept aside, unless it has been listed already.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::encode;
+
 use super::Book;
 use super::item::{Contents, Item, PIECE_ITEMS, Place};
 use super::kept::Kept;
+use super::offers::OfferList;
 use crate::records::{AccountRecord, OwnerRecord};
 
 const MOST_ITEM_BYTES: usize = 53;
 /// The count is only an estimate, and falling short costs most.
 const PREFETCH_ITEMS: u64 = PIECE_ITEMS * 9 / 8;
 
+/// In every piece of offers but the last. So many fit in the size of the other pieces.
+const PIECE_OFFERS: usize = 256;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct OfferCount {
+    open: u64,
+    pub last_sequence: u64,
+}
+
+impl OfferCount {
+    pub fn pieces(self) -> usize {
+        (self.open as usize).div_ceil(PIECE_OFFERS)
+    }
+}
+
 pub struct Frozen {
+    offers: OfferList,
+    /// The sequence number from which they are still to be listed.
+    next_offer: u64,
     newest: Place,
     /// Of the last item that was listed.
     cursor: Place,
@@ -61,15 +83,25 @@ impl Piece<'_> {
 }
 
 impl Book {
-    pub fn freeze(&mut self) -> Contents {
+    pub fn freeze(&mut self) -> (Contents, OfferCount) {
         let newest = Place {
             owner: self.owners.last_sequence(),
             account: self.accounts.last_sequence(),
             entry: self.entries.last_sequence(),
         };
-        self.frozen = Some(Frozen { newest, cursor: Place::default(), kept: Kept::default() });
+        let (offers, (next_offer, cursor, kept)) = (self.offers.all.clone(), Default::default());
+        let count =
+            OfferCount { open: offers.size() as u64, last_sequence: self.offers.last_sequence };
+        self.frozen = Some(Frozen { offers, next_offer, newest, cursor, kept });
         let counts = [self.owners.len(), self.accounts.len(), self.entries.len()];
-        Contents { items: counts.into_iter().map(u64::from).sum(), newest }
+        (Contents { items: counts.into_iter().map(u64::from).sum(), newest }, count)
+    }
+
+    pub fn next_offers(&mut self) -> Option<Vec<u8>> {
+        let Frozen { offers, next_offer, .. } = self.frozen.as_mut()?;
+        let piece: Vec<_> = offers.range(*next_offer..).take(PIECE_OFFERS).collect();
+        *next_offer = piece.last()?.0 + 1;
+        Some(encode(&piece))
     }
 
     pub fn thaw(&mut self) {

@@ -40,7 +40,7 @@ pub struct Contents {
 
 #[derive(Clone, Copy)]
 pub enum Item {
-    Owner { key: [u8; 32], leaf: u32 },
+    Owner { key: [u8; 32], leaf: u32, asset: u32 },
     Account { key: Option<[u8; 32]>, number: u32 },
     Entry { id: [u8; 32], amount: u64, charge: Charge },
 }
@@ -61,7 +61,7 @@ impl Place {
 impl OwnerRecord {
     pub(super) fn item(&self) -> (Place, Item) {
         let place = Place { owner: self.link.sequence, ..Place::default() };
-        (place, Item::Owner { key: self.key, leaf: self.leaf })
+        (place, Item::Owner { key: self.key, leaf: self.leaf, asset: self.asset })
     }
 }
 
@@ -83,8 +83,9 @@ impl Item {
     /// `last` is the place of the item before it in the image.
     pub fn write(self, place: Place, last: Place, bytes: &mut Vec<u8>) {
         let (tag, step, key, number) = match self {
-            Self::Owner { key, leaf } => {
-                (OWNER, place.owner - last.owner, Some(key), Some(leaf.wrapping_add(1).into()))
+            Self::Owner { key, leaf, asset } => {
+                let number = u64::from(asset) << 32 | u64::from(leaf.wrapping_add(1));
+                (OWNER, place.owner - last.owner, Some(key), Some(number))
             }
             Self::Account { key, number } => {
                 let tag = if key.is_some() { KEYED_ACCOUNT } else { PLAIN_ACCOUNT };
@@ -109,8 +110,12 @@ impl Item {
         Some(match tag {
             OWNER => {
                 *place = Place { owner: place.owner.checked_add(step)?, account: 0, entry: 0 };
-                let (key, leaf) = (read_key(bytes)?, u32::try_from(read_number(bytes)?).ok()?);
-                Self::Owner { key, leaf: leaf.wrapping_sub(1) }
+                let (key, number) = (read_key(bytes)?, read_number(bytes)?);
+                Self::Owner {
+                    key,
+                    leaf: (number as u32).wrapping_sub(1),
+                    asset: (number >> 32) as u32,
+                }
             }
             _ if matches!(tag & !NUMBERED, PLAIN_ACCOUNT | KEYED_ACCOUNT) && place.owner > 0 => {
                 (place.account, place.entry) = (place.account.checked_add(step)?, 0);

@@ -2,13 +2,14 @@
 
 use std::io;
 
-use headwater_format::Header;
+use headwater_format::{Asset, Header, decode};
 
+use super::frozen::OfferCount;
 use super::item::{Contents, Item, Place};
-use super::{Book, address_of};
+use super::{Book, OpenOffer, address_of};
 use crate::image::{Pieces, damaged};
 use crate::owner_tree::OwnerTree;
-use crate::records::{AccountRecord, EntryRecord, List, OwnerRecord};
+use crate::records::{AccountRecord, EntryRecord, List, OTHERS, OwnerRecord};
 use crate::table::Table;
 
 impl Book {
@@ -31,11 +32,29 @@ impl Book {
         Ok(())
     }
 
+    pub fn load_offers(&mut self, count: OfferCount, pieces: &mut Pieces) -> io::Result<()> {
+        self.offers.last_sequence = count.last_sequence;
+        for _ in 0..count.pieces() {
+            let piece = pieces.next().ok_or_else(|| damaged("it is cut short"))??;
+            let listed: Vec<(u64, OpenOffer, u8)> =
+                decode(&piece).map_err(|_| damaged("an offer is malformed"))?;
+            for (sequence, open, charge) in listed {
+                *self
+                    .charges
+                    .get_mut(usize::from(charge))
+                    .ok_or_else(|| damaged("it lacks a lane"))? += 1;
+                self.offers.insert(sequence, open, charge);
+            }
+        }
+        Ok(())
+    }
+
     /// An item belongs to the last owner and the last account.
     fn append(&mut self, place: Place, item: Item) {
         match item {
-            Item::Owner { key, leaf } => {
-                let record = OwnerRecord { leaf, ..OwnerRecord::new(key) };
+            Item::Owner { key, leaf, asset } => {
+                let record =
+                    OwnerRecord { leaf, ..OwnerRecord::new(key, Asset(asset), &self.members) };
                 self.owners.append(&mut self.all_owners, place.owner, record);
             }
             Item::Account { key, number } => {
@@ -61,26 +80,37 @@ impl Book {
     /// Rebuilds all that an image leaves out, and checks that it gives the payouts of `header`.
     pub fn finish_loading(&mut self, header: &Header) -> io::Result<()> {
         let (hasher, mut held) = (&self.hasher, 0);
-        self.owners.build_index(|owner| hasher.key(&owner.key));
-        let owners = &self.owners.slots;
-        self.accounts.build_index(|it| hasher.address(&address_of(it, &owners[it.owner])));
+        self.owners.build_index(|owner| hasher.owner(&owner.key, owner.asset));
+        self.accounts.build_index(|account| {
+            let owner = &self.owners.slots[account.owner];
+            hasher.address(&address_of(account, owner), owner.asset)
+        });
         self.entries.build_index(|entry| {
             held += u128::from(entry.amount);
             self.charges[entry.charge.0 as usize] += 1;
             hasher.key(&entry.id)
         });
-        if owners.len() < self.members {
-            return Err(damaged("it lacks an owner"));
+        for (OpenOffer { entry, .. }, _) in self.offers.all.values() {
+            let maker = self.find_owner(&entry.address.owner, entry.asset);
+            let maker =
+                &mut self.owners.slots[maker.ok_or_else(|| damaged("it lacks an owner"))?];
+            maker.total = maker.total.wrapping_add(entry.amount);
+            held += u128::from(entry.amount);
         }
-        let others = (self.members..owners.len()).filter(|&slot| owners[slot].link.sequence != 0);
-        let others: Vec<_> = others.collect();
-        self.others_total =
-            others.iter().fold(0, |sum, &slot| owners[slot].total.wrapping_add(sum));
+        let (owners, mut others) = (&self.owners.slots, Vec::new());
+        for slot in (0..owners.len()).filter(|&slot| owners[slot].link.sequence != 0) {
+            if owners[slot].asset != 0 && header.version_number() < 3 {
+                return Err(damaged("it has an asset that its header cannot have"));
+            }
+            self.totals.add(&owners[slot], owners[slot].total);
+            others.extend((owners[slot].member == OTHERS).then_some(slot));
+        }
         self.tree =
             OwnerTree::restore(owners, &others).ok_or_else(|| damaged("it lacks a leaf"))?;
         let mut rebuilt = header.clone();
         self.close_round(&mut rebuilt);
-        if rebuilt != *header || held != header.held() {
+        let due = header.all_totals().map(|it| it.deposited.wrapping_sub(it.withdrawn));
+        if rebuilt != *header || held != due.fold(0, u128::wrapping_add) {
             return Err(damaged("its totals are not those of its header"));
         }
         Ok(())

@@ -35,7 +35,8 @@ impl Book {
         let made = transfers.clone().flat_map(|sound| &sound.output_ids);
         let made = gather(made.map(|id| self.hasher.key(&id.0)));
         let payees = transfers.flat_map(|sound| &sound.transfer.body.outputs);
-        let payees = gather(payees.map(|output| self.hasher.address(&output.address)));
+        let payees =
+            gather(payees.map(|output| self.hasher.address(&output.address, output.asset.0)));
         inputs.iter().chain(&made).for_each(|&hash| self.entries.index.prefetch(hash));
         payees.iter().for_each(|&hash| self.accounts.index.prefetch(hash));
 

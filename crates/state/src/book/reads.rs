@@ -1,58 +1,63 @@
 //! What clients and the guard ask of the entries.
 
 use headwater_format::limits::PAGE_OWNERS;
-use headwater_format::{Address, Entry, EntryId, Page, PublicKey};
+use headwater_format::{Address, Asset, Entry, EntryId, Page, PublicKey};
 
-use super::Book;
+use super::{Book, OpenOffer};
 use crate::EarlierPages;
 use crate::records::{AccountRecord, List, NO_SLOT, OwnerRecord};
 use crate::table::page;
 
 impl Book {
-    pub fn balance(&self, address: &Address) -> (u64, u64) {
-        self.account(address).map_or((0, 0), |found| (found.balance, found.entries.len.into()))
+    pub fn balance(&self, address: &Address, asset: Asset) -> (u64, u64) {
+        self.account(address, asset)
+            .map_or((0, 0), |found| (found.balance, found.entries.len.into()))
     }
 
-    pub fn owner_total(&self, key: &PublicKey) -> u64 {
-        self.owner(key).map_or(0, |owner| owner.total)
+    pub fn owner_total(&self, key: &PublicKey, asset: Asset) -> u64 {
+        self.owner(key, asset).map_or(0, |owner| owner.total)
     }
 
     pub fn entries(
         &self,
         address: &Address,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<(EntryId, u64)>, Option<u64>) {
-        let list = self.account(address).map_or(List::EMPTY, |account| account.entries);
+        let list = self.account(address, asset).map_or(List::EMPTY, |account| account.entries);
         let entries = self.entries.after_cursor(list, after);
         page(entries.map(|it| (it.link.sequence, (EntryId(it.id), it.amount))), limit)
     }
 
-    pub fn account_balance(&self, account: &Address) -> (u64, u64) {
-        let name = self.find_owner(&account.owner).map(|it| (it, account.account.map(|it| it.0)));
+    pub fn account_balance(&self, account: &Address, asset: Asset) -> (u64, u64) {
+        let name =
+            self.find_owner(&account.owner, asset).map(|it| (it, account.account.map(|it| it.0)));
         let (amount, entries) = name.map_or((0, 0), |name| self.sub_accounts.total(name));
-        let own = self.balance(&account.account());
+        let own = self.balance(&account.account(), asset);
         (own.0.wrapping_add(amount), own.1 + entries)
     }
 
     pub fn addresses(
         &self,
         key: &PublicKey,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
-        page(self.addresses_after(key, after).map(|it| self.listed(it)), limit)
+        page(self.addresses_after(key, asset, after).map(|it| self.listed(it)), limit)
     }
 
     pub fn accounts(
         &self,
         key: &PublicKey,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<Entry>, Option<u64>) {
         let slots = &self.accounts.slots;
         let plain_from = |record| self.sub_accounts.plain_from(slots, record);
-        let first = self.addresses_after(key, after).next().and_then(plain_from);
+        let first = self.addresses_after(key, asset, after).next().and_then(plain_from);
         let plain = std::iter::successors(first, |it| {
             (it.link.next != NO_SLOT).then(|| &slots[it.link.next]).and_then(plain_from)
         });
@@ -62,13 +67,24 @@ impl Book {
     fn addresses_after(
         &self,
         key: &PublicKey,
+        asset: Asset,
         after: Option<u64>,
     ) -> impl Iterator<Item = &AccountRecord> {
-        self.accounts.after_cursor(self.owner(key).map_or(List::EMPTY, |it| it.accounts), after)
+        self.accounts
+            .after_cursor(self.owner(key, asset).map_or(List::EMPTY, |it| it.accounts), after)
     }
 
     fn listed(&self, account: &AccountRecord) -> (u64, Entry) {
-        (account.link.sequence, Entry::new(account.balance, self.address(account)))
+        (account.link.sequence, self.at(account, account.balance))
+    }
+
+    pub fn offers(
+        &self,
+        party: (&Address, bool),
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        self.offers.of(party, after, limit)
     }
 
     pub fn page(&self, index: u64) -> Option<Page> {
@@ -79,16 +95,16 @@ impl Book {
         self.tree.earlier_pages(number, &self.owners.slots)
     }
 
-    pub fn page_of(&self, key: &PublicKey) -> Option<Page> {
-        let owner = self.owner(key).filter(|owner| owner.leaf != NO_SLOT)?;
+    pub fn page_of(&self, key: &PublicKey, asset: Asset) -> Option<Page> {
+        let owner = self.owner(key, asset).filter(|owner| owner.leaf != NO_SLOT)?;
         self.page(u64::from(owner.leaf) / PAGE_OWNERS as u64)
     }
 
-    fn account(&self, address: &Address) -> Option<&AccountRecord> {
-        self.find_account(address).map(|slot| &self.accounts.slots[slot])
+    fn account(&self, address: &Address, asset: Asset) -> Option<&AccountRecord> {
+        self.find_account(address, asset).map(|slot| &self.accounts.slots[slot])
     }
 
-    fn owner(&self, key: &PublicKey) -> Option<&OwnerRecord> {
-        self.find_owner(key).map(|slot| &self.owners.slots[slot])
+    fn owner(&self, key: &PublicKey, asset: Asset) -> Option<&OwnerRecord> {
+        self.find_owner(key, asset).map(|slot| &self.owners.slots[slot])
     }
 }

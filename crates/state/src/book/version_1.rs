@@ -5,6 +5,7 @@
 use std::io;
 
 use borsh::BorshDeserialize;
+use headwater_format::Asset;
 
 use super::Book;
 use crate::image::{Pieces, damaged};
@@ -16,6 +17,9 @@ use crate::table::Table;
 compile_error!("version 1 images are little-endian records");
 
 const PIECE_RECORDS: u32 = 2048;
+
+/// All before the asset.
+const OWNER_BYTES: usize = std::mem::offset_of!(OwnerRecord, asset);
 
 #[derive(BorshDeserialize)]
 pub struct Shapes {
@@ -45,18 +49,19 @@ impl Shape {
 
     fn read<T: Record>(
         self,
-        pieces: &mut Pieces,
+        (pieces, record_bytes): (&mut Pieces, usize),
         is_sound: impl Fn(&T) -> bool,
     ) -> io::Result<Table<T>> {
         let (mut slots, mut live) = (Slab::default(), 0);
         while slots.len() < self.slots {
             let piece = pieces.next().ok_or_else(|| damaged("it is cut short"))??;
             let records = PIECE_RECORDS.min(self.slots - slots.len()) as usize;
-            if piece.len() != records * size_of::<T>() {
+            if piece.len() != records * record_bytes {
                 return Err(damaged("a piece has the wrong size"));
             }
-            for record in piece.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned::<T>)
-            {
+            for bytes in piece.chunks_exact(record_bytes) {
+                let mut record = T::zeroed();
+                bytemuck::bytes_of_mut(&mut record)[..record_bytes].copy_from_slice(bytes);
                 let (link, is_live) = (record.link(), record.link().sequence != 0);
                 if !self.contains([link.previous, link.next]) || (is_live && !is_sound(&record)) {
                     return Err(damaged("a link leads nowhere"));
@@ -79,11 +84,17 @@ impl Book {
             return Err(damaged("it lacks an owner"));
         }
         self.all_owners = all_owners;
-        self.owners = owners.read(pieces, |it: &OwnerRecord| accounts.holds(it.accounts))?;
-        self.accounts = accounts.read(pieces, |it: &AccountRecord| {
-            it.owner < owners.slots && it.number == 0 && entries.holds(it.entries)
-        })?;
-        self.entries = entries.read(pieces, |it: &EntryRecord| {
+        self.owners =
+            owners.read((pieces, OWNER_BYTES), |it: &OwnerRecord| accounts.holds(it.accounts))?;
+        for slot in 0..owners.slots {
+            let owner = &mut self.owners.slots[slot];
+            owner.member = OwnerRecord::new(owner.key, Asset::COIN, &self.members).member;
+        }
+        self.accounts =
+            accounts.read((pieces, size_of::<AccountRecord>()), |it: &AccountRecord| {
+                it.owner < owners.slots && it.number == 0 && entries.holds(it.entries)
+            })?;
+        self.entries = entries.read((pieces, size_of::<EntryRecord>()), |it: &EntryRecord| {
             it.account < accounts.slots && it.charge == Charge::NONE
         })?;
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::*;
 use headwater_model::Model;
-use headwater_state::{Pages, State};
+use headwater_state::{OpenOffer, Pages, State};
 use proptest::prelude::*;
 
 use crate::fixture::*;
@@ -28,34 +28,49 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     assert_eq!(header.deposits.approved, approved_hash(&state.approved()));
 
     assert_same_records(state, model);
+    assert_same_offers(state, model);
 
     let (mut accounts, mut with_subs) = <(BTreeMap<_, Vec<_>>, BTreeMap<_, Vec<_>>)>::default();
-    for (address, entries) in model.by_address() {
+    for ((address, asset), entries) in model.by_address() {
         let amount = entries.iter().map(|(_, amount)| amount).sum();
-        assert_eq!(state.balance(&address), (amount, entries.len() as u64));
-        assert_eq!(all_pages(|after| state.entries(&address, after, 3)), entries);
-        accounts.entry(address.owner).or_default().push(Entry::new(amount, address));
-        let entries = entries.into_iter().map(|(id, amount)| (id, Entry::new(amount, address)));
-        with_subs.entry(address.account()).or_default().extend(entries);
+        assert_eq!(state.balance(&address, asset), (amount, entries.len() as u64));
+        assert_eq!(all_pages(|after| state.entries(&address, asset, after, 3)), entries);
+        accounts.entry((address.owner, asset)).or_default().push(Entry { amount, address, asset });
+        with_subs.entry((address.account(), asset)).or_default().extend(entries);
     }
-    for (account, entries) in with_subs {
-        let amount = entries.iter().map(|(_, entry)| entry.amount).sum();
-        assert_eq!(state.account_balance(&account), (amount, entries.len() as u64));
+    for ((account, asset), entries) in with_subs {
+        let amount = entries.iter().map(|(_, amount)| amount).sum();
+        assert_eq!(state.account_balance(&account, asset), (amount, entries.len() as u64));
     }
     let mut others = model.owner_totals();
-    for (owner, total) in &others {
-        assert_eq!(state.owner_total(owner), *total);
-        let mut listed = all_pages(|after| state.addresses(owner, after, 2));
+    for (&(owner, asset), total) in &others {
+        assert_eq!(state.owner_total(&owner, asset), *total);
+        let mut listed = all_pages(|after| state.addresses(&owner, asset, after, 2));
         let plain = listed.iter().copied().filter(|it| !it.address.is_sub_account());
-        assert!(plain.eq(all_pages(|after| state.accounts(owner, after, 2))));
+        assert!(plain.eq(all_pages(|after| state.accounts(&owner, asset, after, 2))));
         listed.sort_by_key(|account| account.address);
-        assert_eq!(listed, accounts[owner]);
+        assert_eq!(listed, accounts.remove(&(owner, asset)).unwrap_or_default());
     }
-    for (card, total) in manifest.members.iter().zip(&header.member_totals) {
-        assert_eq!(*total, others.remove(&card.keys.funds).unwrap_or(0));
-        assert_eq!(state.page_of(&card.keys.funds), None);
+    for AssetTotals { asset, member_totals, .. } in header.all_totals() {
+        for (card, total) in manifest.members.iter().zip(member_totals) {
+            assert_eq!(total, others.remove(&(card.keys.funds, asset)).unwrap_or(0));
+            assert_eq!(state.page_of(&card.keys.funds, asset), None);
+        }
     }
     assert_pages_pay(state, &others);
+}
+
+fn assert_same_offers(state: &State, model: &Model) {
+    let open = |(&id, &entry)| Some(OpenOffer { id, entry, offer: *model.offers.get(&id)? });
+    let all: Vec<_> = model.oldest_first().filter_map(open).collect();
+    let parties = |it: &OpenOffer| [it.entry.address, it.offer.taker];
+    for party in all.iter().flat_map(parties) {
+        let own = all.iter().filter(|it| parties(it).contains(&party));
+        assert!(own.eq(&all_pages(|after| state.offers(&party, false, after, 2))));
+        let account = party.account();
+        let whole = all.iter().filter(|it| parties(it).map(Address::account).contains(&account));
+        assert!(whole.eq(&all_pages(|after| state.offers(&account, true, after, 2))));
+    }
 }
 
 fn assert_same_records(state: &State, model: &Model) {
@@ -71,18 +86,22 @@ fn assert_same_records(state: &State, model: &Model) {
     }
 }
 
-fn assert_pages_pay(state: &State, others: &BTreeMap<PublicKey, u64>) {
+fn assert_pages_pay(state: &State, others: &BTreeMap<(PublicKey, Asset), u64>) {
     let all = state.header().other_owners;
     let pages: Vec<_> = (0..).map_while(|index| state.page(index)).collect();
     for page in &pages {
         assert!(page.belongs_to(&all));
-        assert_eq!(state.page_of(&page.owners.last().unwrap().owner).as_ref(), Some(page));
+        let last = page.owners.last().unwrap();
+        assert_eq!(state.page_of(&last.owner, last.asset).as_ref(), Some(page));
     }
     let leaves: Vec<_> = pages.into_iter().flat_map(|page| page.owners).collect();
     assert_eq!(all.root, merkle::root(leaves.iter().map(OwnerTotal::leaf).collect()));
     assert_eq!((all.count, leaves.len()), (others.len() as u64, others.len()));
     assert_eq!(
-        leaves.iter().map(|leaf| (leaf.owner, leaf.total)).collect::<BTreeMap<_, _>>(),
+        leaves
+            .iter()
+            .map(|leaf| ((leaf.owner, leaf.asset), leaf.total))
+            .collect::<BTreeMap<_, _>>(),
         *others
     );
     assert_eq!(state.page(u64::MAX), None);
@@ -128,7 +147,7 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
         let skipped = step(&mut state, &mut traffic, &manifest).skipped;
         reasons.extend(skipped.iter().map(|(_, reason)| encode(reason)[0]));
     }
-    assert_eq!(reasons.len(), 11, "every reason to skip but TooLarge: {reasons:?}");
+    assert_eq!(reasons.len(), 14, "every reason to skip but TooLarge: {reasons:?}");
     assert!(state.header().other_owners.page_count() >= 5);
     traffic.merging = true;
     while state.header().other_owners.count > 0 {

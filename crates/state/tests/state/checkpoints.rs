@@ -103,7 +103,7 @@ fn the_image_format_is_pinned() {
         [SealVersion::V2, SealVersion::V3].map(|version| digest(version(Salt::default()))),
         [
             "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94",
-            "a495f8167fdff8340ffd8d1c2ebddf998f77d924feb3b5ea12c26a3c6dfb6c8a"
+            "6a48b27d3c85488945a08ae0d8f3a0d850ffe2f2af939535f565c623d9b28620"
         ]
     );
 }

@@ -4,6 +4,7 @@ mod accounts;
 mod against_model;
 mod checkpoints;
 mod fixture;
+mod offers;
 mod own_lane;
 mod paging;
 mod room;

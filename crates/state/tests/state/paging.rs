@@ -21,7 +21,8 @@ fn a_cursor_works_at_any_member_after_its_own_entry_is_spent() {
     let mut rng = StdRng::seed_from_u64(1);
     let (mut seen, mut cursor) = (Vec::new(), None);
     loop {
-        let (page, next) = members[rng.random_range(0..2)].entries(&address, cursor, 50);
+        let (page, next) =
+            members[rng.random_range(0..2)].entries(&address, Asset::COIN, cursor, 50);
         assert!(page.iter().all(|(id, _)| unspent.contains(id)));
         seen.extend(page.iter().map(|(id, _)| *id));
         cursor = next;
@@ -49,10 +50,13 @@ fn odd_cursors_and_limits_are_harmless() {
     let mut state = State::new(&manifest(100, 100), 0);
     let address = Address::owner_only(made_up_key(0));
     let ids = credit(&mut state, vec![Entry::new(5, address); 2]);
-    assert_eq!(state.entries(&address, Some(u64::MAX), usize::MAX), (vec![], None));
-    assert_eq!(state.entries(&address, None, 2), (vec![(ids[0], 5), (ids[1], 5)], None));
-    assert_eq!(all_pages(|after| state.entries(&address, after, 0)).len(), 2);
+    assert_eq!(state.entries(&address, Asset::COIN, Some(u64::MAX), usize::MAX), (vec![], None));
+    assert_eq!(
+        state.entries(&address, Asset::COIN, None, 2),
+        (vec![(ids[0], 5), (ids[1], 5)], None)
+    );
+    assert_eq!(all_pages(|after| state.entries(&address, Asset::COIN, after, 0)).len(), 2);
     let with_account = Address { account: Some(PublicKey::default()), ..address };
-    assert_eq!(state.entries(&with_account, None, 9), (vec![], None));
-    assert_eq!(state.accounts(&made_up_key(1), Some(3), 9), (vec![], None));
+    assert_eq!(state.entries(&with_account, Asset::COIN, None, 9), (vec![], None));
+    assert_eq!(state.accounts(&made_up_key(1), Asset::COIN, Some(3), 9), (vec![], None));
 }

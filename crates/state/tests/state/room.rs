@@ -98,7 +98,7 @@ fn entries_that_are_moved_through_another_lane_stay_charged_and_merging_frees_th
     let mut head = Head::new(false);
     head.send(0, 9, false);
     let mut move_all = |lane, outputs: u64| {
-        let entries = all_pages(|after| head.state.entries(&address(), after, 99));
+        let entries = all_pages(|after| head.state.entries(&address(), Asset::COIN, after, 99));
         let (small, _): (Vec<_>, Vec<_>) = entries.into_iter().filter(|it| it.1 == 1).unzip();
         let each = Output::new(small.len() as u64 / outputs, address());
         let transfer = unsigned(Body::new(small, vec![each; outputs as usize]), [address().owner]);

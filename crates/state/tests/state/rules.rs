@@ -36,7 +36,7 @@ fn a_false_signature_skips_only_its_own_copy_and_replays_alike() {
     let round = execute(&mut state, inputs);
     assert_eq!(round.inputs.forged, [7]);
     assert_eq!(round.results.skipped, [(3, Flaw::Undecodable.into()), (7, Invalid::BadWitness)]);
-    assert_eq!(state.balance(&address(9)), (39 * 5, 39));
+    assert_eq!(state.balance(&address(9), Asset::COIN), (39 * 5, 39));
     assert_eq!(funded(100, 40, 5).0.replay(round.inputs.clone()), round);
     for forged in [vec![], vec![7, 8]] {
         let doctored = RoundInputs { forged, ..round.inputs.clone() };
@@ -55,7 +55,7 @@ fn rival_spends_have_one_winner_that_rotates_with_the_round() {
         }
         let Round { header, results, .. } = execute(&mut state, inputs);
         assert_eq!(results.skipped, [(1, Invalid::InputMissing), (2, Invalid::InputMissing)]);
-        assert_eq!(state.balance(&address(10 + header.number as u8 % 3)), (5, 1));
+        assert_eq!(state.balance(&address(10 + header.number as u8 % 3), Asset::COIN), (5, 1));
     }
 }
 

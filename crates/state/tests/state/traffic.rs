@@ -21,6 +21,10 @@ pub struct Traffic {
     pub last_of_version_1: u64,
     /// And then those up to this one of version 2.
     pub last_of_version_2: u64,
+    /// Rounds before version 3 have no offers or assets.
+    is_trading: bool,
+    /// Those that are open, or that this round may open.
+    offers: Vec<(EntryId, Entry, Offer)>,
     owners: Vec<PublicKey>,
     rng: StdRng,
 }
@@ -34,6 +38,8 @@ impl Traffic {
             merging: false,
             last_of_version_1: 0,
             last_of_version_2: 0,
+            is_trading: false,
+            offers: Vec::new(),
             owners: members.chain((0..other_owners).map(made_up_key)).collect(),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -62,14 +68,19 @@ impl Traffic {
             let kind = EventKind::WithdrawalsPaid { count: count as u64 };
             inputs.events.extend(self.rng.random_bool(0.2).then_some(HeadEvent { height, kind }));
             if !self.merging {
+                let asset = if is_old { Asset::COIN } else { self.asset() };
                 let entries = (0..self.rng.random_range(1..=4 * self.size))
                     .map(|_| (self.rng.random_range(1..999), self.address()))
-                    .map(|(amount, to)| Entry::new(amount, if is_old { to.account() } else { to }));
+                    .map(|(amount, to)| Entry::new(amount, if is_old { to.account() } else { to }))
+                    .map(|entry| Entry { asset, ..entry });
                 inputs.events.push(absorbed(height, header.deposits.count, entries.collect()));
             }
         }
         let mut coins: Vec<_> = self.model.entries.iter().map(|(id, e)| (*id, *e)).collect();
         let mut records = self.model.records.iter().map(|(at, it)| (*at, it.0)).collect();
+        self.offers =
+            self.model.offers.iter().map(|(id, it)| (*id, self.model.entries[id], *it)).collect();
+        self.is_trading = !is_old;
         let agrees_on_checkpoint = self.rng.random_bool(0.3);
         for member in 0..MEMBERS {
             let count = self.rng.random_range(0..=self.size);
@@ -103,6 +114,40 @@ impl Traffic {
         Address::new(owner, account).sub_account(number)
     }
 
+    fn asset(&mut self) -> Asset {
+        Asset(*[0, 0, 2, u32::MAX].choose(&mut self.rng).unwrap())
+    }
+
+    /// Its taker has an entry of just the price.
+    fn offer(&mut self, coins: &[(EntryId, Entry)], height: u64) -> Option<Box<Offer>> {
+        let Entry { amount, address: taker, asset } = coins.choose(&mut self.rng)?.1;
+        let price = self.rng.random_bool(0.7).then_some(Price { asset, amount });
+        let until = self.rng.random_bool(0.7).then(|| height + self.rng.random_range(0..3));
+        Some(Box::new(Offer { taker, price, until }))
+    }
+
+    /// Takes an offer, or takes it back, and often in the wrong way. Returns who does so.
+    fn trade(&mut self, coins: &[(EntryId, Entry)], height: u64) -> Option<(Body, Address)> {
+        let &(id, entry, Offer { taker, price, until }) = self.offers.choose(&mut self.rng)?;
+        let from = *[taker, taker, entry.address, self.address()].choose(&mut self.rng)?;
+        let from = if self.merging { entry.address } else { from };
+        let mut body = Body::new(vec![id], vec![Entry { address: self.address(), ..entry }.into()]);
+        if let Some(Price { asset, amount }) = price.filter(|_| from == taker) {
+            let due = Entry { amount, address: taker, asset };
+            if let Some((id, _)) = coins.iter().find(|(_, it)| *it == due) {
+                body.inputs.push(*id);
+                let place = usize::from(self.rng.random_bool(0.2));
+                body.outputs.insert(place, Entry { address: entry.address, ..due }.into());
+            }
+        }
+        match self.rng.random_range(0..8) {
+            0 => body.valid_from = Some(height),
+            _ if from == taker => body.valid_until = until,
+            _ => body.valid_from = until.map(|it| it + 1),
+        }
+        Some((body, from))
+    }
+
     fn book(&mut self) -> Address {
         Address::owner_only(self.owners[usize::from(self.rng.random_bool(0.2))])
     }
@@ -115,27 +160,40 @@ impl Traffic {
         head: HeadId,
         height: u64,
     ) -> Vec<u8> {
-        let (is_link, is_rekey) = match self.rng.random_range(0..20) {
+        let (mut is_link, is_rekey) = match self.rng.random_range(0..20) {
             0..4 if !self.merging => (true, false),
             kind => (false, kind == 4),
         };
         let count = self.rng.random_range(if is_link { 0..=2 } else { 1..=4 });
         let spent: Vec<_> = coins.sample(&mut self.rng, count).copied().collect();
-        let mut left: u64 = spent.iter().map(|(_, entry)| entry.amount).sum();
+        let mut all_left: Amounts = spent.iter().map(|(_, entry)| entry.value()).collect();
         let mut body = Body::new(spent.iter().map(|(id, _)| *id).collect(), Vec::new());
-        while left > 0 {
+        while let Some((asset, left)) = { all_left.iter().next() } {
+            let left = left as u64;
             let is_last = self.merging || self.rng.random_bool(0.4);
             let amount = if is_last { left } else { self.rng.random_range(1..=left) };
             let to_main_ledger = self.rng.random_bool(0.05);
             let to = if to_main_ledger { self.address().account() } else { self.address() };
-            body.outputs.push(Output { to_main_ledger, ..Output::new(amount, to) });
-            left -= amount;
+            body.outputs.push(Output { to_main_ledger, asset, ..Output::new(amount, to) });
+            all_left.take(asset, amount);
         }
         let record =
             |it: Address| records.get(&it.account()).copied().unwrap_or(Account::initial(&it));
         let mut signers: Vec<_> = spent.iter().map(|(_, entry)| entry.address).collect();
+        let trade =
+            (self.is_trading && self.rng.random_bool(0.1)).then(|| self.trade(coins, height));
+        if let Some((trade, from)) = trade.flatten() {
+            (body, signers, is_link) = (trade, vec![from], self.rng.random_bool(0.9));
+        }
         if is_link {
-            let (book, from) = (self.book(), signers.first().copied().unwrap_or(self.address()));
+            let (mut book, from) =
+                (self.book(), signers.first().copied().unwrap_or(self.address()));
+            if self.is_trading && self.rng.random_bool(0.7) {
+                book = record(from).book.unwrap_or(book);
+                if let Some(last) = body.outputs.last_mut().filter(|_| !self.merging) {
+                    (last.address, last.offer) = (from, self.offer(coins, height));
+                }
+            }
             let link = Link { book, from, note: vec![1] };
             body = link.into_body(head, record(book).last, body.inputs, body.outputs);
             signers = vec![book, from];
@@ -146,7 +204,12 @@ impl Traffic {
         };
         let mut keys: Vec<_> = signers.into_iter().map(&mut spender).collect();
         if is_rekey {
-            let (account, book) = (self.address().account(), self.book());
+            let (mut account, mut book) = (self.address().account(), self.book());
+            // A maker whose book is closed needs another, to take its offer back.
+            if let Some((_, made, _)) = self.offers.first().filter(|_| self.merging) {
+                let open = records.iter().find(|(at, it)| it.book.is_none_or(|it| it == **at));
+                (account, book) = (made.address.account(), open.map_or(book, |it| *it.0));
+            }
             let key = self.rng.random_bool(0.8).then(|| made_up_key(self.rng.random_range(0..9)));
             let rekey = Rekey { account, key, book: self.rng.random_bool(0.5).then_some(book) };
             body = rekey.into_body(head, record(account).rekeys);
@@ -166,13 +229,15 @@ impl Traffic {
         }
         let id = body.id();
         // As a wallet that signs ahead, and sometimes as its rival.
-        for account in body.accounts().filter(|_| self.rng.random_bool(0.5)) {
+        for account in body.accounts().filter(|_| !self.merging && self.rng.random_bool(0.5)) {
             let record = records.entry(account).or_insert(Account::initial(&account));
             *record = body.record_after(id, &account, *record);
         }
-        let outputs = body.outputs.iter().enumerate();
-        coins
-            .extend(outputs.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
+        for (index, output) in body.outputs.iter().enumerate() {
+            let (id, entry) = (EntryId::of_output(id, index), output.entry());
+            coins.push((id, entry));
+            self.offers.extend(output.offer.as_deref().map(|offer| (id, entry, *offer)));
+        }
         unsigned(body, keys)
     }
 }

@@ -58,7 +58,7 @@ pub(super) fn names_transfers(header: &Header, ids: Vec<Hash>) -> bool {
 
 fn record_of(AppliedRound { events, transfers, .. }: &AppliedRound) -> Option<Hash> {
     let debits =
-        transfers.iter().flat_map(|it| it.debits.iter().map(|debit| (it.position, *debit)));
+        transfers.iter().flat_map(|it| it.debits.iter().map(|debit| (it.position, debit.clone())));
     let witnesses = transfers.iter().map(|applied| &applied.transfer.witnesses[..]);
     // The hash has the debits as one list, so this is what ties each to its transfer.
     let has_debits =

@@ -4,7 +4,7 @@ use std::{borrow::Cow, hint::black_box, io};
 
 use borsh::BorshSerialize;
 use headwater_format::{
-    AppliedRound, AppliedTransfer, Certificate, Entry, HeadEvent, Header, Round, encode,
+    AppliedRound, AppliedTransfer, Certificate, Debit, HeadEvent, Header, Round, encode,
 };
 
 use crate::layout::{Layout, note_keys};
@@ -22,11 +22,11 @@ pub struct KeptTransfer<'a> {
     pub position: u32,
     pub bytes: Cow<'a, [u8]>,
     /// Each after that position.
-    debits: Cow<'a, [(u32, Entry)]>,
+    debits: Cow<'a, [(u32, Debit)]>,
 }
 
 impl KeptTransfer<'_> {
-    pub fn debits(&self) -> impl Iterator<Item = &Entry> {
+    pub fn debits(&self) -> impl Iterator<Item = &Debit> {
         self.debits.iter().map(|(_, debit)| debit)
     }
 
@@ -66,7 +66,7 @@ impl<'a> KeptRound<'a> {
 impl<'a> From<&'a AppliedRound> for KeptRound<'a> {
     fn from(AppliedRound { header, certificate, events, transfers }: &'a AppliedRound) -> Self {
         let kept = |&AppliedTransfer { position, ref transfer, ref debits }| {
-            let debits = debits.iter().map(|debit| (position, *debit)).collect();
+            let debits = debits.iter().map(|debit| (position, debit.clone())).collect();
             KeptTransfer { position, bytes: encode(transfer).into(), debits }
         };
         let transfers = transfers.iter().map(kept).collect();

@@ -91,7 +91,10 @@ pub fn post(secret: u64, round: &KeptRound, ids: &[TransferId], postings: &mut V
         postings.push(Posting { hash: Key::Transfer(*id).hash(secret), place });
         let spent = layout.inputs().map(|input| Key::Spent(input).hash(secret));
         postings.extend(spent.map(|hash| Posting { hash, place }));
-        transfer.debits().for_each(|debit| add_party(postings, place, debit.address));
+        for debit in transfer.debits() {
+            add_party(postings, place, debit.address);
+            debit.offer.iter().for_each(|offer| add_party(postings, place, offer.1.taker));
+        }
         layout.payees().for_each(|payee| add_party(postings, place, payee));
         // A book's links come in runs.
         let book = layout.book().map(|book| Posting { hash: Key::Book(book).hash(secret), place });

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::{io, ops::Range};
 
-use headwater_format::{AppliedRound, AppliedTransfer, Entry, EntryId};
+use headwater_format::{AppliedRound, AppliedTransfer, Debit, Entry, EntryId};
 use rangemap::RangeSet;
 
 use super::holdings::intersection;
@@ -142,17 +142,16 @@ impl Unspent {
     }
 
     fn apply(&mut self, AppliedTransfer { transfer, debits, .. }: &AppliedTransfer) -> bool {
-        let mut paid = Vec::<Entry>::new();
-        let spent: Vec<_> = transfer.body.inputs.iter().map(|input| self.0.remove(input)).collect();
-        for entry in spent.iter().flatten() {
-            match paid.iter_mut().find(|debit| debit.address == entry.address) {
-                Some(debit) => debit.amount = debit.amount.saturating_add(entry.amount),
-                None => paid.push(*entry),
+        let (mut paid, mut are_all_known) = (Vec::new(), true);
+        for input in &transfer.body.inputs {
+            match self.0.remove(input) {
+                Some(entry) => Debit::note(&mut paid, 0, input, entry),
+                None => are_all_known = false,
             }
         }
         let (id, outputs) = (transfer.id(), transfer.body.outputs.iter().enumerate());
         let made = outputs.filter(|(_, output)| !output.to_main_ledger);
         self.0.extend(made.map(|(index, output)| (EntryId::of_output(id, index), output.entry())));
-        spent.iter().all(Option::is_some) && paid == *debits
+        are_all_known && paid.iter().map(|it| &it.1).eq(debits)
     }
 }

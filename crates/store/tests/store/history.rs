@@ -81,7 +81,7 @@ impl Past {
             let own = self.feed(db, Party::Address(address(owner))).unwrap();
             assert!(own.iter().eq(all.iter().filter(|it| it.address == address(owner))));
             assert_eq!(self.feed(db, Party::Owner(key(owner).public())).unwrap(), own);
-            let balance = self.head.state.balance(&address(owner)).0;
+            let balance = self.head.state.balance(&address(owner), Asset::COIN).0;
             assert_eq!(own.iter().map(Movement::change).sum::<i128>(), balance.into());
         }
     }
@@ -266,7 +266,7 @@ const LIES: [Lie; 9] = [
     |round| {
         round.events.push(HeadEvent { height: 1, kind: EventKind::WithdrawalsPaid { count: 0 } })
     },
-    |round| round.transfers[0].debits[0].address = address(CAROL),
+    |round| round.transfers[0].debits[0].entry.address = address(CAROL),
     |round| round.transfers[0].debits.clear(),
     |round| round.transfers[0].transfer.witnesses[0].signature.0[0] ^= 1,
     |round| round.transfers[0].transfer.body.outputs[0].amount += 1,

@@ -51,10 +51,13 @@ fn movements_add_up_to_the_balance() {
     let head = busy_head();
     let total = |party| read_all(&head, party, 1000, 6).iter().map(Movement::change).sum::<i128>();
     for address in [address(ALICE), address(BOB), desk(), address(50)] {
-        assert_eq!(total(Party::Address(address)), head.state.balance(&address).0.into());
+        assert_eq!(
+            total(Party::Address(address)),
+            head.state.balance(&address, Asset::COIN).0.into()
+        );
     }
     let bob = key(BOB).public();
-    assert_eq!(total(Party::Owner(bob)), head.state.owner_total(&bob).into());
+    assert_eq!(total(Party::Owner(bob)), head.state.owner_total(&bob, Asset::COIN).into());
     assert_eq!(total(Party::Everyone), head.state.header().held() as i128);
 }
 
@@ -74,7 +77,7 @@ fn pages_of_any_size_give_the_same_movements_with_the_same_cursors() {
 
     let MovementKind::Received { entry, reference, from, .. } = &own[0].kind else { panic!() };
     assert_eq!((&reference[..], &from[..]), (&b"invoice"[..], &[address(ALICE)][..]));
-    assert!(head.state.entries(&desk(), None, 99).0.contains(&(*entry, 30)));
+    assert!(head.state.entries(&desk(), Asset::COIN, None, 99).0.contains(&(*entry, 30)));
     assert_eq!(own[0].time_ms, 2000);
 }
 

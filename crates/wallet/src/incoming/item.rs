@@ -50,7 +50,7 @@ pub struct Incoming {
 impl Incoming {
     /// None for what is not new to the address.
     pub fn of(movement: Movement, (account, formers): (&str, &[Address])) -> Option<Self> {
-        let Movement { cursor: at, time_ms, id: transfer, address, amount, kind } = movement;
+        let Movement { cursor: at, time_ms, id: transfer, address, amount, kind, .. } = movement;
         let (kind, entry, reference_hex, from) = match kind {
             MovementKind::Deposit { entry, .. } => (Kind::Deposit, entry, Vec::new(), Vec::new()),
             MovementKind::Received { entry, reference, from, is_change: false }

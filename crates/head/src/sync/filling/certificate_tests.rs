@@ -3,7 +3,7 @@
 use headwater_format::*;
 use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_state::State;
-use headwater_store::{FakeDisk, Record, StoreConfig, encode_part};
+use headwater_store::{FakeDisk, Offer, Record, StoreConfig, encode_part};
 
 use super::*;
 use crate::config::tests::{process, two_members};

@@ -5,7 +5,7 @@ use headwater_ledger::testkit::{self, LEDGER_ID, TestHead};
 use headwater_mutants::with_mutant;
 use headwater_state::State;
 use headwater_store::{
-    Backlog, Cursor, Database, FakeDisk, Horizon, Party, Record, StoreConfig, encode_part,
+    Backlog, Cursor, Database, FakeDisk, Horizon, Offer, Party, Record, StoreConfig, encode_part,
 };
 
 use super::*;
@@ -64,7 +64,7 @@ fn offer(peer: Peer, rounds: &[Round], until: u64) -> Offer {
             let key = testkit::key("forger", 0);
             for paid in offered.iter_mut().flat_map(|round| &mut round.transfers) {
                 paid.transfer = paid.transfer.body.clone().sign([&key]);
-                paid.debits[0].address.account = Some(key.public());
+                paid.debits[0].entry.address.account = Some(key.public());
             }
         }
         Peer::Honest | Peer::Unlinked => {}

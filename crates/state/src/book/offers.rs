@@ -1,0 +1,91 @@
+//! The entries that carry an offer. Each counts in its maker's total, and in no address's balance.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::{Address, Entry, EntryId, HeadEntry, Offer};
+use rpds::RedBlackTreeMapSync;
+
+use super::KeyHasher;
+use crate::table::page;
+
+/// An offer that nobody has taken, or taken back. It may have lapsed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenOffer {
+    pub id: EntryId,
+    /// At its maker's address.
+    pub entry: Entry,
+    pub offer: Offer,
+}
+
+impl OpenOffer {
+    pub(super) fn head_entry(&self) -> HeadEntry {
+        HeadEntry { entry: self.entry, offer: Some(Box::new(self.offer)) }
+    }
+}
+
+/// Each with its charge, by sequence number. A copy costs nothing, and later rounds leave it as it is.
+pub type OfferList = RedBlackTreeMapSync<u64, (OpenOffer, u8)>;
+
+pub struct Offers {
+    pub all: OfferList,
+    pub last_sequence: u64,
+    /// Each offer's sequence number, after each of its [`Self::hashes`].
+    index: BTreeSet<(u64, u64)>,
+    hasher: KeyHasher,
+}
+
+impl Offers {
+    pub(super) fn new(hasher: KeyHasher) -> Self {
+        Self { all: OfferList::default(), last_sequence: 0, index: BTreeSet::new(), hasher }
+    }
+
+    pub fn insert(&mut self, sequence: u64, open: OpenOffer, charge: u8) {
+        self.index.extend(self.hashes(&open).map(|hash| (hash, sequence)));
+        self.all.insert_mut(sequence, (open, charge));
+    }
+
+    pub fn remove(&mut self, sequence: u64) -> OpenOffer {
+        let open = self.all[&sequence].0;
+        self.all.remove_mut(&sequence);
+        for hash in self.hashes(&open) {
+            self.index.remove(&(hash, sequence));
+        }
+        open
+    }
+
+    pub fn find(&self, id: &EntryId) -> Option<(u64, OpenOffer)> {
+        self.under(self.hasher.key(&id.0), 0).find(|(_, it)| it.id == *id)
+    }
+
+    pub fn of(
+        &self,
+        (address, with_sub_accounts): (&Address, bool),
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        let is_whole = with_sub_accounts && !address.is_sub_account();
+        let is_party = |it: &Address| if is_whole { address.covers(it) } else { address == it };
+        let hash = self.party_hashes(address)[usize::from(is_whole)];
+        let found = self.under(hash, after.unwrap_or(0).saturating_add(1));
+        page(
+            found.filter(|(_, it)| is_party(&it.entry.address) || is_party(&it.offer.taker)),
+            limit,
+        )
+    }
+
+    fn under(&self, hash: u64, first: u64) -> impl Iterator<Item = (u64, OpenOffer)> {
+        self.index.range((hash, first)..=(hash, u64::MAX)).map(|(_, it)| (*it, self.all[it].0))
+    }
+
+    fn hashes(&self, open: &OpenOffer) -> [u64; 5] {
+        let [maker, taker] =
+            [open.entry.address, open.offer.taker].map(|it| self.party_hashes(&it));
+        [self.hasher.key(&open.id.0), maker[0], maker[1], taker[0], taker[1]]
+    }
+
+    /// For the address by itself, and for its account together with all sub-accounts.
+    fn party_hashes(&self, address: &Address) -> [u64; 2] {
+        [self.hasher.address(address, 0), self.hasher.address(&address.account(), 1)]
+    }
+}
