@@ -23,3 +23,5 @@ After the settlement, a `GET` of any unknown id said `failed`, which is final. I
 Recording it would let a token that only reads use up ids. So the service now says `not_found`, as it does before the settlement.
 
 An ending that only another wallet's journal has is still lost, as `init --after` takes one journal. Taking several would mend that, but not for a journal that is lost.
+
+[A later entry](what-only-a-journal-knew.md) replaces the first rule, and takes up the open cases.

@@ -12,7 +12,7 @@ With a restored journal, or a standby that lags, the next free number is one tha
 Opening is then only a guard against typing mistakes, and two wallets' lists join in any order.
 
 **Sub-accounts' tokens are stored, not derived.** A token that is a signature over the number needs no list, but cannot be taken away without one. So each has a hash and the time of its last change, and the later change stands.
-That alone let a backup bring a token back, so [the book now records it](a-token-came-back.md). Where the file has lost a commit, all tokens are dropped.
+That alone let a backup bring a token back, so [the book now records it](a-token-came-back.md), and [decides which is newest](what-only-a-journal-knew.md). Where the file has lost a commit, all tokens are dropped.
 
 **The webhook has a second place for sub-accounts.** One stream with a switch would be simpler. But whoever turned the switch on late would never be posted the earlier payments, and would not know it.
 

@@ -81,6 +81,8 @@ pub struct Coin {
 pub struct HeadStatus {
     /// The snapshot on which it has settled for good. Proven.
     pub settled: Option<u64>,
+    /// The time of the main ledger's block that settled it, if that has one.
+    pub settled_ms: Option<u64>,
     /// The member says that it has settled, and only the main ledger could show that.
     pub needs_ledger: bool,
     /// The lowest snapshot whose certified header was seen to have version 3.

@@ -26,6 +26,7 @@ mod payment;
 mod payouts;
 mod purse;
 mod request;
+mod series;
 
 pub use cache::{Cache, Place, Rows};
 pub use engine::Engine;
@@ -33,3 +34,4 @@ pub use interface::*;
 pub use note::{Digest, Note};
 pub use payment::*;
 pub use request::*;
+pub use series::SeriesId;

@@ -10,7 +10,7 @@ use crate::old::Memos;
 use crate::payouts::Payouts;
 use crate::{IdHash, Scope, Source};
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memory {
     pub head: HeadId,
     pub book: Option<Address>,
@@ -27,13 +27,15 @@ pub(crate) struct Memory {
     pub has_ended: bool,
     /// The head before, if its journal was not that far. Any account may then have had a book there.
     pub unread_head: Option<HeadId>,
+    /// When the head before settled. An id that was created before then may have failed there.
+    pub earlier_settled_ms: u64,
+    /// A journal of the next head has been begun from this one, and will hear of no more endings.
+    pub is_handed_on: bool,
 }
 
 impl Memory {
     pub fn new(head: HeadId) -> Self {
-        let (book, payouts, last_place, told_early, has_hearsay) = Default::default();
-        let (has_ended, unread_head) = Default::default();
-        Self { head, book, payouts, last_place, told_early, has_hearsay, has_ended, unread_head }
+        Self { head, ..Self::default() }
     }
 }
 

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId, Output, TransferId, hash_of};
 use headwater_mutants::mutant;
 
+use crate::SeriesId;
 use crate::old::LATE_RANK;
 
 /// Stands for a payment id in the book.
@@ -14,7 +15,8 @@ pub struct IdHash(pub [u8; 16]);
 
 impl IdHash {
     pub fn of(id: &str) -> Self {
-        Self(short_hash("wallet id", &id.as_bytes()))
+        SeriesId::read(id)
+            .map_or_else(|| Self(short_hash("wallet id", &id.as_bytes())), SeriesId::key)
     }
 }
 

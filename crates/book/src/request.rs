@@ -120,6 +120,8 @@ pub enum Refusal {
     HistoryGone {
         until_ms: u64,
     },
+    /// The head has settled without the id, and the next head could not know that it had failed here.
+    Settled,
     /// Only for a command: its journal has the id for another head or account.
     Elsewhere(Box<Scope>),
     /// Only for a command or a whole batch: the address has only this much.

@@ -1,6 +1,6 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,7 @@ enum Message {
     Requests(Vec<Request>, oneshot::Sender<Vec<Ticket>>),
     Whole(Vec<Request>, oneshot::Sender<Result<(), Refusal>>),
     Inspect(Box<dyn FnOnce(&mut Wallet) + Send>),
+    Read(oneshot::Sender<()>),
     Tick,
     Stop,
 }
@@ -71,6 +72,13 @@ impl Handle {
         replied.await.ok()
     }
 
+    /// Returns once the wallet has read all that its book had at the call.
+    pub async fn read_book(&self) -> Option<()> {
+        let (reply, replied) = oneshot::channel();
+        self.messages.send(Message::Read(reply)).await.ok()?;
+        replied.await.ok()
+    }
+
     pub async fn inspect<T: Send + 'static>(
         &self,
         look: impl FnOnce(&mut Wallet) -> T + Send + 'static,
@@ -90,6 +98,8 @@ pub struct Core {
     /// The callers of whole batches, by ticket, and how many there have been.
     batches: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
     tickets: u64,
+    /// Those who wait for a read of the book, each with its number.
+    readers: VecDeque<(u64, oneshot::Sender<()>)>,
 }
 
 struct Outlets {
@@ -101,9 +111,9 @@ struct Outlets {
 impl Core {
     pub fn new(config: Config, contents: Contents, keeper: Keeper) -> Result<Self> {
         let Contents { cache, tasks, archives, .. } = contents;
-        let (wallet, (waiting, batches, tickets)) =
+        let (wallet, (waiting, batches, tickets, readers)) =
             (Engine::new(config, cache, tasks)?, Default::default());
-        Ok(Self { wallet, archives, keeper, waiting, batches, tickets })
+        Ok(Self { wallet, archives, keeper, waiting, batches, tickets, readers })
     }
 
     /// Until `work` ends, or the journal fails.
@@ -162,6 +172,9 @@ impl Core {
                         self.wallet.request_whole(self.tickets, requests);
                     }
                     Message::Inspect(look) => looks.push(look),
+                    Message::Read(caller) => {
+                        self.readers.push_back((self.wallet.want_all_read(), caller))
+                    }
                     Message::Tick => {}
                     Message::Stop => {
                         self.wallet.save()?;
@@ -202,6 +215,11 @@ impl Core {
         }
         for (ticket, outcome) in effects.batches {
             self.batches.remove(&ticket).map(|caller| caller.send(outcome.map(drop)));
+        }
+        while let Some((_, caller)) =
+            self.readers.pop_front_if(|it| self.wallet.has_read_all(it.0) || it.1.is_closed())
+        {
+            let _ = caller.send(());
         }
         effects.notices.into_iter().for_each(|notice| report(notice, outlets));
     }

@@ -14,7 +14,8 @@ use crate::archives::{self, Archived};
 use crate::journal::Contents;
 use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
-use crate::{Journal, Node, Setup, keys};
+use crate::verifier::Settlement;
+use crate::{Journal, Node, Setup, Time, keys};
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -22,7 +23,7 @@ pub enum Past {
     Unsaid,
     /// In no other head, and under no other accounts than those listed.
     Nowhere,
-    /// A journal, archives, or both.
+    /// Journals, archives, or both.
     In(Vec<PathBuf>),
 }
 
@@ -34,18 +35,27 @@ impl Setup {
             Past::Nowhere => Vec::new(),
             Past::In(folders) => folders,
         };
-        let (mut earlier, mut archived) = (None, Vec::new());
+        let (mut earlier, mut archived, mut settled_ms) = (Vec::new(), Vec::new(), 0);
+        let mut settlement_of = async |head| {
+            let Settlement { header, time_ms } = self.settlement_of(head).await?;
+            settled_ms = settled_ms.max(time_ms.unwrap_or(Time::now().0));
+            anyhow::Ok(header.number)
+        };
+        let (mut old_head, mut settled) = (None, None);
         for folder in &folders {
             let name = || format!("--after {}", folder.display());
             if Journal::check_exists(folder).is_err() {
-                archived.push(self.archived(folder).await.with_context(name)?);
+                archived.push(self.archived(folder, &mut settlement_of).await.with_context(name)?);
                 continue;
             }
-            ensure!(earlier.is_none(), "--after takes one journal: give the newest");
-            let contents = Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            let Contents { head, cache, tasks, .. } =
+                Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            ensure!(
+                old_head.replace(head).is_none_or(|it| it == head && it != self.head),
+                "--after takes several journals only if all are of one earlier head: give the newest"
+            );
             self.require_addresses_of(folder).with_context(name)?;
-            let head = contents.head;
-            let settled = match head == self.head {
+            settled = match head == self.head {
                 true => None,
                 false if self.verifier.ledger()?.head(head).await?.is_none() => {
                     warn!(
@@ -54,18 +64,22 @@ impl Setup {
                     );
                     Some(u64::MAX)
                 }
-                false => Some(self.settlement_of(head).await.with_context(name)?),
+                false => Some(settlement_of(head).await.with_context(name)?),
             };
-            earlier = Some((folder, contents, settled));
+            earlier.push((cache.reach()?, folder, cache, tasks));
         }
+        if settled == Some(u64::MAX) {
+            settled_ms = Time::now().0;
+        }
+        earlier.sort_by(|a, b| a.0.cmp(&b.0));
         Journal::create(&self.journal, self.head, |folder, cache| {
-            let tasks = match earlier {
-                Some((old_folder, Contents { cache: old, tasks, .. }, settled)) => {
-                    SubAccounts::copy(old_folder, folder)?;
-                    cache.inherit(self.head, &old, tasks, settled)?
-                }
-                None => cache.begin(self.head).map(|()| Vec::new())?,
-            };
+            let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
+            for (_, old_folder, mut old, its_tasks) in earlier {
+                SubAccounts::inherit(old_folder, folder, self.head)?;
+                tasks.extend(cache.inherit(self.head, &old, its_tasks, settled)?);
+                settled.map_or(Ok(()), |_| old.note_handed_on())?;
+            }
+            cache.note_earlier_settlement(settled_ms)?;
             for &Archived { head, .. } in &archived {
                 for account in self.listed() {
                     cache.list_source(Source::Memos(Scope { head, account }))?;
@@ -125,11 +139,15 @@ impl Setup {
         )
     }
 
-    async fn archived(&self, folder: &Path) -> Result<Archived> {
+    async fn archived(
+        &self,
+        folder: &Path,
+        settlement_of: impl AsyncFnOnce(HeadId) -> Result<u64>,
+    ) -> Result<Archived> {
         let archive = Archive::open(folder).context("it is neither a journal nor an archive")?;
         let head = archive.manifest().head_id();
         ensure!(head != self.head, "it is this head's archive, and its members have the same");
-        let settled = self.settlement_of(head).await?;
+        let settled = settlement_of(head).await?;
         ensure!(
             archive.snapshots().is_some_and(|kept| kept.contains(&settled)),
             "it lacks snapshot {settled}, on which its head settled: run `headwater archive save`"
@@ -138,9 +156,8 @@ impl Setup {
     }
 
     /// Until then, a wallet there could still pay any id.
-    async fn settlement_of(&self, head: HeadId) -> Result<u64> {
-        let header = self.verifier.ledger()?.settled_header(head).await?;
-        header.map(|it| it.number).with_context(|| {
+    async fn settlement_of(&self, head: HeadId) -> Result<Settlement> {
+        self.verifier.settlement_of(head).await?.with_context(|| {
             let head = fingerprint(head);
             format!("the main ledger shows no final settlement of its head, {head}: wait for that")
         })

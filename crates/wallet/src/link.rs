@@ -144,6 +144,7 @@ async fn use_member(
             let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
             let status = HeadStatus {
                 settled: verifier.settled(),
+                settled_ms: verifier.settled_ms(),
                 needs_ledger,
                 links_from: verifier.links_from(client).await,
                 is_saving: condition == Condition::Saving,

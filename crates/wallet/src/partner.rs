@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{Action, Event, IdHash, Order, Place, Request, Standing, Task, Unpaid};
+use headwater_book::{
+    Action, Event, IdHash, Order, Place, Request, SeriesId, Standing, Task, Unpaid,
+};
 use headwater_client::api::{ApiError, Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
@@ -240,6 +242,9 @@ async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Stat
         service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
     for Task { id, order, created_at_ms, verdict, valid_until, .. } in pending {
+        if SeriesId::read(&id).is_some() {
+            continue;
+        }
         let created_at = created_at_ms.map(Time);
         let account = order.as_ref().and_then(|order| service.name_of(order.from));
         let may_be_paid = matches!(verdict, None | Some(Unpaid::TooLittle | Unpaid::Expired));

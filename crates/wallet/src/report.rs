@@ -31,6 +31,9 @@ impl FromStr for PaymentId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        if SeriesId::read(text).is_some() {
+            return Err("the wallet keeps ids of this form for changes of tokens".into());
+        }
         let is_allowed = |it: char| it.is_ascii_alphanumeric() || "._:-".contains(it);
         let starts_well = text.starts_with(|it: char| it.is_ascii_alphanumeric());
         if starts_well && text.len() <= MAX_ID_CHARS && text.chars().all(is_allowed) {
@@ -248,6 +251,9 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             not_ready("this wallet stands by while its partner pays: send it to that one")
         }
         Refusal::NeedsLedger => not_ready(NEEDS_LEDGER),
+        Refusal::Settled => not_ready(
+            "this head has settled, and has not paid this id: send it to the wallet of the next head",
+        ),
         Refusal::LongRead => not_ready(LONG_READ),
         Refusal::Barred(bar) => not_ready(&explain_bar(*bar)),
         Refusal::Elsewhere(scope) => {

@@ -11,20 +11,20 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_book::order_log::{Damage, Item};
-use headwater_book::{Action, Request, short_hash};
-use headwater_files::{Readers, replace};
+use headwater_book::{Refusal, SeriesId};
 use headwater_format::{Address, HeadId};
 use headwater_http::access::Grant;
 use headwater_http::{Scope, TokenConfig, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::core::Wallet;
 use crate::cursors::tag;
 use crate::journal::Log;
 
 const FILE: &str = "sub-accounts";
 pub const MAX_AT_ONCE: usize = 10_000;
-/// Each holds a token's allowances. They are all made afresh once there are this many.
+/// Each holds a token's allowances. Those that are not in use are made afresh once there are this many.
 const MAX_GRANTS: usize = 50_000;
 
 #[derive(
@@ -41,8 +41,11 @@ const MAX_GRANTS: usize = 50_000;
     Deserialize,
 )]
 pub struct SubAccount {
-    /// Of the last change to its token.
-    changed_ms: u64,
+    /// Of the link that last changed its token.
+    snapshot: u64,
+    number: u64,
+    /// The token was taken away here, ahead of the link that says so.
+    is_dropped: bool,
     token: Option<Issued>,
 }
 
@@ -84,21 +87,37 @@ type Key = (u32, u32);
 struct Known {
     accounts: Vec<(Address, BTreeMap<u32, SubAccount>)>,
     by_token: HashMap<TokenId, Key>,
-    grants: HashMap<TokenId, Arc<Grant>>,
+    grants: HashMap<TokenId, (Arc<Grant>, TokenChange)>,
     /// All that were read or changed since the start, in that order, for the partner to follow.
     changed: Vec<Key>,
 }
 
-impl SubAccount {
-    pub fn token_scope(&self) -> Option<Scope> {
-        self.token.map(|it| if it.may_pay { Scope::Pay } else { Scope::Read })
+/// The making of a token, or its removal.
+#[derive(Clone, Copy)]
+pub struct TokenChange {
+    address: Address,
+    /// Its time, and then some random bits.
+    number: u64,
+}
+
+impl TokenChange {
+    const RANDOM_BITS: u32 = 20;
+
+    pub fn now(address: Address) -> Self {
+        let random = rand::random::<u64>() >> (u64::BITS - Self::RANDOM_BITS);
+        Self { address, number: Time::now().0 << Self::RANDOM_BITS | random }
     }
 
-    /// About the id that is cancelled to take its token away. That cannot precede the token.
-    pub fn revocation(&self, action: Action) -> Option<Request> {
-        let name = u128::from_be_bytes(short_hash("revoked token", &self.token?.hash));
-        let created_at_ms = (action == Action::Look).then_some(self.changed_ms);
-        Some(Request { created_at_ms, ..Request::new(format!("token.{name:032x}"), action) })
+    pub fn time_ms(self) -> u64 {
+        self.number >> Self::RANDOM_BITS
+    }
+
+    pub fn id(self) -> SeriesId {
+        SeriesId::new(&self.address, self.number)
+    }
+
+    pub fn is_newest(self, wallet: &Wallet) -> std::io::Result<Result<bool, Refusal>> {
+        wallet.is_newest(self.id(), self.time_ms())
     }
 }
 
@@ -107,31 +126,37 @@ pub fn id_prefix(sub_account: Address) -> String {
     format!("sub.{:08x}.{}:", tag(&sub_account.account()), sub_account.number)
 }
 
+/// Adds to `damage` if the file is bad. Another head's file gives no tokens.
+fn load(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Vec<Change>> {
+    let path = journal.join(FILE);
+    let mut found = Log::read::<Change>(&path)?;
+    let has_lost = found.damage == Some(Damage::Lost);
+    // What is lost may have dropped one.
+    if has_lost || found.head != Some(head) {
+        found.tasks.iter_mut().flat_map(|it| &mut it.subs).for_each(|it| it.1 = <_>::default());
+    }
+    if found.damage.is_some() && path.exists() {
+        damage.push(String::from(match has_lost {
+            true => "its list of sub-accounts has lost some: open them again, and make new tokens",
+            false => "its list of sub-accounts had a bad part, which was not needed",
+        }));
+    }
+    Ok(found.tasks)
+}
+
 impl SubAccounts {
-    /// Customers keep their numbers and tokens in the journal that follows.
-    pub fn copy(from: &Path, to: &Path) -> Result<()> {
-        let (from, to) = (from.join(FILE), to.join(FILE));
-        if from.exists() {
-            replace(&to, std::fs::read(from)?, Readers::OwnerOnly)?;
-        }
-        Ok(())
+    /// Customers keep their numbers in the journal that follows.
+    pub fn inherit(from: &Path, to: &Path, head: HeadId) -> Result<()> {
+        let mut damage = Vec::new();
+        let changes = load(from, head, &mut damage)?;
+        damage.iter().for_each(|what| tracing::warn!("the old journal was damaged: {what}"));
+        Self::read(to, head, &mut damage)?.join(changes)
     }
 
     /// Adds to `damage` if the file is bad.
     pub fn read(journal: &Path, head: HeadId, damage: &mut Vec<String>) -> Result<Self> {
         let (path, mut known) = (journal.join(FILE), Known::default());
-        let mut found = Log::read::<Change>(&path)?;
-        if found.damage == Some(Damage::Lost) && path.exists() {
-            // What is lost may have taken one away.
-            found.tasks.iter_mut().flat_map(|it| &mut it.subs).for_each(|it| it.1 = <_>::default());
-            damage.push(
-                "its list of sub-accounts has lost some: open them again, and make new tokens"
-                    .into(),
-            );
-        } else if found.damage.is_some() && path.exists() {
-            damage.push("its list of sub-accounts had a bad part, which was not needed".into());
-        }
-        found.tasks.into_iter().for_each(|change| known.apply(change));
+        load(journal, head, damage)?.into_iter().for_each(|change| known.apply(change));
         let all = known.accounts.iter().map(|(account, subs)| Change {
             account: *account,
             subs: subs.iter().map(|(number, sub)| (*number, *sub)).collect(),
@@ -159,32 +184,30 @@ impl SubAccounts {
             .collect()
     }
 
-    /// This and the next two are durable on return.
+    /// This and the next three are durable on return.
     pub fn open(&self, account: Address, numbers: &[u32]) -> Result<()> {
         let subs = numbers.iter().map(|number| (*number, SubAccount::default())).collect();
         self.join(vec![Change { account, subs }])
     }
 
-    /// Returns what it was before.
+    pub fn drop_token(&self, address: Address) -> Result<()> {
+        self.set(address, SubAccount { is_dropped: true, ..self.get(address).unwrap_or_default() })
+    }
+
+    /// The book has the change in that snapshot.
     pub fn set_token(
         &self,
-        address: Address,
+        TokenChange { address, number }: TokenChange,
+        snapshot: u64,
         token: Option<(TokenId, Scope)>,
-    ) -> Result<SubAccount> {
-        let mut log = self.log.lock().expect("nothing panics under the lock");
-        let before = self.get(address).unwrap_or_default();
-        let changed_ms = Time::now().0.max(before.changed_ms.saturating_add(1));
+    ) -> Result<()> {
         let token =
             token.map(|(id, scope)| Issued { hash: id.to_bytes(), may_pay: scope >= Scope::Pay });
-        let subs = vec![(address.number, SubAccount { changed_ms, token })];
-        self.write(&mut log, vec![Change { account: address.account(), subs }]).map(|()| before)
+        self.set(address, SubAccount { snapshot, number, is_dropped: false, token })
     }
 
-    pub fn join(&self, changes: Vec<Change>) -> Result<()> {
-        self.write(&mut self.log.lock().expect("nothing panics under the lock"), changes)
-    }
-
-    fn write(&self, log: &mut Log, mut changes: Vec<Change>) -> Result<()> {
+    pub fn join(&self, mut changes: Vec<Change>) -> Result<()> {
+        let mut log = self.log.lock().expect("nothing panics under the lock");
         changes.retain_mut(|Change { account, subs }| {
             subs.retain(|&(number, sub)| Some(sub) > self.get(account.sub_account(number)));
             !subs.is_empty()
@@ -192,6 +215,10 @@ impl SubAccounts {
         log.append(&changes)?;
         changes.into_iter().for_each(|change| self.known().apply(change));
         Ok(())
+    }
+
+    fn set(&self, address: Address, sub: SubAccount) -> Result<()> {
+        self.join(vec![Change { account: address.account(), subs: vec![(address.number, sub)] }])
     }
 
     /// Some of those after the first `count`, and the count to go on with.
@@ -206,26 +233,30 @@ impl SubAccounts {
         (page.chunk_by(|a, b| a.0 == b.0).map(change).collect(), count + page.len())
     }
 
-    pub fn of_token(&self, token: TokenId) -> Option<SubAccount> {
-        let known = self.known();
-        let (index, number) = *known.by_token.get(&token)?;
-        Some(known.accounts[index as usize].1[&number])
+    /// The last that this wallet knows of. Another may have replaced it.
+    pub fn token(&self, address: Address) -> Option<(TokenChange, Scope)> {
+        self.known().token(address)
+    }
+
+    /// How a token was made, if [`Self::grant`] has given this grant for it.
+    pub fn origin(&self, grant: &Grant) -> Option<TokenChange> {
+        self.known().grants.get(&grant.token()).map(|it| it.1)
     }
 
     pub fn grant(&self, token: TokenId) -> Option<Arc<Grant>> {
         let mut known = self.known();
         let (index, number) = *known.by_token.get(&token)?;
-        let (account, subs) = &known.accounts[index as usize];
-        let (address, scope) = (account.sub_account(number), subs[&number].token_scope()?);
+        let address = known.accounts[index as usize].0.sub_account(number);
+        let (made, scope) = known.token(address)?;
         if known.grants.len() >= MAX_GRANTS {
-            known.grants.clear();
+            known.grants.retain(|_, it| Arc::strong_count(&it.0) > 1);
         }
         let grant = known.grants.entry(token).or_insert_with(|| {
             let (accounts, id_prefix) = (Some(vec![address.into()]), Some(id_prefix(address)));
-            Grant::new(token, TokenConfig { accounts, id_prefix, ..TokenConfig::new("", scope) })
-                .into()
+            let config = TokenConfig { accounts, id_prefix, ..TokenConfig::new("", scope) };
+            (Grant::new(token, config).into(), made)
         });
-        Some(grant.clone())
+        Some(grant.0.clone())
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -236,6 +267,12 @@ impl SubAccounts {
 impl Known {
     fn of(&self, account: Address) -> Option<&BTreeMap<u32, SubAccount>> {
         self.accounts.iter().find(|it| it.0 == account).map(|it| &it.1)
+    }
+
+    fn token(&self, address: Address) -> Option<(TokenChange, Scope)> {
+        let sub = self.of(address.account())?.get(&address.number).filter(|it| !it.is_dropped)?;
+        let scope = if sub.token?.may_pay { Scope::Pay } else { Scope::Read };
+        Some((TokenChange { address, number: sub.number }, scope))
     }
 
     fn apply(&mut self, Change { account, subs }: Change) {
@@ -273,10 +310,10 @@ mod tests {
         let (own, partner) = (read(here.path()).0, read(there.path()).0);
         let customer = Address::owner_only(SecretKey::generate().public()).sub_account(7);
         let [old, new] = [(); 2].map(|()| Token::generate().id());
-        own.set_token(customer, Some((old, Scope::Pay))).unwrap();
+        own.set_token(TokenChange::now(customer), 1, Some((old, Scope::Pay))).unwrap();
         partner.join(own.changes(0).0).unwrap();
         let before = std::fs::read(here.path().join(FILE)).unwrap().len();
-        own.set_token(customer, Some((new, Scope::Read))).unwrap();
+        own.set_token(TokenChange::now(customer), 2, Some((new, Scope::Read))).unwrap();
         let after = std::fs::read(here.path().join(FILE)).unwrap().len();
         own.open(customer.account(), &[7, 8]).unwrap();
         own.join(partner.changes(0).0).unwrap();

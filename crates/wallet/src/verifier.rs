@@ -42,6 +42,13 @@ pub fn lie(what: impl ToString) -> Lie {
     Lie(what.to_string())
 }
 
+pub(crate) struct Settlement {
+    /// No later snapshot can be saved.
+    pub header: Header,
+    /// Of the main ledger's block. Those from before 0.8.0 have none.
+    pub time_ms: Option<u64>,
+}
+
 pub struct Verifier {
     manifest: Manifest,
     head: HeadId,
@@ -51,8 +58,7 @@ pub struct Verifier {
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
     saved: AtomicU64,
-    /// No later snapshot can be saved.
-    settled: OnceLock<Header>,
+    settled: OnceLock<Settlement>,
     /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
     links_from: AtomicU64,
     recent: Recent,
@@ -198,7 +204,21 @@ impl Verifier {
     }
 
     pub(crate) fn settled(&self) -> Option<u64> {
-        self.settled.get().map(|header| header.number)
+        self.settled.get().map(|it| it.header.number)
+    }
+
+    pub(crate) fn settled_ms(&self) -> Option<u64> {
+        self.settled.get()?.time_ms
+    }
+
+    /// None until it is final.
+    pub(crate) async fn settlement_of(&self, head: HeadId) -> Result<Option<Settlement>> {
+        let ledger = self.ledger()?;
+        let Some(header) = ledger.settled_header(head).await? else { return Ok(None) };
+        let height = ledger.head(head).await?.and_then(|it| it.settled_height);
+        let blocks = ledger.blocks(height.context("the ledger has lost a settlement")?).await?;
+        let time_ms = blocks.first().context("the ledger lacks a final block")?.time_ms;
+        Ok(Some(Settlement { header, time_ms: (time_ms > 0).then_some(time_ms) }))
     }
 
     fn certified(&self, certificate: Certificate) -> Result<Header> {
@@ -258,11 +278,14 @@ impl Verifier {
         if self.settled.get().is_some() {
             return Ok(true);
         }
-        let header = match &self.ledger {
-            Some(ledger) => ledger.settled_header(self.head).await?,
-            None => Some(self.newest_header(client).await?).filter(|it| it.last),
+        let settlement = match self.has_ledger() {
+            true => self.settlement_of(self.head).await?,
+            false => {
+                let header = self.newest_header(client).await?;
+                header.last.then_some(Settlement { header, time_ms: None })
+            }
         };
-        Ok(header.map(|header| self.settled.get_or_init(|| header)).is_some())
+        Ok(settlement.map(|it| self.settled.get_or_init(|| it)).is_some())
     }
 
     /// A time that no header before the snapshot `first` has passed.

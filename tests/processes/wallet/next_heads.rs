@@ -9,7 +9,8 @@ use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm};
+use super::firm::{FUNDS, Firm, Service, init};
+use super::sub_accounts::{assert_is_refused, customer, remove_token, with_copied_list};
 use crate::support::*;
 
 const NEXT: MemberId = MemberId { head: 1, member: 0 };
@@ -151,14 +152,101 @@ async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_
     assert_eq!(asked["error"]["code"], "not_found", "{asked}");
 }
 
+/// Sends it until the wallet has a last word, or says that it will have none.
+async fn send_dated(wallet: &Service, id: &str, created_at: Option<Time>) -> Value {
+    let mut order = wallet.order(id, 7);
+    order["created_at"] = json!(created_at);
+    let is_over = |it: &Value| it["final"] == true || is_sent_on(it);
+    wallet.until(Method::POST, "/v1/payments", &order, is_over).await
+}
+
+fn is_sent_on(reply: &Value) -> bool {
+    reply["error"]["message"].as_str().is_some_and(|it| it.contains("the next head"))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_head() {
+    let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
+    let other = firm.serve("second", &firm.config, init).await;
+    settle(&firm).await;
+    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(send_dated(&other, "dated", before).await["code"], "head_settled");
+    let mut named = other.order("named", 7);
+    named["to"] = json!(firm.payee.named(firm.net.plan().manifests[0].head_id()));
+    assert_eq!(other.call(Method::POST, "/v1/payments", &named).await["code"], "head_settled");
+    let since = Some(Time::now());
+    let newer = send_dated(&other, "newer", since).await;
+    firm.process.stop().await.unwrap();
+
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let next = firm.serve("next", &config, after).await;
+    assert_eq!(send_dated(&next, "dated", before).await["code"], "head_settled");
+    assert_eq!(
+        next.call(Method::POST, "/v1/payments", &named).await["error"]["code"],
+        "bad_request"
+    );
+    assert_eq!(paid_in_next_head(&firm).await, 0);
+    assert!(is_sent_on(&newer), "it got an ending that the next head cannot know: {newer}");
+    assert_eq!(send_dated(&next, "newer", since).await["status"], "saved");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_journal_that_is_given_counts_and_ends_no_more_ids_by_itself() {
+    let (firm, config, paid) = firm_of_two_heads().await;
+    let other = firm.serve("second", &firm.config, init).await;
+    firm.serve("behind", &firm.config, init).await.process.stop().await.unwrap();
+    other.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7] })).await;
+    settle(&firm).await;
+    for (wallet, id) in [(&*firm, "here"), (&other, "there")] {
+        assert_eq!(wallet.pay(id, 7).await["code"], "head_settled");
+        wallet.process.stop().await.unwrap();
+    }
+    let all = ["first", "second", "behind"].map(|it| format!(" --after ../{it}/journal")).concat();
+    let after = |home: &Path| _ = run(home, &format!("wallet init{all}"));
+    let next = firm.serve("next", &config, after).await;
+    for id in ["here", "there"] {
+        assert_eq!(next.pay(id, 7).await["code"], "head_settled");
+    }
+    assert_eq!(next.pay("wage", 250).await["transfer"], paid["transfer"]);
+    assert_eq!(next.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
+
+    firm.crash().await;
+    assert!(is_sent_on(&send_dated(&firm, "new", None).await));
+    assert_eq!(next.pay("new", 7).await["status"], "saved");
+    assert_eq!(paid_in_next_head(&firm).await, 7);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_is_taken_away_after_the_settlement_works_nowhere() {
+    let (firm, config, _) = firm_of_two_heads().await;
+    let made = customer(&firm).await;
+    let other = with_copied_list(&firm, "second").await;
+    settle(&firm).await;
+    for wallet in [&*firm, &other] {
+        assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
+    }
+    remove_token(&other).await;
+    assert_is_refused(&firm, &made).await;
+    let (path, scope) = ("/v1/sub-accounts/7/token", json!({ "scope": "pay" }));
+    assert!(is_sent_on(&firm.call(Method::POST, path, &scope).await));
+    firm.process.stop().await.unwrap();
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let next = firm.serve("next", &config, after).await;
+    assert_is_refused(&next, &made).await;
+    next.until(Method::POST, path, &scope, |it| it["token"].is_string()).await;
+    assert_eq!(
+        next.call(Method::GET, "/v1/sub-accounts/7", &Value::Null).await["token_scope"],
+        "pay"
+    );
+}
+
 mod known_issues {
-    use super::super::firm::init;
     use super::*;
 
-    /// A head that has settled takes no link, so only that wallet's journal has the ending.
+    /// The next head's wallet gets the same bytes as if it were new, and has the same files.
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     #[should_panic(expected = "known issue: paid after head_settled")]
-    async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_head() {
+    async fn an_order_with_no_date_and_no_head_stays_failed_without_its_journal() {
         let (firm, config, _) = firm_of_two_heads().await;
         let other = firm.serve("second", &firm.config, init).await;
         settle(&firm).await;

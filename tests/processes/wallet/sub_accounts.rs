@@ -222,13 +222,28 @@ async fn a_million_fit_in_memory_and_pass_to_a_standby_with_their_tokens() {
 }
 
 /// Opens sub-account 7 with money in it, and makes its token.
-async fn customer(firm: &Firm) -> Value {
+pub async fn customer(firm: &Firm) -> Value {
     open(firm, [7]).await;
     firm.net.pay(member(0), Output::new(50, firm.account.sub_account(7))).await.unwrap();
     firm.call(Method::POST, "/v1/sub-accounts/7/token", &json!({ "scope": "pay" })).await
 }
 
-async fn assert_is_refused(wallet: &Service, made: &Value) {
+pub async fn remove_token(wallet: &Service) {
+    let path = "/v1/sub-accounts/7/token";
+    wallet.until(Method::DELETE, path, &Value::Null, |it| it["sub"] == 7).await;
+}
+
+/// Another wallet, which has the first one's sub-accounts and tokens.
+pub async fn with_copied_list(firm: &Firm, name: &str) -> Service {
+    let copy = |home: &std::path::Path| {
+        init(home);
+        let list = "journal/sub-accounts";
+        std::fs::copy(firm.home.join(list), home.join(list)).unwrap();
+    };
+    firm.serve(name, &firm.config, copy).await
+}
+
+pub async fn assert_is_refused(wallet: &Service, made: &Value) {
     wallet.status_when(|it| it["role"] == "paying").await;
     let (token, id) = (text(&made["token"]), format!("{}1", text(&made["id_prefix"])));
     let (api, order) = (checker(wallet, token), wallet.order(&id, 5));
@@ -249,7 +264,7 @@ async fn a_token_that_was_taken_away_does_not_work_at_a_standby_that_missed_it()
     let has_it = |it: &Value| it["token_scope"] == "pay";
     standby.until(Method::GET, "/v1/sub-accounts/7", &Value::Null, has_it).await;
     standby.process.kill();
-    firm.until(Method::DELETE, "/v1/sub-accounts/7/token", &Value::Null, |it| it["sub"] == 7).await;
+    remove_token(&firm).await;
     target.send_replace(super::firm::dead_url().await);
     firm.process.kill();
     standby.crash().await;
@@ -272,24 +287,36 @@ async fn a_token_that_was_replaced_does_not_come_back_with_a_backup() {
     assert_is_refused(&firm.serve("restored", &firm.config, restore).await, &made).await;
 }
 
-mod known_issues {
-    use super::*;
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_is_taken_away_by_a_wallet_that_never_saw_it() {
+    let firm = Firm::start(FUNDS).await;
+    let made = customer(&firm).await;
+    firm.process.kill();
+    let other = firm.serve("second", &firm.config, init).await;
+    open(&other, [7]).await;
+    remove_token(&other).await;
+    other.process.kill();
+    firm.crash().await;
+    assert_is_refused(&firm, &made).await;
+    assert!(
+        firm.call(Method::GET, "/v1/sub-accounts/7", &Value::Null).await["token_scope"].is_null()
+    );
+}
 
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "known issue: a token that the other wallet never saw")]
-    async fn a_token_is_taken_away_by_a_wallet_that_never_saw_it() {
-        let (firm, null) = (Firm::start(FUNDS).await, Value::Null);
-        let made = customer(&firm).await;
-        firm.process.kill();
-        let other = firm.serve("second", &firm.config, init).await;
-        open(&other, [7]).await;
-        other.until(Method::DELETE, "/v1/sub-accounts/7/token", &null, |it| it["sub"] == 7).await;
-        other.process.kill();
-        firm.crash().await;
-        firm.status_when(|it| it["role"] == "paying").await;
-        let token = text(&made["token"]);
-        let api = checker(&firm, token);
-        let reply = api.send(Method::GET, "/v1/statement", token, String::new()).await;
-        assert!(!reply.1.contains("lines"), "known issue: a token that the other wallet never saw");
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_wallets_that_never_meet_each_replaces_the_others_token_at_once() {
+    let firm = Firm::start(FUNDS).await;
+    let (mut made, other) = (customer(&firm).await, firm.serve("second", &firm.config, init).await);
+    open(&other, [7]).await;
+    let (path, scope) = ("/v1/sub-accounts/7/token", json!({ "scope": "pay" }));
+    for (maker, replacer) in [(&*firm, &other), (&other, &*firm)].repeat(3) {
+        let own = checker(maker, text(&made["token"]));
+        assert_eq!(own.call("/v1/statement", "/v1/statement", &Value::Null).await["balance"], "50");
+        let new = replacer.until(Method::POST, path, &scope, |it| it["token"].is_string()).await;
+        assert_is_refused(maker, &std::mem::replace(&mut made, new)).await;
     }
+    // No caller can write such an id.
+    let listed = firm.call(Method::GET, "/v1/payments", &Value::Null).await;
+    let path = format!("/v1/payments/{}/cancel", text(&listed["payments"][0]["id"]));
+    assert_eq!(firm.call(Method::POST, &path, &Value::Null).await["error"]["code"], "bad_request");
 }

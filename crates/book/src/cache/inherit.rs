@@ -1,5 +1,6 @@
 //! Beginning a journal with the ids of another, as in the next head.
 
+use std::cmp::Reverse;
 use std::io;
 
 use headwater_format::HeadId;
@@ -10,8 +11,33 @@ use crate::memory::{Memory, Progress};
 use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
 impl<R: Rows> Cache<R> {
-    /// Begins an empty cache with all that is written in `old`, for the book to adopt. Returns the
-    /// tasks of the new journal, given those of the old.
+    /// Orders the caches of one head by how much of it they have read.
+    pub fn reach(&self) -> io::Result<impl Ord + use<R>> {
+        let sources = self.sources()?;
+        let gone_until_ms = sources.iter().map(|it| it.1.gone_until_ms).max().flatten();
+        let through = sources.iter().map(|it| it.1.through).max();
+        Ok((self.memory()?.map(|it| it.has_ended), Reverse(gone_until_ms), through))
+    }
+
+    /// Once the next head's journal has inherited from this one.
+    pub fn note_handed_on(&mut self) -> io::Result<()> {
+        self.edit_memory(|it| it.is_handed_on = true)
+    }
+
+    /// Has every id fail that was created before this time, at which an earlier head settled.
+    pub fn note_earlier_settlement(&mut self, time_ms: u64) -> io::Result<()> {
+        self.edit_memory(|it| it.earlier_settled_ms = it.earlier_settled_ms.max(time_ms))
+    }
+
+    fn edit_memory(&mut self, edit: impl FnOnce(&mut Memory)) -> io::Result<()> {
+        let mut memory = self.memory()?.ok_or_else(|| io::Error::other("the journal is empty"))?;
+        edit(&mut memory);
+        self.set_memory(&memory)?;
+        self.write(true)
+    }
+
+    /// Begins a cache with all that is written in `old`, for the book to adopt. Returns the tasks of
+    /// the new journal, given those of the old. Of several, the one with the most [`Self::reach`] goes last.
     ///
     /// If `old` is another head's, that must have settled on the snapshot `settled`. Its orders do not
     /// follow: they are to be linked as failed, so that a late resend pays nothing.

@@ -18,7 +18,7 @@ use headwater_mutants::mutant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::memory::{Memory, Progress, Sources};
-use crate::{Ending, IdHash, Record, Source, short_hash};
+use crate::{Ending, IdHash, Record, SeriesId, Source, short_hash};
 use sums::{Bucket, Sums};
 
 const MEMORY_KEY: &[u8] = b"m";
@@ -188,6 +188,21 @@ impl<R: Rows> Cache<R> {
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
         self.get(&encode(&(RECORD, key)))?.as_deref().map(parse).transpose()
+    }
+
+    /// The last written id of the same series that has ended in this head.
+    pub(crate) fn newest_in_series(&self, id: SeriesId) -> io::Result<Option<IdHash>> {
+        let (prefix, mut newest, mut outcome) = (encode(&(RECORD, id.key_prefix())), None, Ok(()));
+        self.rows.scan(&prefix, |row, value| {
+            let is_in_it = row.starts_with(&prefix);
+            if is_in_it && let Ok((RECORD, key)) = decode(row) {
+                outcome = parse(value).map(|it: Record| {
+                    newest = newest.max(it.head.is_none().then(|| Place::of(key, &it)));
+                });
+            }
+            is_in_it && outcome.is_ok()
+        })?;
+        outcome.map(|()| newest.map(|it| it.key))
     }
 
     pub(crate) fn created_at_ms(&self, key: IdHash) -> io::Result<Option<u64>> {

@@ -45,7 +45,8 @@ impl<R: Rows> Engine<R> {
             adoptions.iter().filter(|it| has_book == matches!(it.0, Source::Book(_)))
         {
             // A gap that hides this link must reach past all that it adopts.
-            if self.awaits_clock(self.sources[*source].time_ms) {
+            if self.awaits_clock(self.sources[*source].time_ms.max(self.memory.earlier_settled_ms))
+            {
                 return Ok(false);
             }
             let own = source.scope().map(|it| it.account).filter(|it| self.can_bind(*it));

@@ -82,7 +82,9 @@ impl<R: Rows> Engine<R> {
                     None => continue,
                 }
             }
-            if let Some(order) = task.order.as_ref().filter(|_| !self.has_ended()) {
+            if let Some(order) =
+                task.order.as_ref().filter(|_| task.verdict.is_none() && !self.has_ended())
+            {
                 *needs.entry(order.from).or_insert(0) += u128::from(order.output.amount);
             }
             new.push(Task { is_funded: true, ..task });

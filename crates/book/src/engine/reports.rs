@@ -59,6 +59,17 @@ impl<R: Rows> Engine<R> {
         self.report(task.order.clone(), state)
     }
 
+    /// Whether the book, as far as it is read, has this id last of its series. A series ends with its
+    /// head, as no link could replace its newest after that.
+    pub fn is_newest(&self, id: SeriesId, created_at_ms: u64) -> io::Result<Result<bool, Refusal>> {
+        Ok(match self.doubt(Some(created_at_ms)) {
+            _ if self.is_settled() => Err(Refusal::Settled),
+            _ if !self.knows_all() => Err(self.refusal_to_wait()),
+            Some(doubt) => Err(doubt),
+            None => Ok(self.cache.newest_in_series(id)? == Some(id.key())),
+        })
+    }
+
     /// The oldest ids with no known ending. Each order is from its account's present address.
     pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
         let task =

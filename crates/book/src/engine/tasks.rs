@@ -57,7 +57,12 @@ impl<R: Rows> Engine<R> {
                 None if is_look => {
                     Ok(self.report_record(self.settled_record(task, self.next_place())))
                 }
-                None => return Ok(Outcome::Takes(task)),
+                None => {
+                    let is_earlier = |it| it < self.memory.earlier_settled_ms;
+                    let failure =
+                        task.created_at_ms.is_some_and(is_earlier).then_some(Unpaid::Settled);
+                    return Ok(Outcome::Takes(Task { verdict: failure.or(task.verdict), ..task }));
+                }
                 Some(refusal) => {
                     if !is_look && self.doubt(task.created_at_ms).is_some() {
                         self.note_date(&task)?;
@@ -126,6 +131,8 @@ impl<R: Rows> Engine<R> {
     pub(super) fn resume(&mut self, task: Task) -> io::Result<()> {
         match self.cache.record(task.key)?.filter(|it| self.can_tell(it)) {
             Some(record) => _ = self.learn(task.key, record, &task.id, task.created_at_ms)?,
+            // Its caller was told to try again, so it would now replace something newer.
+            None if SeriesId::read(&task.id).is_some() => {}
             None => self.keep(task),
         }
         Ok(())
@@ -187,13 +194,23 @@ impl<R: Rows> Engine<R> {
             _ if must_wait => Some(self.refusal_to_wait()),
             _ if doubt.is_some() => doubt,
             // A look records nothing, so it gets no ending: a service's must hold in the next head.
-            _ if self.has_ended() && (!is_look || self.is_command) => None,
+            _ if self.has_ended() && (!is_look || self.is_command) => self.refuse_to_fail(task),
             _ if is_look => Some(Refusal::NotFound),
             _ => from
                 .and_then(|it| self.bar_of(it))
                 .map(Refusal::Barred)
                 .or(self.is_full_for(task, 1).then_some(Refusal::Busy)),
         }
+    }
+
+    /// A settled head takes no link. So an id fails there only if the next head can know that: by its
+    /// date, or else by this journal.
+    fn refuse_to_fail(&self, task: &Task) -> Option<Refusal> {
+        let can_be_known = match task.created_at_ms.zip(self.status?.settled_ms) {
+            Some((created_at_ms, settled_ms)) => created_at_ms < settled_ms,
+            None => !self.memory.is_handed_on,
+        };
+        (!can_be_known && !self.is_command).then_some(Refusal::Settled)
     }
 
     /// One address must not take the room of all.
@@ -264,6 +281,8 @@ impl<R: Rows> Engine<R> {
                 self.effects.notices.push(Notice::Dropped { id: task.id.clone() });
                 self.note_date(&task)?;
                 self.decide(key, Err(doubt));
+            } else if let Some(refusal) = self.refuse_to_fail(&task).filter(|_| self.has_ended()) {
+                self.decide(key, Err(refusal));
             } else if self.has_ended() {
                 let record = self.settled_record(task, self.next_place());
                 self.keep_place();

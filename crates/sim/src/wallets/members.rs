@@ -21,6 +21,7 @@ impl World {
             if self.lies_to(wallet) { self.dice.within(0..=2 * height + 50) } else { height };
         HeadStatus {
             settled,
+            settled_ms: None,
             needs_ledger: false,
             links_from,
             is_saving: !self.is_stalled(),

@@ -11,19 +11,16 @@ use headwater_http::problem::{Problem, Result};
 use headwater_store::Cursor;
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
-use tokio::time::{Instant, sleep};
 
 use super::{Caller, Routes, Shared, bad, unreadable};
 use crate::ended::Reader;
 use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
-use crate::state::ServiceState;
 use crate::{Node, explain_refusal};
 
 /// How long a list waits for the book to be read to its end.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
-const PAUSE: Duration = Duration::from_millis(5);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -81,7 +78,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
     let mut reader = Reader::read(query.from.as_deref().unwrap_or("0"), head)?;
-    let is_read = read_book(&service).await?;
+    let is_read = service.read_book(READ_PATIENCE).await?;
     let first = reader.place;
     let look = service.inspect(move |it| (it.list(first, limit), it.list_sources(first)));
     let (found, sources) = look.await?;
@@ -94,19 +91,6 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
     let (next, caught_up) = (Some(reader.write(head)), is_read && payments.len() < limit);
     Ok(Json(List { payments, next, caught_up }))
-}
-
-/// Whether all that was saved before the call is now read.
-async fn read_book(service: &ServiceState) -> Result<bool> {
-    let (read, deadline) =
-        (service.inspect(|it| it.want_all_read()).await?, Instant::now() + READ_PATIENCE);
-    loop {
-        let is_read = service.inspect(move |wallet| wallet.has_read_all(read)).await?;
-        if is_read || Instant::now() >= deadline {
-            return Ok(is_read);
-        }
-        sleep(PAUSE).await;
-    }
 }
 
 async fn list_incoming(

@@ -3,13 +3,14 @@
 mod lists;
 mod metrics;
 mod orders;
-mod revocations;
 mod statement;
 mod status;
 mod sub_accounts;
+mod tokens;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::map_request_with_state;
@@ -19,6 +20,7 @@ use headwater_format::Address;
 use headwater_http::Scope;
 use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
+use tokio::time::timeout;
 
 use crate::core::Wallet;
 use crate::state::ServiceState;
@@ -35,7 +37,7 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let reads = orders::reads().merge(lists::incoming_routes());
     let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
     let orders = orders::routes().merge(sub_accounts::routes());
-    let unrevoked = map_request_with_state(service.clone(), revocations::refuse_revoked);
+    let unrevoked = map_request_with_state(service.clone(), tokens::refuse_replaced);
     let [orders, reads] = [orders, reads].map(|it| it.route_layer(unrevoked.clone()));
     let [whole, orders, reads, partners] =
         [whole, orders, reads, sub_accounts::changes()].map(|it| it.layer(in_head.clone()));
@@ -98,6 +100,14 @@ impl ServiceState {
             return Err(Problem::new(ErrorCode::NotFound, message));
         }
         Ok(())
+    }
+
+    /// Whether all that was saved before the call is now read.
+    async fn read_book(&self, patience: Duration) -> Result<bool> {
+        match timeout(patience, self.core.read_book()).await {
+            Ok(read) => read.map(|()| true).ok_or_else(stopping),
+            Err(_) => Ok(false),
+        }
     }
 
     async fn inspect<T: Send + 'static>(

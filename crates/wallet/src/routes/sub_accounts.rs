@@ -8,17 +8,17 @@ use axum::{Extension, Json, extract::State};
 use headwater_book::{Refusal, Standing};
 use headwater_client::api::ErrorCode;
 use headwater_format::{Address, HeadAddress};
-use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_http::{Scope, Token, TokenId};
+use headwater_http::{Scope, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::task::spawn_blocking;
 
-use super::{Caller, Routes, ServiceState, Shared, bad, stopping};
+use super::{Caller, Routes, ServiceState, Shared, bad, stopping, tokens, unreadable};
+use crate::core::Wallet;
 use crate::explain_refusal;
-use crate::sub_accounts::{MAX_AT_ONCE, SubAccounts, id_prefix};
+use crate::sub_accounts::{MAX_AT_ONCE, SubAccounts, TokenChange, id_prefix};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -94,8 +94,8 @@ async fn open(State(service): Shared, Extension(grant): Caller, body: Body) -> R
     }
     let numbers: Vec<_> = subs.iter().map(|it| it.get()).collect();
     change(&service, move |all| all.open(account, &numbers)).await?;
-    let shown = subs.iter().map(|it| service.show_sub(name, account.sub_account(it.get())));
-    Ok(Json(json!({ "sub_accounts": shown.collect::<Vec<_>>() })))
+    let addresses: Vec<_> = subs.iter().map(|it| account.sub_account(it.get())).collect();
+    Ok(Json(json!({ "sub_accounts": service.show_subs(name, &addresses).await? })))
 }
 
 async fn make_token(
@@ -112,7 +112,7 @@ async fn make_token(
     }
     let token = Token::generate();
     let id = token.id();
-    replace_token(&service, &grant, address, Some((id, scope))).await?;
+    tokens::replace(&service, &grant, address, Some((id, scope))).await?;
     Ok(Json(json!({ "token": token.secret(), "scope": scope, "id_prefix": id_prefix(address) })))
 }
 
@@ -125,25 +125,12 @@ async fn remove_token(
     let (name, account) = service.whole_account(&grant, query.account.as_deref())?;
     let address = account.sub_account(sub.get());
     service.require_open(address)?;
-    replace_token(&service, &grant, address, None).await?;
-    Ok(Json(service.show_sub(name, address)))
-}
-
-/// The book comes first, so that a request which fails finds the old token when it is sent again.
-async fn replace_token(
-    service: &Arc<ServiceState>,
-    grant: &Grant,
-    address: Address,
-    token: Option<(TokenId, Scope)>,
-) -> Result<()> {
-    service.revoke(grant, service.sub_accounts.get(address).unwrap_or_default()).await?;
-    let replaced = change(service, move |all| all.set_token(address, token)).await?;
-    // Another request may have made one meanwhile.
-    service.revoke(grant, replaced).await
+    tokens::replace(&service, &grant, address, None).await?;
+    Ok(Json(service.show_subs(name, &[address]).await?.remove(0)))
 }
 
 /// A standby refuses it, so that it takes effect at once where payments are made.
-async fn change<T: Send + 'static>(
+pub async fn change<T: Send + 'static>(
     service: &Arc<ServiceState>,
     change: impl FnOnce(&SubAccounts) -> anyhow::Result<T> + Send + 'static,
 ) -> Result<T> {
@@ -182,23 +169,36 @@ async fn one(
 }
 
 impl ServiceState {
-    fn show_sub(&self, name: &str, address: Address) -> Shown {
-        Shown {
+    async fn show_subs(&self, name: &str, addresses: &[Address]) -> Result<Vec<Shown>> {
+        let tokens: Vec<_> = addresses.iter().map(|it| self.sub_accounts.token(*it)).collect();
+        let scopes = move |wallet: &mut Wallet| {
+            let scope = |token: Option<(TokenChange, Scope)>| {
+                let Some((made, scope)) = token else { return Ok(None) };
+                Ok(match made.is_newest(wallet)? {
+                    Ok(false) | Err(Refusal::Settled | Refusal::HistoryGone { .. }) => None,
+                    _ => Some(scope),
+                })
+            };
+            tokens.into_iter().map(scope).collect::<std::io::Result<Vec<_>>>()
+        };
+        let scopes = self.inspect(scopes).await?.map_err(unreadable)?;
+        let show = |(&address, token_scope): (&Address, _)| Shown {
             account: name.into(),
             sub: address.number,
             address: address.named(self.core.members.head),
             available: None,
-            token_scope: self.sub_accounts.get(address).and_then(|it| it.token_scope()),
+            token_scope,
             id_prefix: id_prefix(address),
-        }
+        };
+        Ok(addresses.iter().zip(scopes).map(show).collect())
     }
 
     async fn with_balances(&self, name: &str, addresses: Vec<Address>) -> Result<Vec<Shown>> {
         let funds = self.funds(&addresses, super::status::BALANCE_PATIENCE * 10).await?;
-        let show = |(address, funds): (Address, headwater_book::Funds)| Shown {
+        let show = |(shown, funds): (Shown, headwater_book::Funds)| Shown {
             available: Some(funds.available.map(|it| it.to_string())),
-            ..self.show_sub(name, address)
+            ..shown
         };
-        Ok(addresses.into_iter().zip(funds).map(show).collect())
+        Ok(self.show_subs(name, &addresses).await?.into_iter().zip(funds).map(show).collect())
     }
 }

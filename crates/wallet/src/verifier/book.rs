@@ -17,7 +17,8 @@ impl Verifier {
     /// From behind the read barrier.
     pub async fn record(&self, client: &Client, account: Address) -> Result<Proven> {
         let receipt = client.account(&account).await?;
-        let verify = || receipt.verify(&self.manifest, &account, self.settled.get());
+        let verify =
+            || receipt.verify(&self.manifest, &account, self.settled.get().map(|it| &it.header));
         let (snapshot, record) = match verify() {
             Err(BadReceipt::NeedsSettlement) => {
                 self.require_settled(client).await.map(|_| verify())?

@@ -1,0 +1,78 @@
+//! Each change to a sub-account's token is a link, and a token is good only while its link is the
+//! newest of those in an open head. So no journal has a say in whether one was taken away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use headwater_book::{Action, Refusal};
+use headwater_client::api::ErrorCode;
+use headwater_format::Address;
+use headwater_http::access::Grant;
+use headwater_http::problem::{Problem, Result};
+use headwater_http::{Scope, TokenId};
+use tokio::time::Instant;
+
+use super::sub_accounts::change;
+use super::{Caller, ServiceState, Shared, unreadable};
+use crate::explain_refusal;
+use crate::sub_accounts::TokenChange;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub async fn refuse_replaced(
+    State(service): Shared,
+    Extension(grant): Caller,
+    request: Request,
+) -> Result<Request> {
+    let Some(made) = service.sub_accounts.origin(&grant) else { return Ok(request) };
+    let is_newest = match service.read_book(PATIENCE).await? {
+        true => service.inspect(move |it| made.is_newest(it)).await?.map_err(unreadable)?,
+        false => Err(Refusal::CatchingUp),
+    };
+    let why = match is_newest {
+        Ok(true) => return Ok(request),
+        Ok(false) => "this token has been taken away",
+        Err(Refusal::Settled) => "this token has ended, as its head has settled: ask for a new one",
+        Err(Refusal::HistoryGone { .. }) => {
+            "this token may have been taken away in history that is gone: ask for a new one"
+        }
+        // The details are the firm's, and not its customers'.
+        Err(_) => {
+            let message = "this wallet cannot check the token now: try its partner, or again later";
+            return Err(Problem::new(ErrorCode::NotReady, message));
+        }
+    };
+    Err(Problem::new(ErrorCode::Unauthorized, why))
+}
+
+/// Succeeds once no wallet takes an earlier token.
+pub async fn replace(
+    service: &Arc<ServiceState>,
+    grant: &Grant,
+    address: Address,
+    token: Option<(TokenId, Scope)>,
+) -> Result<()> {
+    change(service, move |all| all.drop_token(address)).await?;
+    let new = TokenChange::now(address);
+    let request = headwater_book::Request {
+        created_at_ms: Some(new.time_ms()),
+        ..headwater_book::Request::new(new.id().text(), Action::Cancel)
+    };
+    let reply = service.settle(grant, &[request], Instant::now() + PATIENCE).await?.remove(0);
+    if service.inspect(|it| it.is_settled()).await? {
+        let why = "the head has settled, which ends all its tokens: make this one in the next head";
+        return token.map_or(Ok(()), |_| Err(Problem::new(ErrorCode::Conflict, why)));
+    }
+    match reply.map_err(|refusal| explain_refusal("", &refusal))?.state {
+        headwater_book::State::Ended { snapshot: Some(snapshot), .. } => {
+            change(service, move |all| all.set_token(new, snapshot, token)).await
+        }
+        _ => Err(Problem::new(
+            ErrorCode::NotReady,
+            "this wallet refuses the old token, and the head has yet to record that for any other: \
+             send the request again",
+        )),
+    }
+}
