@@ -31,6 +31,9 @@ Both heads can read one time, that of the ledger's block that settled the first.
 The new book adopts the old one only after that time, so a wallet with no old journal doubts all such orders too. An order whose `to` names the old head was already refused.
 For the rest, `wallet init` now takes any number of journals, and marks each, so that a wallet which is started on one again fails no more undated ids.
 
+Waiting for that time uncovered an older bug. A wallet moved an idle head's clock with a nonce, and `wallet init` takes a book that starts with one for a command's. Until it has adopted all, it now uses an empty note.
+The simulator then failed in one world of a hundred: a wallet that had lost its cache, but could read the archive, had neither the time nor a doubt. It now takes the time of the adoption.
+
 The first idea was to draw the line at `wallet init`, and let the old wallet fail everything. But an old wallet that is left running would then fail orders from after the line.
 
 ### What cannot be mended

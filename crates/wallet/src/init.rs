@@ -119,7 +119,8 @@ impl Setup {
                     return Ok(false);
                 };
                 let links = verifier.links_after(&it.client, book, <_>::default()).await?.links;
-                let first = links.first().and_then(|it| it.body.link());
+                let first =
+                    links.iter().filter_map(|it| it.body.link()).find(|it| !it.note.is_empty());
                 Ok(first.is_some_and(|it| !matches!(Note::read(&it.note), Some(Note::Nonce(_)))))
             };
             let has_run = match members.ask(ask).await {

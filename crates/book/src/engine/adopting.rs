@@ -61,11 +61,11 @@ impl<R: Rows> Engine<R> {
         Ok(self.flights.is_empty())
     }
 
-    /// A command is not told of earlier heads. So a book that it begins starts with a nonce, as no
-    /// service's does, and no service takes it for a sign that its old ids are adopted.
+    /// A command is not told of earlier heads. So in a book that it begins, the first note is a nonce,
+    /// as no service's is, and no service takes it for a sign that its old ids are adopted.
     fn begin_commands_book(&mut self) -> bool {
-        let is_empty = |book| self.sources[book].position.last == TransferId::default();
-        let must_begin = self.is_command && self.book().is_some_and(is_empty);
+        let is_begun = self.books_memos().is_some_and(|it| self.is_adopted(it));
+        let must_begin = self.is_command && !is_begun && !self.preparation.has_probed;
         if must_begin {
             self.probe(Purpose::Probes);
         }

@@ -128,7 +128,9 @@ impl<R: Rows> Engine<R> {
                 Purpose::Splits(_) => {
                     self.setbacks.pieces = MAX_PIECES.min(2 * self.setbacks.pieces)
                 }
-                Purpose::Probes => self.may_have_forgotten = false,
+                Purpose::Probes => {
+                    (self.may_have_forgotten, self.preparation.has_probed) = (false, true)
+                }
                 Purpose::Ends(_) | Purpose::Chore => {}
             }
         }

@@ -30,6 +30,8 @@ pub struct Preparation {
     /// Each with whether history that was gone is to be asked for again.
     pub unread: Vec<(Source, bool)>,
     has_asked_for_gaps: bool,
+    /// A nonce of this run's is in the book.
+    pub has_probed: bool,
     /// The addresses whose entries have all been spent, for the sake of their memos.
     pub swept: BTreeSet<Address>,
     /// The accounts that a link is known to have bound.

@@ -195,6 +195,15 @@ impl<R: Rows> Engine<R> {
             Some(Note::Book { last: Some(last), .. }) => last == progress.position.last,
             _ => true,
         };
+        // A journal that was not told when that head settled knows only that it was before this.
+        let is_elsewhere = source.scope().is_some_and(|it| it.head != by.head);
+        if is_elsewhere
+            && by.head == self.memory.head
+            && progress.through > 0
+            && self.memory.earlier_settled_ms == 0
+        {
+            self.memory.earlier_settled_ms = time_ms;
+        }
         let (gone, adopted_ms, is_listed) =
             (progress.gone_until_ms, progress.adopted_ms, progress.is_listed);
         if let Some(Note::Memos { of, heir, .. }) = note

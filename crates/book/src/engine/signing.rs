@@ -276,7 +276,11 @@ impl<R: Rows> Engine<R> {
             return false;
         }
         if std::mem::take(&mut self.clock.needs_nudge) && self.flights.is_empty() {
-            self.probe(Purpose::Probes);
+            match self.stage {
+                // A nonce as its first note would make the book a command's.
+                super::Stage::Adopting => self.launch_link(None, None, Purpose::Chore, |_| {}),
+                _ => self.probe(Purpose::Probes),
+            }
         }
         if self.clock.question.begin(self.now_ms) {
             self.clock.awaited_ms = time_ms;

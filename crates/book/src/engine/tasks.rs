@@ -58,10 +58,8 @@ impl<R: Rows> Engine<R> {
                     Ok(self.report_record(self.settled_record(task, self.next_place())))
                 }
                 None => {
-                    let is_earlier = |it| it < self.memory.earlier_settled_ms;
-                    let failure =
-                        task.created_at_ms.is_some_and(is_earlier).then_some(Unpaid::Settled);
-                    return Ok(Outcome::Takes(Task { verdict: failure.or(task.verdict), ..task }));
+                    let verdict = self.verdict_by_date(&task);
+                    return Ok(Outcome::Takes(Task { verdict, ..task }));
                 }
                 Some(refusal) => {
                     if !is_look && self.doubt(task.created_at_ms).is_some() {
@@ -213,6 +211,12 @@ impl<R: Rows> Engine<R> {
         (!can_be_known && !self.is_command).then_some(Refusal::Settled)
     }
 
+    /// What was created before the earlier head settled may have failed there.
+    fn verdict_by_date(&self, task: &Task) -> Option<Unpaid> {
+        let is_earlier = task.created_at_ms.is_some_and(|it| it < self.memory.earlier_settled_ms);
+        is_earlier.then_some(Unpaid::Settled).or(task.verdict)
+    }
+
     /// One address must not take the room of all.
     pub(super) fn is_full_for(&self, task: &Task, more: usize) -> bool {
         let purse = task.order.as_ref().and_then(|it| self.lines.purses.get(&it.from));
@@ -288,6 +292,8 @@ impl<R: Rows> Engine<R> {
                 self.keep_place();
                 self.end(key, record)?;
             } else if line != Line::Signed {
+                let verdict = self.verdict_by_date(&task);
+                self.amend(key, |open| open.task.verdict = verdict);
                 // That key may be a thief's, and any other payee would not be what was ordered.
                 if task.order.is_some_and(|it| it.pays_replaced_owner(self.present(it.from))) {
                     self.cancel(key);

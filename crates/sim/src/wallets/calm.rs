@@ -90,7 +90,7 @@ impl World {
         };
         Ok(match reply {
             Some(Ok(report)) => report.state.is_final(),
-            reply => matches!(reply, Some(Err(Refusal::Conflict(_)))),
+            reply => matches!(reply, Some(Err(Refusal::Conflict(_) | Refusal::Settled))),
         })
     }
 

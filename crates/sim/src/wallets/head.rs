@@ -42,6 +42,7 @@ pub struct Head {
     pub is_upgraded: bool,
     pub links_from: Option<u64>,
     pub settled: Option<u64>,
+    pub settled_ms: Option<u64>,
     /// The main ledger's, and what happened there since the last round.
     pub height: u64,
     events: Vec<EventKind>,
@@ -71,6 +72,7 @@ impl Head {
             is_upgraded,
             links_from: None,
             settled: None,
+            settled_ms: None,
             height: 0,
             events: Vec::new(),
             deposits: 0,

@@ -250,6 +250,11 @@ impl World {
             Err(Refusal::TooLittle { .. }) => {
                 require!(W2, invoice.was_short, "{id} is refused, and its money is there");
             }
+            Err(Refusal::Settled) => {
+                let is_newer =
+                    self.head.settled_ms.is_some_and(|it| request.created_at_ms >= Some(it));
+                require!(W3, is_newer, "{id} is left for the next head for no reason");
+            }
             Err(_) => {}
         }
         Ok(())

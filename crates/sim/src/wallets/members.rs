@@ -21,7 +21,7 @@ impl World {
             if self.lies_to(wallet) { self.dice.within(0..=2 * height + 50) } else { height };
         HeadStatus {
             settled,
-            settled_ms: None,
+            settled_ms: self.head.settled_ms,
             needs_ledger: false,
             links_from,
             is_saving: !self.is_stalled(),

@@ -60,6 +60,7 @@ impl World {
 
     pub fn settle(&mut self) {
         self.head.settled.get_or_insert(self.head.saved());
+        self.head.settled_ms = self.head.settled_ms.or(Some(self.wall_ms()));
         self.head.paid_out = self.head.header().withdrawals.count;
     }
 
@@ -101,10 +102,13 @@ impl World {
             let mut sources = memos.chain(books.into_iter().map(|it| Source::Book(scope(it))));
             sources.try_for_each(|it| cache.list_source(it)).expect("the disk takes every write");
         }
-        // An order that only another journal had is new to the next head.
+        let settled_ms = self.head.settled_ms.expect("it has settled");
+        cache.note_earlier_settlement(settled_ms).expect("the disk takes every write");
+        // An order with no date, which only another journal had, is new to the next head.
         let Disk { taken, .. } = if old_cache.is_some() { old.copy() } else { Disk::default() };
         for (id, invoice) in self.invoices.all.iter_mut().filter(|it| !it.1.has_ended) {
-            invoice.told = taken.contains(id).then_some(Unpaid::Settled);
+            let is_known = invoice.created_at_ms.map_or(taken.contains(id), |it| it < settled_ms);
+            invoice.told = is_known.then_some(Unpaid::Settled);
             invoice.is_stopped = false;
         }
         if !has_archive {
