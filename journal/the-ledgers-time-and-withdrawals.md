@@ -27,7 +27,7 @@ Ledger and member now make one test, `lists_as_paid`, against the certificate on
 still have said `paid`. They compare the entry too. The old rule stays for replaying old journals.
 
 They first compared it with the member's best certificate. But if the hidden header has the higher number, and the liars show it, it is the best, and agrees with the ledger.
-They now compare with the saved certificate as well. A wallet whose own member lies about both is still misled, as its engine asks about numbers and not entries.
+They now compare with the saved certificate as well. A wallet's member can lie about both, so [it goes by its book](the-wallets-book.md#a-withdrawals-number-on-two-chains).
 
 ## Wrong clocks left a payment between two statements
 

@@ -80,8 +80,30 @@ with rows gone from under it, which no real power cut does. The cut now ends the
 Seed 671,523 was the engine's fault. While it ended old earmarks, one address sent it back to reading, and it went on to link for the next address. The assertion that a link follows
 only a chain that is known whole stopped it. Going back to reading now ends that step.
 
-## Open: four seeds between 500,000 and 750,000
+## Four seeds in which an adopter was trusted too far
 
-Each has lost history and a lying member, and none is understood yet. In seed 646,260 a new wallet pays an id, and a replayed, unlinked payment of the old wallet then pays it again.
-In seeds 618,010, 717,131 and 745,077 an id that had ended is called `head_settled` after the settlement. All four have commands or journals that were swapped, and the last three have commands that list one account.
-They are in `known_issues` of the simulator's wallet tests.
+Seeds 618,010, 646,260, 717,131 and 745,077 all had lost history and a lying member, so I looked for a lie. The liar had no part in any of them.
+The rule that was broken: **a wallet relied on an adoption for something that its writer could not see or do.**
+
+| What went wrong | Now |
+|---|---|
+| An old journal had an earmark at a former address, and history after it was gone. "May have been spent" was taken for spent once the book adopted the address, though no adopter has that key. The id was paid, and then the old payment was replayed. | Every earmark that no sweep has ended stops its id. |
+| A command that lacked history saw no service in its account's memos, and adopted them. History came back. The next command saw the service, and took the adoption for the service's, which adopts all accounts. It called another account's id `head_settled`. In an open head it paid it again. | An adoption says whether a service wrote it. |
+| Found by asking where else that rule was used: a wallet that no longer listed a former address ignored an earmark there that the adopter had not seen. | It minds all that its book adopts. |
+| The same: an adopter that could not see a sweep from an unlisted address was taken to have answered for it. | An adoption says whether its writer had all history. |
+
+Telling a command's adoption by its missing digest would have needed no new field, but a service that goes on from an old journal leaves none either.
+Letting a command adopt nothing behind a gap would make it sweep its account at every run.
+
+## A withdrawal's number on two chains
+
+The engine asked how many withdrawals were paid, and any certificate could answer. A liar with a second signed chain could so have a withdrawal called final that went to another.
+
+| Option | Verdict |
+|---|---|
+| Compare the entry with the ledger's | Blind once the ledger's certificate has dropped that number, and with no ledger. It stays, for a head that has stopped. |
+| Take the count from the proof of the book's record | A proof hides it. |
+| Follow the headers from the withdrawal's round | A service would read every certificate while any withdrawal is unpaid. A command does this, as it has only one. |
+| Ask for the certificate with the root under which the book was proven | Chosen. It speaks only for withdrawals that were read before, or a rival that shares the book's tip would cover later ones. |
+
+The cost is in a stall, where no record is given. If the ledger's certificate has moved past the last header that the wallet can use, `final` waits until the head saves or settles.

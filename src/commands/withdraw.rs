@@ -83,9 +83,10 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
             return follow(client, number, args.no_wait, out).await;
         };
         let verifier = &member.verifier;
-        let number = verifier.withdrawal_number(client, (from, snapshot, payment.id())).await?;
-        let mut progress = follow(client, number, args.no_wait, out).await?;
-        while progress.is_final && !verifier.shows_paid(client, number).await? {
+        let (place, entry) = ((from, snapshot, payment.id()), payment.order.output.entry());
+        let mut withdrawal = verifier.withdrawal(client, place, entry).await?;
+        let mut progress = follow(client, withdrawal.number, args.no_wait, out).await?;
+        while progress.is_final && !verifier.shows_paid(client, &mut withdrawal).await? {
             match args.no_wait {
                 true => progress.is_final = false,
                 false => sleep(POLL_INTERVAL).await,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
-    Account, Address, Answer, Body, EntryId, HeadId, Output, PublicKey, SecretKey, Transfer,
+    Account, Address, Answer, Body, EntryId, Hash, HeadId, Output, PublicKey, SecretKey, Transfer,
     TransferId, Witness, encode,
 };
 
@@ -119,7 +119,11 @@ pub enum Question {
         is_decisive: bool,
     },
     Clock,
-    Payouts,
+    /// Only a certificate that has this root over its accounts' records answers it.
+    Payouts {
+        snapshot: u64,
+        accounts: Hash,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -140,12 +144,9 @@ pub enum Event {
     Clock {
         time_ms: u64,
     },
-    /// A certified snapshot, its count of withdrawals, and how many of the head's are paid for good.
-    Payouts {
-        snapshot: u64,
-        count: u64,
-        final_below: u64,
-    },
+    /// That certificate's count of withdrawals, and how many are paid for good, as it lists them.
+    /// None if no member gives it.
+    Payouts(Option<(u64, u64)>),
     TakeOver,
     StandBy,
 }
@@ -156,6 +157,8 @@ pub struct Proven {
     /// [`Account::initial`] if it is proven to have none.
     pub record: Account,
     pub snapshot: u64,
+    /// That header's salted root over all records.
+    pub accounts: Hash,
     /// The highest time up to that header.
     pub time_ms: u64,
 }

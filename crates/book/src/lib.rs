@@ -31,7 +31,7 @@ mod series;
 pub use cache::{Cache, Place, Rows};
 pub use engine::Engine;
 pub use interface::*;
-pub use note::{Digest, Note};
+pub use note::{Digest, Note, Vouches};
 pub use payment::*;
 pub use request::*;
 pub use series::SeriesId;

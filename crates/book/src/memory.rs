@@ -8,7 +8,7 @@ use headwater_format::{Address, HeadId, TransferId};
 
 use crate::old::Memos;
 use crate::payouts::Payouts;
-use crate::{IdHash, Scope, Source};
+use crate::{IdHash, Scope, Source, Vouches};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memory {
@@ -57,6 +57,8 @@ pub(crate) struct Progress {
     pub adopted_ms: Option<u64>,
     /// An adoption takes in all of it that has been read.
     pub is_covered: bool,
+    /// What its adoptions vouch for between them.
+    pub vouched: Vouches,
     /// The account whose former address it is: by the file or journal, and by an adoption.
     pub listed_heir: Option<Address>,
     pub heir: Option<Address>,

@@ -17,6 +17,7 @@ pub enum Note {
         of: Scope,
         heir: Option<Address>,
         digest: Option<Digest>,
+        vouches: Vouches,
     },
     /// Adopts another book up to the link `last`, or to its end if the writer could not read that.
     Book {
@@ -25,6 +26,24 @@ pub enum Note {
     },
     /// Ends nothing. No other link is the same, so once it is saved, its writer has missed none.
     Nonce(u64),
+}
+
+/// Memos can show that their ids were shared with other addresses. This says which of those an
+/// adopter knew, so that the book has them too.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Vouches {
+    /// It was a service, which lists them all. A command knows only one.
+    pub accounts: bool,
+    /// It lacked none of the address's history, so it saw each sweep that came in.
+    pub formers: bool,
+}
+
+impl Vouches {
+    pub const ALL: Self = Self { accounts: true, formers: true };
+
+    pub(crate) fn with(self, other: Self) -> Self {
+        Self { accounts: self.accounts || other.accounts, formers: self.formers || other.formers }
+    }
 }
 
 /// Shows a later reader that it has been given every transfer that bears on an address's memos.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use headwater_book::{Digest, IdHash, Note, Scope, Unpaid};
+use headwater_book::{Digest, IdHash, Note, Scope, Unpaid, Vouches};
 use headwater_format::{Address, HeadId, SecretKey, TransferId};
 use serde_json::{Value, json};
 
@@ -32,8 +32,12 @@ fn vectors() -> Value {
     }
     for (heir, digest) in [(None, None), (Some(heir), Some(digest))] {
         let shown = digest.map(|_| &digest_json);
-        let fields = json!({ "head": head, "address": account, "heir": heir, "digest": shown });
-        notes.push(case(Note::Memos { of, heir, digest }, json!({ "memos": fields })));
+        let vouches = Vouches { accounts: heir.is_none(), formers: heir.is_some() };
+        let fields = json!({
+            "head": head, "address": account, "heir": heir, "digest": shown,
+            "vouches": { "accounts": vouches.accounts, "formers": vouches.formers },
+        });
+        notes.push(case(Note::Memos { of, heir, digest, vouches }, json!({ "memos": fields })));
     }
     for last in [None, Some(last)] {
         let fields = json!({ "head": head, "book": account, "last": last });

@@ -54,7 +54,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
         4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 43_251, 54_184, 127_107, 150_045,
-        170_677, 213_157, 226_907, 536_978, 671_523,
+        170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523, 717_131, 745_077,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -121,22 +121,4 @@ caught_by_seeds! {
     tells_endings_early: "wallet-tells-endings-early" breaks W1 | W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
-}
-
-/// Each of these worlds has history that is gone, and a member that lies.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "paid twice")]
-    fn a_replayed_payment_of_an_old_wallet_pays_no_id_again_behind_lost_history() {
-        simulate_wallets(646_260).verdict.unwrap();
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: ")]
-    fn no_id_that_ended_behind_lost_history_is_called_settled() {
-        let fails = |seed| simulate_wallets(seed).verdict.is_err();
-        assert!(![618_010, 717_131, 745_077].into_iter().any(fails), "known issue: W2 is broken");
-    }
 }

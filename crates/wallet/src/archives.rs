@@ -70,7 +70,8 @@ impl Reader {
                 let last_link = page.links.last().map_or(after, |link| link.body.id());
                 let record = Account { last: last_link, ..Account::initial(&book.account) };
                 let time_ms = last.highest_time_ms();
-                page.end = Some(Proven { record, snapshot: self.settled, time_ms });
+                let accounts = last.accounts_root().unwrap_or_default();
+                page.end = Some(Proven { record, snapshot: self.settled, accounts, time_ms });
             }
             next = last.number + 1;
         }

@@ -27,7 +27,6 @@ use crate::verifier::{Depth, Lie, Verifier, lie};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
-const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 /// With others to turn to.
 const SHORT_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the memory that a listing with no end can take.
@@ -245,7 +244,13 @@ async fn answer(members: &Members, question: Question) -> Result<Event> {
                 members.ask(|it| async move { verifier.latest_header(&it.client).await }).await?;
             Ok(Event::Clock { time_ms: header.highest_time_ms() })
         }
-        Question::Payouts => members.ask(|it| payouts(verifier, it.client)).await,
+        Question::Payouts { snapshot, accounts } => {
+            let ask =
+                |it: Node| async move { verifier.payouts(&it.client, snapshot, accounts).await };
+            // That snapshot may be gone by now, and the next question has a later one.
+            let answer = members.ask(ask).await.inspect_err(|why| debug!("no payouts: {why:#}"));
+            Ok(Event::Payouts(answer.ok()))
+        }
     }
 }
 
@@ -309,23 +314,6 @@ pub fn spends_in(movements: impl IntoIterator<Item = Movement>) -> Vec<Spend> {
         }
     }
     spends
-}
-
-async fn payouts(verifier: &Verifier, client: Client) -> Result<Event> {
-    let newest = verifier.newest_certificate(&client).await?;
-    let header = &newest.header;
-    let (mut final_below, count) = (header.withdrawals.first_unpaid, header.withdrawals.count);
-    // What the header shows must not wait for a ledger that is down.
-    let asking = async {
-        if final_below < count {
-            final_below = verifier.first_unpaid(&client, &newest, final_below).await?.min(count);
-        }
-        anyhow::Ok(())
-    };
-    if let Ok(Err(error)) = timeout(LEDGER_PATIENCE, asking).await {
-        debug!("the main ledger does not say which withdrawals it has paid: {error:#}");
-    }
-    Ok(Event::Payouts { snapshot: header.number, count, final_below })
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod feeds;
 mod pace;
 mod recent;
 mod scans;
+mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -17,10 +18,10 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Address, BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
+use headwater_format::{BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
 use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, fetch_rounds};
-use headwater_store::{Movement, MovementKind, Party, movements};
+use headwater_store::{Movement, MovementKind};
 use tokio::task::spawn_blocking;
 
 use crate::report::NEEDS_LEDGER;
@@ -87,21 +88,6 @@ impl Verifier {
 
     pub fn head(&self) -> HeadId {
         self.head
-    }
-
-    /// All that the address did in these snapshots.
-    pub(crate) async fn movements(
-        &self,
-        client: &Client,
-        address: Address,
-        snapshots: BTreeSet<u64>,
-    ) -> Result<Vec<Movement>> {
-        let mut found = Vec::new();
-        let collect =
-            |round: &Round| found.extend(movements(&round.applied, Party::Address(address)));
-        self.visit(client, snapshots, collect).await?;
-        self.require_all_saved(client, &found).await?;
-        Ok(found)
     }
 
     /// Fails unless each transfer is saved, in the snapshot beside it.
@@ -300,36 +286,11 @@ impl Verifier {
 
     /// It may not be saved, but is there in a stall too.
     pub(crate) async fn newest_header(&self, client: &Client) -> Result<Header> {
-        Ok(self.newest_certificate(client).await?.header)
-    }
-
-    pub(crate) async fn newest_certificate(&self, client: &Client) -> Result<Certificate> {
-        let certificate = client.exit_kit().await?.certificate;
-        self.certified(certificate.clone()).map(|_| certificate)
+        self.certified(client.exit_kit().await?.certificate)
     }
 
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
         self.certified(client.latest_snapshot().await?)
-    }
-
-    /// The first withdrawal from `from` on that the ledger has not paid for good as the member lists
-    /// it. A head that has stopped takes in no news, so no header may show that.
-    pub(crate) async fn first_unpaid(
-        &self,
-        client: &Client,
-        newest: &Certificate,
-        from: u64,
-    ) -> Result<u64> {
-        let Some(ledger) = &self.ledger else { return Ok(from) };
-        let Some(head) = ledger.head(self.head).await? else { return Ok(from) };
-        // The newest may be of another chain, which gave these numbers to other withdrawals.
-        let saved = async { client.snapshot(client.status().await?.member.saved).await }.await.ok();
-        let is_paid = |&number: &u64| {
-            [Some(newest), saved.as_ref()]
-                .into_iter()
-                .all(|own| head.withdrawal_is_final(number, own) == Some(true))
-        };
-        Ok(from + (from..).take_while(is_paid).count() as u64)
     }
 }
 

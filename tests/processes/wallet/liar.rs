@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, routing::get};
 use headwater_client::Client;
 use headwater_client::api::*;
-use headwater_format::{Answer, Transfer, encode};
+use headwater_format::{Answer, Certificate, Transfer, encode};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -35,6 +35,8 @@ pub enum Lie {
     Pruned(u64),
     Settled,
     PaysAtOnce,
+    /// The same, and it gives this certificate of another chain for any that is asked for.
+    Rival(Box<Certificate>),
     AltersRounds,
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
@@ -231,7 +233,9 @@ impl Liar {
                 let entries = said["entries"].as_array_mut().unwrap().iter_mut();
                 entries.for_each(|entry| entry["amount"] = json!(u64::MAX.to_string()));
             }
-            (Lie::PaysAtOnce, "withdrawals") => said["final"] = json!(true),
+            (Lie::PaysAtOnce | Lie::Rival(_), "withdrawals") => said["final"] = json!(true),
+            (Lie::Rival(rival), "exit-kit") => said["certificate"] = json!(rival),
+            (Lie::Rival(rival), "snapshots") if said["header"].is_object() => said = json!(rival),
             (Lie::HasNoHolds, "receipt" | "account") => said["holds"] = json!([]),
             _ => {}
         }

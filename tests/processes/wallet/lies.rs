@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use headwater_client::Journal;
 use headwater_client::api::{Condition, Payment, PaymentKind};
-use headwater_format::{Answer, Body, EntryId, Output, Rejection, TransferId};
+use headwater_files::read_key;
+use headwater_format::{Answer, Body, Domain, EntryId, Output, Rejection, TransferId};
 use headwater_wallet::Time;
 use headwater_wallet::engine::{IdHash, old::Memo};
 use reqwest::Method;
@@ -188,6 +189,31 @@ async fn a_withdrawal_is_final_on_the_ledgers_word() {
     liar.tell(Lie::PaysAtOnce);
     let withdraw = format!("withdraw 7 --id out --ledger {}", firm.net.plan().ledger_url());
     assert_refused(command(&firm, &liar, &withdraw), "the main ledger does not");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_withdrawal_is_not_final_because_a_rival_chain_has_paid_its_number() {
+    let (firm, liar) = firm_with_liar().await;
+    let ledger = firm.net.ledger_admin().unwrap();
+    ledger.set_block_ms(60_000).await.unwrap();
+    let mut rival = firm.net.client(member(0)).unwrap().exit_kit().await.unwrap().certificate;
+    (rival.header.withdrawals.count, rival.header.withdrawals.first_unpaid) = (1, 1);
+    for (at, signature) in rival.signatures.iter_mut().enumerate() {
+        let key = read_key(&firm.net.folder(member(at as _)).join("head.key")).unwrap();
+        *signature = key.sign(Domain::Header, &rival.header.hash());
+    }
+    liar.tell(Lie::Rival(rival.into()));
+    assert_eq!(command(&firm, &liar, "withdraw 7 --id out --no-wait").unwrap()["final"], false);
+
+    let (firm, order) = (firm.started().await, json!({ "id": "out", "amount": "7" }));
+    let path = "/v1/withdrawals?wait_ms=2000";
+    for _ in 0..4 {
+        let saved = firm.until(Method::POST, path, &order, |it| it["status"] == "saved").await;
+        assert_eq!(saved["final"], false);
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    ledger.set_block_ms(50).await.unwrap();
+    firm.until(Method::POST, path, &order, |it| it["final"] == true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

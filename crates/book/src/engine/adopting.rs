@@ -101,9 +101,14 @@ impl<R: Rows> Engine<R> {
 
     /// Whether memos show that their ids were also paid from elsewhere.
     fn bar_in_memos(&self) -> Option<Bar> {
-        let has_all = self.books_memos().is_some_and(|it| self.is_adopted(it));
-        self.listed().find_map(|source| {
+        let vouched = |source| match self.is_adopted(source) {
+            true => self.sources[source].vouched,
+            false => Vouches::default(),
+        };
+        let has_all = self.books_memos().is_some_and(|it| vouched(it).accounts);
+        self.sources.iter().map(|it| it.0).filter(|it| self.counts(*it)).find_map(|source| {
             let (Scope { head, account }, memos) = (source.scope()?, &self.sources[source].memos);
+            let vouched = vouched(source);
             let is_unknown = |to: &&Address| {
                 self.sources.get(Source::Memos(Scope { head, account: **to })).is_none()
             };
@@ -114,14 +119,13 @@ impl<R: Rows> Engine<R> {
                 .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
             let is_served =
                 memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
-            let served = (is_served && !(self.is_adopted(source) && has_all))
-                .then_some(Bar::Served(account));
+            let served =
+                (is_served && !(vouched.accounts && has_all)).then_some(Bar::Served(account));
             // One sweep can take many transfers.
             let is_stranger = |from: &Address| {
                 memos.swept_in.iter().any(|it| it.1 == *from && self.is_disowned(it.0))
             };
-            // Once the book has adopted them, whoever wrote that has answered this.
-            let mut swept_in = memos.swept_in.iter().filter(|_| !self.is_adopted(source));
+            let mut swept_in = memos.swept_in.iter().filter(|_| !vouched.formers);
             let unlisted = swept_in
                 .find(|(_, from)| is_unknown(&from) && !is_stranger(from))
                 .map(|&(sweep, from)| Bar::UnlistedFormer(from, sweep));
@@ -146,27 +150,43 @@ impl<R: Rows> Engine<R> {
                 let has_moved = !progress.memos.moved_to.is_empty();
                 let is_whole = progress.is_read && !progress.memos.has_skipped && !has_moved;
                 let digest = is_whole.then_some(progress.memos.digest);
-                let is_due = !is_adopted || (lacks_heir && !mutant("wallet-adopts-nothing"));
-                is_due.then_some(Note::Memos { of, heir, digest })
+                let vouches = Vouches {
+                    accounts: !self.is_command,
+                    formers: progress.gone_until_ms.is_none(),
+                };
+                let knows_more = lacks_heir || progress.vouched.with(vouches) != progress.vouched;
+                let is_due = !is_adopted || (knows_more && !mutant("wallet-adopts-nothing"));
+                is_due.then_some(Note::Memos { of, heir, digest, vouches })
             }
             _ => None,
         }
+    }
+
+    /// An adopter may have known less, so this wallet also minds what it does not list.
+    fn minds_earmarks_of(&self, source: Source) -> bool {
+        let is_adopted = || self.is_adopted(source) && !mutant("wallet-minds-only-what-it-lists");
+        matches!(source, Source::Memos(of) if of.head == self.head())
+            && (self.sources[source].is_listed || is_adopted())
+            && !mutant("wallet-leaves-earmarks")
+    }
+
+    pub(super) fn has_live_earmarks(&self, source: Source) -> bool {
+        self.sources[source].memos.earmarks.values().any(Earmark::is_live)
+            && self.minds_earmarks_of(source)
     }
 
     /// Sees to it that nothing which an older wallet has signed can still pay an id. True once that
     /// holds, or will with what is on its way.
     fn end_earmarks(&mut self) -> io::Result<bool> {
         let mut is_done = true;
-        for account in
-            self.listed_addresses().into_iter().filter(|_| !mutant("wallet-leaves-earmarks"))
-        {
+        let sources = self.sources.iter().map(|it| it.0).filter(|it| self.minds_earmarks_of(*it));
+        for Scope { account, .. } in sources.filter_map(Source::scope).collect::<Vec<_>>() {
             let source = Source::Memos(self.scope(account));
             let progress = &self.sources[source];
             let has_unspent = progress.memos.earmarks.values().any(|it| it.fate == Fate::Unspent);
             let may_have_more = progress.memos.awaits_entries() || progress.gone_until_ms.is_some();
-            if !has_unspent && (!may_have_more || self.is_adopted(source)) {
-                continue;
-            } else if !self.owns(account) {
+            let needs_sweep = has_unspent || (may_have_more && !self.is_adopted(source));
+            if !needs_sweep || !self.owns(account) {
                 self.stop_earmarked(source)?;
             } else if !self.has_key_of(account) {
                 self.preparation.bar = Some(Bar::Key(account));
@@ -185,11 +205,12 @@ impl<R: Rows> Engine<R> {
         Ok(is_done)
     }
 
-    /// The wallet has no key for them, so it cannot know what becomes of their ids.
+    /// No sweep has ended these, so the wallet cannot know what becomes of their ids.
     fn stop_earmarked(&mut self, source: Source) -> io::Result<()> {
         let earmarks = self.sources[source].memos.earmarks.clone();
-        for (entry, earmark) in earmarks.into_iter().filter(|it| it.1.fate == Fate::Unspent) {
-            if self.cache.record(earmark.id)?.is_some() {
+        for (entry, earmark) in earmarks.into_iter().filter(|it| it.1.is_live()) {
+            let hopes = earmark.fate == Fate::Unknown && mutant("wallet-takes-unseen-for-spent");
+            if hopes || self.cache.record(earmark.id)?.is_some() {
                 self.sources
                     .edit(source)
                     .memos

@@ -69,15 +69,16 @@ impl<R: Rows> Engine<R> {
         (created_at_ms <= Some(until_ms)).then_some(until_ms)
     }
 
-    /// A source counts if the wallet lists it, or the book adopts it.
-    pub(super) fn weigh_doubt(&mut self, source: Source) {
-        let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
+    /// A source counts if the wallet lists it, or the book adopts it by links that are not disowned.
+    pub(super) fn counts(&self, source: Source) -> bool {
         let is_root =
             |source, progress: &Progress| progress.is_listed || Some(source) == self.book();
-        let counts = |link| !self.is_disowned(link);
-        if !self.sources.is_reached(source, is_root, counts)
-            || mutant("wallet-ignores-gone-history")
-        {
+        self.sources.is_reached(source, is_root, |link| !self.is_disowned(link))
+    }
+
+    pub(super) fn weigh_doubt(&mut self, source: Source) {
+        let Some(mut until_ms) = self.sources[source].gone_until_ms else { return };
+        if !self.counts(source) || mutant("wallet-ignores-gone-history") {
             return;
         }
         let first_kept = self.sources[source].memos.gone_through + 1;

@@ -68,6 +68,7 @@ impl<R: Rows> Engine<R> {
     fn end_memos(&mut self, of: Scope) {
         let (source, expected) = (Source::Memos(of), self.expected_digest());
         let is_adopted = self.adopted_by_snapshot(of).is_some();
+        let note = self.frame().adoption.and_then(|it| it.note);
         let progress = self.sources.edit(source);
         let is_borne_out = Some(progress.memos.digest) == expected;
         if progress.memos.is_unchecked
@@ -85,8 +86,10 @@ impl<R: Rows> Engine<R> {
         }
         (progress.is_read, progress.memos.is_unchecked) = (true, false);
         if is_adopted {
-            // The adopter has spent all that was left, and this reading has passed that.
-            progress.memos.change_fates(Fate::Unknown, Fate::Over);
+            // An adopter with the key has spent all that was left, and this reading has passed that.
+            if progress.was_account || matches!(note, Some(Note::Memos { heir: None, .. })) {
+                progress.memos.change_fates(Fate::Unknown, Fate::Over);
+            }
             progress
                 .memos
                 .earmarks

@@ -23,6 +23,7 @@ use headwater_mutants::mutant;
 
 use crate::flights::Flights;
 use crate::memory::{Memory, Sources};
+use crate::payouts::Witness;
 use crate::*;
 use lines::Open;
 use preparing::Stage;
@@ -79,7 +80,8 @@ pub struct Engine<R> {
     clock: signing::HeadClock,
     flights: Flights,
     setbacks: answers::Setbacks,
-    payouts: Recurring,
+    asked_witness: Option<Witness>,
+    payouts_due_ms: u64,
     counts: Counts,
     effects: Effects,
 }
@@ -114,7 +116,8 @@ impl<R: Rows> Engine<R> {
             clock: Default::default(),
             flights: Flights::default(),
             setbacks: Default::default(),
-            payouts: Recurring::default(),
+            asked_witness: None,
+            payouts_due_ms: 0,
             counts: Counts::default(),
             effects: Effects::default(),
         };
@@ -140,9 +143,11 @@ impl<R: Rows> Engine<R> {
             Event::Unreadable => self.on_unreadable(),
             Event::Entries(address, coins) => self.on_entries(address, coins),
             Event::Clock { time_ms } => self.on_clock(time_ms),
-            Event::Payouts { snapshot, count, final_below } => {
-                self.memory.payouts.advance(snapshot, count, final_below);
-                self.payouts.rest_until(now_ms + PAYOUTS_INTERVAL_MS);
+            Event::Payouts(answer) => {
+                if let Some((witness, (count, final_below))) = self.asked_witness.take().zip(answer)
+                {
+                    self.memory.payouts.advance(witness, count, final_below);
+                }
             }
             Event::TakeOver => self.set_standing_by(false),
             Event::StandBy => self.set_standing_by(true),
@@ -159,14 +164,25 @@ impl<R: Rows> Engine<R> {
         self.sign_all();
         self.decide_batches()?;
         self.ask_records();
+        self.ask_payouts();
         self.ask_for_history();
         self.ask_entries();
-        if self.memory.payouts.are_awaited() && self.payouts.begin(now_ms) {
-            self.effects.questions.push(Question::Payouts);
-        }
         self.write(now_ms >= self.save_due_ms)?;
         self.effects.transfers = self.flights.take_due();
         Ok(std::mem::take(&mut self.effects))
+    }
+
+    /// A command follows its one withdrawal by itself.
+    fn ask_payouts(&mut self) {
+        let are_awaited = self.memory.payouts.are_awaited() && !self.is_command;
+        if are_awaited && self.now_ms >= self.payouts_due_ms {
+            self.payouts_due_ms = self.now_ms + PAYOUTS_INTERVAL_MS;
+            self.want_read_soon();
+            if self.asked_witness.is_none() {
+                self.asked_witness = self.memory.payouts.witness();
+                self.effects.questions.extend(self.asked_witness.map(Witness::question));
+            }
+        }
     }
 
     /// Makes the cache durable, and returns all that the order log still needs to hold.

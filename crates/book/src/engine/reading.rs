@@ -175,12 +175,15 @@ impl<R: Rows> Engine<R> {
         if let Some(adoption) = adoption {
             self.note_adoption(source, adoption);
         }
-
+        if self.has_live_earmarks(source) {
+            self.stage = self.stage.min(Stage::Adopting);
+        }
         if Some(source) != self.book() {
             self.preparation.has_news = true;
         } else if let Some((end, book)) = end.zip(self.memory.book) {
             self.reader.read = self.reader.read.max(read);
             self.put_off_reading();
+            self.memory.payouts.note_end(end);
             self.note_record(book, end);
         }
     }
@@ -203,6 +206,10 @@ impl<R: Rows> Engine<R> {
             && self.memory.earlier_settled_ms == 0
         {
             self.memory.earlier_settled_ms = time_ms;
+        }
+        if let Some(Note::Memos { vouches, .. }) = note.filter(|_| !is_disowned) {
+            let trusts = mutant("wallet-trusts-any-adopter");
+            progress.vouched = progress.vouched.with(if trusts { Vouches::ALL } else { vouches });
         }
         let (gone, adopted_ms, is_listed) =
             (progress.gone_until_ms, progress.adopted_ms, progress.is_listed);

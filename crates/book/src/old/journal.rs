@@ -12,7 +12,7 @@ use headwater_format::{Address, EntryId, HeadId, Output, Rejection, TransferId, 
 use super::memos::{Earmark, Fate, output_hash};
 use crate::cache::{check_rows, for_each_record, parse};
 use crate::memory::{Memory, Progress, Sources};
-use crate::payouts::Payouts;
+use crate::payouts::Marks;
 use crate::*;
 
 const MEMORY_KEY: &[u8] = b"m";
@@ -26,7 +26,7 @@ struct OldMemory {
     head: HeadId,
     bookmarks: BTreeMap<Address, Bookmark>,
     gone_until_ms: Option<u64>,
-    payouts: Payouts,
+    payouts: Marks,
 }
 
 #[derive(BorshDeserialize)]
@@ -197,7 +197,7 @@ impl<R: Rows> Import<R> {
         self.is_whole = is_checked && lineages.rechecked.is_none();
         self.memory.told_early.extend(&lineages.told_early);
         if self.is_whole {
-            self.memory.payouts = old.payouts;
+            self.memory.payouts.marks = old.payouts;
             self.memory.last_place = notes.as_ref().map_or(0, |it| it.last_place);
         }
         let is_listed =

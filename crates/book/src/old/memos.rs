@@ -83,6 +83,13 @@ pub(crate) struct Earmark {
     pub fate: Fate,
 }
 
+impl Earmark {
+    /// Whether its payment may yet be saved, for all that the wallet knows.
+    pub fn is_live(&self) -> bool {
+        self.fate != Fate::Over
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Fate {
     Unspent,
@@ -122,7 +129,7 @@ pub(crate) struct Memos {
 impl Memos {
     /// Whether an entry's fate may yet say something of an id.
     pub fn awaits_entries(&self) -> bool {
-        self.earmarks.values().any(|it| it.fate != Fate::Over)
+        self.earmarks.values().any(Earmark::is_live)
             || self.held.as_ref().is_some_and(|it| !it.is_empty())
     }
 

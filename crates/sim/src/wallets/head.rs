@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use headwater_book::old::Memo;
 use headwater_book::{Coin, Proven, SavedLink, Spend};
 use headwater_format::*;
 use headwater_state::State;
@@ -30,10 +31,14 @@ pub struct Head {
     state: State,
     /// The highest time up to each snapshot, from 0 on.
     times_ms: Vec<u64>,
+    /// Each snapshot's root over the records, and its count of withdrawals.
+    pub headers: Vec<(Hash, u64)>,
     pub saved_in: BTreeMap<TransferId, u64>,
     spent_by: BTreeMap<EntryId, TransferId>,
     pub links: BTreeMap<Address, Vec<(TransferId, SavedLink)>>,
     pub spends: BTreeMap<Address, Vec<Spend>>,
+    /// What came to each address at an older release's change of key: when, by which transfer, and from where.
+    pub sweeps: BTreeMap<Address, Vec<(u64, TransferId, Address)>>,
     /// Each with the snapshot that wrote it.
     records: BTreeMap<Address, Vec<(u64, Account)>>,
     /// The last snapshot whose history is gone.
@@ -63,6 +68,8 @@ impl Head {
             id: manifest.head_id(),
             state: State::new(&manifest, 0),
             times_ms: vec![0],
+            headers: vec![Default::default()],
+            sweeps: BTreeMap::new(),
             saved_in: BTreeMap::new(),
             spent_by: BTreeMap::new(),
             links: BTreeMap::new(),
@@ -146,6 +153,8 @@ impl Head {
         };
         let round = self.state.replay(inputs);
         self.times_ms.push(self.time_ms(number - 1).max(round.header.time_ms));
+        let accounts = round.header.accounts_root().unwrap_or_default();
+        self.headers.push((accounts, round.header.withdrawals.count));
         self.links_from = self.links_from.or(self.is_upgraded.then_some(number));
 
         let mut applied = Vec::new();
@@ -187,6 +196,10 @@ impl Head {
             self.links.entry(link.book).or_default().push((id, saved));
         }
         if let Some(from) = from {
+            let is_sweep = |it: &&Output| Memo::in_reference(&it.reference) == Some(Memo::Moved);
+            for output in body.outputs.iter().filter(is_sweep) {
+                self.sweeps.entry(output.address).or_default().push((snapshot, id, from));
+            }
             let (inputs, outputs) = (body.inputs.clone(), body.outputs.clone());
             self.spends.entry(from).or_default().push(Spend {
                 snapshot,
@@ -217,7 +230,8 @@ impl Head {
     pub fn proven(&self, account: Address, snapshot: u64) -> Proven {
         let written = self.records.get(&account).into_iter().flatten().rfind(|it| it.0 <= snapshot);
         let record = written.map_or(Account::initial(&account), |it| it.1);
-        Proven { record, snapshot, time_ms: self.time_ms(snapshot) }
+        let accounts = self.headers[snapshot as usize].0;
+        Proven { record, snapshot, accounts, time_ms: self.time_ms(snapshot) }
     }
 
     pub fn record(&self, account: Address) -> Account {

@@ -81,9 +81,11 @@ impl World {
                 Event::Entries(address, coins)
             }
             Question::Clock => Event::Clock { time_ms: self.head.time_ms(newest) },
-            Question::Payouts => {
-                let count = self.head.header().withdrawals.count;
-                Event::Payouts { snapshot: saved, count, final_below: self.head.paid_out }
+            Question::Payouts { snapshot, accounts } => {
+                let is_kept = snapshot > self.head.gone_through || snapshot == saved;
+                let header = self.head.headers.get(snapshot as usize);
+                let header = header.filter(|it| it.0 == accounts && is_kept);
+                Event::Payouts(header.map(|it| (it.1, self.head.paid_out.min(it.1))))
             }
         }
     }
@@ -154,6 +156,10 @@ fn spends(head: &Head, address: Address, first: u64, newest: u64, rounds: u64) -
     }
     let through = newest.min(first + rounds - 1).max(first - 1);
     let all = head.spends.get(&address).into_iter().flatten();
-    let spends = all.filter(|it| (first..=through).contains(&it.snapshot)).cloned().collect();
-    Spends { spends, through, is_last: through >= newest, ..Spends::default() }
+    let spends: Vec<_> =
+        all.filter(|it| (first..=through).contains(&it.snapshot)).cloned().collect();
+    let early = first..=spends.first().map_or(through, |it| it.snapshot);
+    let sweeps = head.sweeps.get(&address).into_iter().flatten();
+    let swept_in = sweeps.filter(|it| early.contains(&it.0)).map(|it| (it.1, it.2)).collect();
+    Spends { spends, swept_in, through, is_last: through >= newest, ..Spends::default() }
 }

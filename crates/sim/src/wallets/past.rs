@@ -80,7 +80,10 @@ impl World {
     /// One step of the old wallet. No new one may have a book yet.
     pub fn act_as_before(&mut self, past: &mut Past, can_change_keys: bool) -> Verdict {
         match self.dice.index(12) {
-            0 if can_change_keys => self.change_key_as_before(past),
+            0 if can_change_keys => {
+                let at = self.dice.index(self.signers.len());
+                self.change_key_as_before(past, at)
+            }
             1 => self.sweep_as_before(past),
             2 => self.forge_memo(past),
             _ => {
@@ -149,10 +152,10 @@ impl World {
         Ok(Some(witnessed(Body::new(vec![entry], vec![output.clone()]), [owner()])))
     }
 
-    fn change_key_as_before(&mut self, past: &mut Past) -> Verdict {
+    pub(super) fn change_key_as_before(&mut self, past: &mut Past, at: usize) -> Verdict {
         self.sweep_as_before(past)?;
         past.files.push(self.signers.clone());
-        let (at, mut next) = (self.dice.index(self.signers.len()), account(10 + past.files.len()));
+        let mut next = account(10 + past.files.len());
         let old = self.signers[at].clone();
         let [coin] = self.head.coins(old.address)[..] else { unreachable!("it was swept") };
         let moved = self.with_memo(coin.amount, next.address, Some(Memo::Moved));

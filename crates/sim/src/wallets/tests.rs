@@ -1,5 +1,8 @@
 //! Stories that need an order of events which seeds seldom reach.
 
+mod adopters;
+mod payouts;
+
 use headwater_book::old::{Import, Memo};
 use headwater_book::*;
 use headwater_format::{Address, Body, Link, Output};
@@ -75,6 +78,12 @@ impl World {
         self.spend_all(self.address(account), &Default::default(), vec![output], memo).map(drop)
     }
 
+    /// As an older release changed an account's key. Returns the former address.
+    fn move_account(&mut self, past: &mut Past, account: usize) -> Verdict<Address> {
+        let former = self.address(account);
+        self.change_key_as_before(past, account).map(|()| former)
+    }
+
     fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {
         let (link, last) =
             (Link { book, from: book, note: note.bytes() }, self.head.record(book).last);
@@ -107,6 +116,10 @@ fn assert_needs(
             .is_some_and(|it| it.is_err_and(|it| it.promise == promise))
     };
     assert!((0..SEEDS).any(breaks), "nothing notices the loss of {rule}");
+}
+
+fn has_ended(why: Unpaid) -> impl Fn(&Reply) -> bool {
+    move |reply| matches!(reply, Ok(Report { state: State::Ended { ending, .. }, .. }) if *ending == Ending::Unpaid(why))
 }
 
 fn is_too_old(reply: &Reply) -> bool {
@@ -151,7 +164,7 @@ fn a_thiefs_digest_does_not_pass_what_is_left_of_memos_for_all() {
         let of = Scope { head: world.head.id, account: world.address(MAIN) };
         world.link_as_thief(
             of.account,
-            Note::Memos { of, heir: None, digest: Some(Digest::default()) },
+            Note::Memos { of, heir: None, digest: Some(Digest::default()), vouches: Vouches::ALL },
         )?;
         world.invoices.excuse_doubt(world.wall_ms());
         world.head.gone_through = old;

@@ -90,14 +90,14 @@ impl World {
     }
 
     fn false_adoption(&mut self) -> Verdict<Vec<u8>> {
-        let (head, own) = (self.head.id, outsider("thief"));
+        let (head, own, vouches) = (self.head.id, outsider("thief"), Vouches::ALL);
         let elsewhere = Scope { head: HeadId([9; 32]), account: own };
         let firms = Scope { head, account: self.any_address().account() };
         let some_last = Some(TransferId([9; 32])).filter(|_| self.dice.percent(50));
         let note = match self.dice.index(6) {
             0 => return Ok(vec![200, 1, 2]),
             1 => Note::Book { of: elsewhere, last: some_last },
-            2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None },
+            2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None, vouches },
             3 => Note::Book { of: firms, last: some_last },
             4 => {
                 // Once the firm's own adoption is there, even a digest that fits a part must do no harm.
@@ -106,7 +106,7 @@ impl World {
                 } else {
                     Digest { count: 1, hash: Hash([9; 32]) }
                 };
-                Note::Memos { of: firms, heir: None, digest: Some(digest) }
+                Note::Memos { of: firms, heir: None, digest: Some(digest), vouches }
             }
             _ => {
                 self.write_own_book(own, firms)?;

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use headwater_book::{IdHash, Links, Note, Proven, SavedLink};
 use headwater_client::Client;
 use headwater_client::api::LinksQuery;
-use headwater_format::{Account, Address, AppliedRound, BadReceipt, TransferId};
+use headwater_format::{Account, Address, AppliedRound, BadReceipt, HeaderLink, TransferId};
 
 use super::feeds::PAGE_TIME;
 use super::{Lie, Round, Verifier, lie, stretches};
@@ -30,7 +30,12 @@ impl Verifier {
         let record = record.unwrap_or(Account::initial(&account));
         let time_ms =
             receipt.snapshot.header().time_ms().ok_or_else(|| lie("its proof has no time"))?;
-        Ok(Proven { record, snapshot, time_ms })
+        let accounts = match receipt.snapshot.header() {
+            HeaderLink::Whole(header) => header.summary().and_then(|it| it.accounts),
+            HeaderLink::Public(header) => header.summary.accounts,
+            HeaderLink::Digest(_) => None,
+        };
+        Ok(Proven { record, snapshot, accounts: accounts.unwrap_or_default(), time_ms })
     }
 
     /// Some of the links that follow `after`, which is in `snapshot`.

@@ -3,8 +3,7 @@
 use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Condition, ErrorCode};
-use headwater_format::{Address, Answer, Body, TransferId};
-use headwater_store::{Movement, MovementKind};
+use headwater_format::{Answer, Body, TransferId};
 
 use super::{Verifier, lie};
 use crate::questions::api_error;
@@ -67,48 +66,5 @@ impl Verifier {
             "the member rejects it, and its history does not show why"
         );
         Ok(())
-    }
-
-    /// The number of the withdrawal that this payer's transfer made.
-    pub async fn withdrawal_number(
-        &self,
-        client: &Client,
-        (payer, snapshot, id): (Address, u64, TransferId),
-    ) -> Result<u64> {
-        let number = |it: Movement| match it.kind {
-            MovementKind::Withdrawal { number, .. } if it.id == id => Some(number),
-            _ => None,
-        };
-        let found = self.movements(client, payer, [snapshot].into()).await?;
-        Ok(found
-            .into_iter()
-            .find_map(number)
-            .ok_or_else(|| lie(format!("{id} withdrew nothing")))?)
-    }
-
-    /// Whether a certificate shows every withdrawal from before the snapshot `first` paid for good.
-    pub async fn shows_all_paid_before(&self, client: &Client, first: u64) -> Result<bool> {
-        let newest = self.newest_header(client).await?.withdrawals;
-        Ok(newest.count <= newest.first_unpaid
-            || self.rounds(client, first..=first).await?[0].applied.header.withdrawals.count
-                <= newest.first_unpaid)
-    }
-
-    /// For a withdrawal that the member calls final. False if a later header may still show that.
-    pub async fn shows_paid(&self, client: &Client, number: u64) -> Result<bool> {
-        // Asked first, so that the header is a stopped head's last.
-        let condition = client.status().await?.member.condition;
-        let newest = self.newest_certificate(client).await?;
-        if number < newest.header.withdrawals.first_unpaid
-            || number < self.first_unpaid(client, &newest, number).await?
-        {
-            return Ok(true);
-        }
-        ensure!(!self.has_ledger(), "the member calls it final, and the main ledger does not");
-        ensure!(
-            !matches!(condition, Condition::Closing | Condition::Settled),
-            "the head has stopped, so only the main ledger can show that it is paid: add --ledger"
-        );
-        Ok(false)
     }
 }

@@ -1,0 +1,146 @@
+//! Which withdrawals the main ledger has paid for good.
+//!
+//! A number alone shows nothing, as another signed chain may have given it to another withdrawal. It
+//! takes a header of the withdrawal's own chain, or the very entry on the ledger's certificate.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use headwater_client::Client;
+use headwater_client::api::{Condition, MAX_LIMIT, SnapshotsQuery};
+use headwater_format::{Address, Entry, Hash, Header, TransferId};
+use headwater_store::{Movement, MovementKind, Party, movements};
+use tokio::time::timeout;
+use tracing::debug;
+
+use super::{Verifier, lie};
+
+const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// One that a command follows.
+pub struct Withdrawal {
+    pub number: u64,
+    entry: Entry,
+    /// The newest that is known to descend from its round.
+    header: Header,
+}
+
+impl Verifier {
+    /// See [`headwater_book::Question::Payouts`].
+    pub(crate) async fn payouts(
+        &self,
+        client: &Client,
+        snapshot: u64,
+        accounts: Hash,
+    ) -> Result<(u64, u64)> {
+        let certificate = client.snapshot(snapshot).await?;
+        let header = self.certified(certificate.clone())?;
+        let root = header.summary().and_then(|it| it.accounts).unwrap_or_default();
+        if (header.number, root) != (snapshot, accounts) {
+            Err(lie(format!("its snapshot {snapshot} is of another chain than the book")))?;
+        }
+        let first = header.withdrawals.first_unpaid;
+        // What the header shows must not wait for a ledger that is down.
+        let paid = timeout(LEDGER_PATIENCE, self.count_paid(first, &certificate.unpaid)).await;
+        let paid = paid.unwrap_or(Ok(0)).inspect_err(|error| {
+            debug!("the main ledger does not say which withdrawals it has paid: {error:#}")
+        });
+        Ok((header.withdrawals.count, first + paid.unwrap_or(0)))
+    }
+
+    /// How many of these, numbered from `first` on, the ledger has paid for good. A head that has
+    /// stopped takes in no news, so no header may show that.
+    async fn count_paid(&self, first: u64, entries: &[Entry]) -> Result<u64> {
+        let Some(ledger) = self.ledger.as_ref().filter(|_| !entries.is_empty()) else {
+            return Ok(0);
+        };
+        let Some(head) = ledger.head(self.head).await? else { return Ok(0) };
+        let is_paid = |&(number, entry): &(u64, &Entry)| {
+            // If an address's key has been replaced, its owner alone is paid.
+            let owners = Entry { address: Address::owner_only(entry.address.owner), ..*entry };
+            head.certificate
+                .listed_withdrawal(number)
+                .is_some_and(|it| [entry, &owners].contains(&it))
+        };
+        Ok((first..head.final_withdrawals).zip(entries).take_while(is_paid).count() as u64)
+    }
+
+    /// The one that this payer's transfer made, which is proven saved.
+    pub async fn withdrawal(
+        &self,
+        client: &Client,
+        (payer, snapshot, id): (Address, u64, TransferId),
+        entry: Entry,
+    ) -> Result<Withdrawal> {
+        let number = |it: Movement| match it.kind {
+            MovementKind::Withdrawal { number, .. } if it.id == id => Some(number),
+            _ => None,
+        };
+        let round = &self.rounds(client, snapshot..=snapshot).await?[0].applied;
+        let number = movements(round, Party::Address(payer)).into_iter().find_map(number);
+        let number = number.ok_or_else(|| lie(format!("{id} withdrew nothing")))?;
+        Ok(Withdrawal { number, entry, header: round.header.clone() })
+    }
+
+    /// Whether a certificate shows every withdrawal from before the snapshot `first` paid for good.
+    pub async fn shows_all_paid_before(&self, client: &Client, first: u64) -> Result<bool> {
+        let newest = self.newest_header(client).await?.withdrawals;
+        Ok(newest.count <= newest.first_unpaid
+            || self.rounds(client, first..=first).await?[0].applied.header.withdrawals.count
+                <= newest.first_unpaid)
+    }
+
+    /// For a withdrawal that the member calls final. False if a later header may still show that.
+    pub async fn shows_paid(&self, client: &Client, withdrawal: &mut Withdrawal) -> Result<bool> {
+        // Asked first, so that the headers end with a stopped head's last.
+        let condition = client.status().await?.member.condition;
+        let (number, entry) = (withdrawal.number, [withdrawal.entry]);
+        let newest = self.newest_header(client).await?;
+        let is_dropped = number < newest.withdrawals.first_unpaid;
+        if (is_dropped && self.leaves_list(client, withdrawal, newest.number).await?)
+            || self.count_paid(number, &entry).await? == 1
+        {
+            return Ok(true);
+        }
+        ensure!(!self.has_ledger(), "the member calls it final, and the main ledger does not");
+        ensure!(
+            !matches!(condition, Condition::Closing | Condition::Settled),
+            "the head has stopped, so only the main ledger can show that it is paid: add --ledger"
+        );
+        Ok(false)
+    }
+
+    /// Whether a header of its own chain, up to the snapshot `last`, lists it no more.
+    async fn leaves_list(
+        &self,
+        client: &Client,
+        withdrawal: &mut Withdrawal,
+        last: u64,
+    ) -> Result<bool> {
+        let Withdrawal { number, header, .. } = withdrawal;
+        while header.withdrawals.first_unpaid <= *number && header.number < last {
+            for next in self.headers_after(client, header.number).await? {
+                if next.previous != header.hash() {
+                    Err(lie("its later snapshots are of another chain than the withdrawal"))?;
+                }
+                *header = next;
+            }
+        }
+        Ok(*number < header.withdrawals.first_unpaid)
+    }
+
+    /// At least one. The last is certified, which vouches for those that it follows.
+    async fn headers_after(&self, client: &Client, after: u64) -> Result<Vec<Header>> {
+        let query = SnapshotsQuery { after: Some(after), limit: Some(MAX_LIMIT), wait_ms: None };
+        let page = client.snapshots(query).await?.certificates.into_iter().zip(after + 1..);
+        // A member may lack a snapshot's certificate, and lists none that is not saved.
+        let run: Vec<_> =
+            page.map_while(|(it, number)| (it.number() == number).then_some(it)).collect();
+        let Some(last) = run.last() else {
+            let round = &self.rounds(client, after + 1..=after + 1).await?[0];
+            return Ok(vec![round.applied.header.clone()]);
+        };
+        self.certified(last.clone())?;
+        Ok(run.into_iter().map(|it| it.header).collect())
+    }
+}
