@@ -67,6 +67,25 @@ Random faults had missed it, because the simulator always keeps one member whole
 
 **A wrong guess.** We first waited only if a saved round came after the damage. That failed 1 of 8 placings of the two bits: a member with damage in its last round dropped the earlier ones that its peer needed. All 12 placings pass now.
 
-**Not mended.** Once the head has settled, a load still drops the log, because only a loaded node fills in history, which may be its one way to the final state. If both members have damage, and one sees the settlement before the other is back, both can stay `closing`. That happened in 3 of 6 placings.
-
 **Tests.** `damaged_logs` in `crates/sim`. A group's node now seldom drops its log: 1 of 833 random worlds reaches that path, against 3 of 333 before. So a script there reaches it, and the first seeds no longer have to.
+
+## What a fresh log leaves behind
+
+**The problem.** That wait covered saved rounds of an open head. A load still dropped the log once the head had settled, for damage in an unsaved round, and for a round that does not replay.
+We had guessed that the last two lose nothing. Scripts showed that each loses every saved round since the checkpoint if all members have it: one flipped bit in the same *open* round at both of two members ended the head.
+`Pending` transfers were never lost, as each segment's opening carries them.
+
+**The rule.** A round that a replay needs stays on the disk until a checkpoint covers it, and a member that is behind takes rounds from its own disk too.
+Whenever a segment with such a round leaves the log, for whatever cause, it is set aside. The job that mends the log turns the sound, certified rounds of those segments into stand-ins, and the member runs them as it would a peer's.
+So whoever lacks the lowest round gets it from a peer that has run its own copy, and then goes on from its own disk.
+
+| Option | Result |
+|---|---|
+| Wait in all three cases too | Not built. An unloaded node would have to fill in history. An uncertified round cannot be waited for, though the sound one after it may be the only copy of a round that a peer has certified. |
+| Write the stand-ins before the log is dropped | Not built. A full disk would keep a settled member from loading, and so from paying owners. Nor is it known then which rounds are certified. |
+| Set the segments aside, and salvage when rounds are wanted | Chosen. It needs no room, and a certificate that comes later still counts. It costs disk, up to the log since the checkpoint, until the operator deletes `aside-*`. |
+| Also delete the wait for saved rounds | Rejected. It keeps the open rounds that the member has signed, so one old flipped bit never makes it sign two headers of one number. |
+
+Salvage now reads backwards and follows hashes, so a round counts even if the damage has taken its own certificate. It also runs for a member that finds damage while it is running, whose earlier segments used to be recycled once history had them.
+One script then showed two members waiting for each other, as a member asked only peers that had greeted it. Now only a blank one waits for that.
+The change also moved the bits that an older script flips, and so showed that a group's node waited for ever if neither mate had its damaged round. It now asks peers too.

@@ -372,6 +372,13 @@ impl World {
         self.start(node)
     }
 
+    /// For a script that takes open rounds off a crashed node's disk. Its clients' answers still bind.
+    pub fn excuse_open_rounds(&mut self, node: usize) {
+        let this = &mut self.nodes[node];
+        (this.has_lost_data, this.has_rot) = (true, true);
+        self.heads[this.head].data_losses += 1;
+    }
+
     fn mark_data_lost(&mut self, node: usize) {
         (self.nodes[node].has_lost_data, self.nodes[node].postponed_to) = (true, 0);
         if self.group_of(node).is_some() {

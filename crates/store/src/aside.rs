@@ -1,28 +1,25 @@
 //! Files that cannot be used are kept under another name, which the store never changes or deletes.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use crate::files::{SegmentId, ignore_missing};
-use crate::frame::Kind;
 use crate::spans::Span;
-use crate::{Database, Disk};
+use crate::{Database, Disk, DiskFile};
 
 const ASIDE_PREFIX: &str = "aside-";
 /// An empty file says with this name that a segment is set aside once the log has done with it.
 const KEEP_PREFIX: &str = "keep-";
 
 impl Database {
-    /// For a round that does not replay. The log may go on needing its segment for a while.
-    pub fn keep_round(&self, number: u64) {
-        let id = self.catalog().logged.span_of(Kind::Round, number).map(|span| span.id);
-        id.into_iter().for_each(|id| self.keep_segment(id));
-    }
-
-    /// Call it before these spans leave the log. They may have the only copy of a round below `end`.
-    pub(crate) fn keep_uncopied(&self, spans: &[Span], end: u64) {
-        let rounds = |span: &Span| span.rounds.start..span.rounds.end.min(end);
-        let uncopied = spans.iter().filter(|span| !self.has_copied(&rounds(span)));
-        uncopied.for_each(|span| self.keep_segment(span.id));
+    /// Call it before these spans leave the log. They may have the only copy of a round that history
+    /// lacks below `end`, or that a replay from `checkpoint` needs.
+    pub(crate) fn keep_needed(&self, spans: &[Span], end: u64, checkpoint: u64) {
+        for Span { id, rounds, .. } in spans.iter().filter(|span| !span.rounds.is_empty()) {
+            if rounds.end - 1 > checkpoint || !self.has_copied(&(rounds.start..rounds.end.min(end)))
+            {
+                self.keep_segment(*id);
+            }
+        }
     }
 
     fn keep_segment(&self, id: SegmentId) {
@@ -66,6 +63,10 @@ pub fn set_first_aside(disk: &dyn Disk, name: &str) -> io::Result<()> {
     }
     ignore_missing(disk.rename(name, &aside))?;
     disk.sync_directory()
+}
+
+pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+    disk.open(&format!("{ASIDE_PREFIX}{name}"))
 }
 
 fn keep_name(id: SegmentId) -> String {

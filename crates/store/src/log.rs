@@ -140,7 +140,7 @@ impl Log {
             self.db.revive_final_rounds();
             self.db.flush_history()?;
             let spans = self.db.catalog().logged.spans.clone();
-            self.db.keep_uncopied(&spans, self.db.rounds_to_copy().end);
+            self.db.keep_needed(&spans, self.db.rounds_to_copy().end, number);
         }
         let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
         let stays = |writer: &Writer| {

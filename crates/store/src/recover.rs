@@ -67,7 +67,7 @@ fn open_unless(
     let stock = Stock::new(&ids, written, aside::kept(&names).collect());
     let db = Database::new(disk, config, logged, facts.first.clone(), stock, checkpoints, history)?;
     db.catalog().unsure_through = unsure_through;
-    db.keep_uncopied(&dropped, u64::MAX);
+    db.keep_needed(&dropped, u64::MAX, db.checkpoints().last().map_or(0, |it| it.number));
     // No peer need have the open rounds either.
     for number in db.certified_rounds().end..db.rounds().end {
         if_sound(db.round(number)).map(drop).or_else(on_unread)?;

@@ -1,71 +1,86 @@
-//! Makes stand-ins of the sound rounds that damage has cut off from the log.
+//! Makes stand-ins of the sound rounds that are on the disk, but no longer in the log.
 //!
-//! Two members with damage in different rounds can then mend each other.
+//! So one bad round costs only itself, and members whose bad rounds differ can mend each other.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
-use std::{io, sync::Arc};
+use std::collections::{BTreeMap, HashMap};
+use std::{io, ops::Range, sync::Arc};
 
-use headwater_format::{Round, decode};
+use headwater_format::{Certificate, Hash, Round, decode};
 
 use crate::files::SegmentId;
 use crate::frame::{Kind, Scan};
 use crate::{Database, FetchedRound, Record, aside, if_sound};
 
+/// By their hashes, the headers that a certificate vouches for, each with its own if it has one.
+#[derive(Default)]
+struct Certified(HashMap<Hash, Option<Arc<Certificate>>>);
+
+impl Certified {
+    fn add(&mut self, certificate: Arc<Certificate>) {
+        self.0.entry(certificate.header.previous).or_default();
+        self.0.insert(certificate.header.hash(), Some(certificate));
+    }
+
+    fn vouch_for(&mut self, Round { header, inputs, .. }: Round) -> Option<FetchedRound> {
+        let certificate = self.0.get(&header.hash())?.clone();
+        self.0.entry(header.previous).or_default();
+        Some(FetchedRound { header, inputs, certificate }).filter(FetchedRound::has_its_inputs)
+    }
+}
+
 impl Database {
-    /// Looks for the rounds from `first` up to the log's start, in every segment on the disk. Those
-    /// may have rounds that were replaced, so the caller says which runs `are_certified`. Does nothing
-    /// if it has looked since that start last moved.
-    pub fn salvage_rounds(
-        &self,
-        first: u64,
-        are_certified: impl Fn(&[FetchedRound]) -> bool,
-    ) -> io::Result<()> {
+    /// Segments also have rounds that were replaced, so a round counts only if it leads to a logged
+    /// certificate, or to the `best`. Does nothing if it has just looked for the same.
+    pub fn salvage_rounds(&self, wanted: Range<u64>, best: &Arc<Certificate>) -> io::Result<()> {
         let (disk, stand_ins) = (&*self.shared.disk, &self.shared.stand_ins);
-        let end = self.rounds().start;
-        if stand_ins.salvaged_below.load(Ordering::Relaxed) == end {
+        let is_same = |(done, by): &(Range<u64>, u64)| {
+            done.start <= wanted.start && (done.end, *by) == (wanted.end, best.number())
+        };
+        if wanted.is_empty() || stand_ins.salvaged.lock().as_ref().is_some_and(is_same) {
             return Ok(());
         }
         let names = disk.list()?;
         let logs = names.iter().filter_map(|it| Some((SegmentId::from_log_name(it)?, &it[..])));
+        let logs = logs.filter(|(id, _)| self.may_have(*id, &wanted));
         let files: BTreeMap<_, _> = logs.chain(aside::segments(&names)).collect();
-        // A round's certificate may be in the next segment.
-        let (mut found, mut unread) = (BTreeMap::<u64, FetchedRound>::new(), None);
-        for (id, name) in files {
-            let scanned = if_sound(disk.open(name).and_then(|file| Scan::of(&*file, id.tag)));
+        let (mut certified, mut unread) = (Certified::default(), None);
+        certified.add(best.clone());
+        // Backwards, as what vouches for a round is logged after it.
+        for (id, name) in files.into_iter().rev() {
+            let opened = disk.open(name).or_else(|error| aside::open(disk, name).or(Err(error)));
+            let scanned = if_sound(opened.and_then(|file| Scan::of(&*file, id.tag)));
             let Ok(Some(scan)) = scanned.map_err(|error| unread = Some(error)) else { continue };
             unread = scan.unreadable.or(unread);
-            let kept = stand_ins.rounds();
-            let frames = scan.frames.iter().filter(|it| {
-                matches!(it.kind, Kind::Round | Kind::Certified)
-                    && (first..end).contains(&it.number)
-                    && !kept.contains(&it.number)
+            let frames = scan.frames.iter().rev().filter(|it| {
+                matches!(it.kind, Kind::Round | Kind::Certified) && it.number >= wanted.start
             });
+            let (mut rounds, kept) = (Vec::new(), stand_ins.rounds());
             for frame in frames {
                 match decode(frame.payload(&scan.bytes)) {
-                    Ok(Record::Round(round)) => {
-                        let Round { header, inputs, .. } = Arc::unwrap_or_clone(round);
-                        let round = FetchedRound { header, inputs, certificate: None };
-                        found.insert(frame.number, round);
+                    Ok(Record::Certified(it)) if it.header.head == best.header.head => {
+                        certified.add(it);
                     }
-                    Ok(Record::Certified(it)) => {
-                        found.entry(frame.number).and_modify(|round| round.certificate = Some(it));
+                    Ok(Record::Round(it)) => {
+                        rounds.extend(certified.vouch_for(Arc::unwrap_or_clone(it)));
                     }
                     _ => {}
                 }
             }
-            let last = found.values().rfind(|round| round.certificate.is_some());
-            let later = found.split_off(&last.map_or(0, |last| last.header.number + 1));
-            let rounds: Vec<_> = std::mem::replace(&mut found, later).into_values().collect();
-            for run in rounds.chunk_by(|one, next| one.header.number + 1 == next.header.number) {
-                let last = run.iter().rposition(|round| round.certificate.is_some());
-                if let Some(run) = last.map(|last| &run[..=last]).filter(|it| are_certified(it)) {
-                    self.keep_fetched(run)?;
-                }
-            }
+            let number = |round: &FetchedRound| round.header.number;
+            rounds.retain(|it| wanted.contains(&number(it)) && !kept.contains(&number(it)));
+            rounds.reverse();
+            let mut runs = rounds.chunk_by(|one, next| number(one) + 1 == number(next));
+            runs.try_for_each(|run| self.keep_fetched(run))?;
         }
         unread.map_or(Ok(()), Err)?;
-        stand_ins.salvaged_below.store(end, Ordering::Relaxed);
+        *stand_ins.salvaged.lock() = Some((wanted, best.number()));
         Ok(())
+    }
+
+    /// Whether that segment may have any of these rounds, or a certificate that follows them.
+    fn may_have(&self, id: SegmentId, rounds: &Range<u64>) -> bool {
+        let meets = |it: &Range<u64>| it.start <= rounds.end && rounds.start < it.end;
+        self.span(id).is_none_or(|span| meets(&span.rounds) || meets(&span.certificates))
+            || self.catalog().stock.kept.contains(&id)
     }
 }

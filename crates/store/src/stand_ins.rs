@@ -1,13 +1,12 @@
-//! Certified rounds from peers, which stand in for those that the log cannot give.
+//! Certified rounds, from peers or salvaged, which stand in for those that the log cannot give.
 //!
 //! They have files of their own, so the log is mended without dropping any of it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Header, RoundInputs, decode, encode};
+use headwater_format::{Certificate, Header, Parcel, RoundInputs, decode, encode};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -26,6 +25,14 @@ pub struct FetchedRound {
     pub certificate: Option<Arc<Certificate>>,
 }
 
+impl FetchedRound {
+    /// Whether they are those that its header names.
+    pub fn has_its_inputs(&self) -> bool {
+        let Self { header, inputs, .. } = self;
+        inputs.digest() == header.inputs && inputs.parcels.iter().all(Parcel::matches_seal)
+    }
+}
+
 /// A file's first and last round.
 type FileId = (u64, u64);
 
@@ -37,8 +44,8 @@ pub(crate) struct StandIns {
     last_read: Mutex<Option<(FileId, Arc<[FetchedRound]>)>>,
     /// Held by whoever writes the draft.
     drafting: Mutex<()>,
-    /// Where the log started when its cut-off rounds were last salvaged.
-    pub salvaged_below: AtomicU64,
+    /// The rounds that were last looked for outside the log, and the best certificate at that time.
+    pub salvaged: Mutex<Option<(Range<u64>, u64)>>,
 }
 
 fn name_of((first, last): FileId) -> String {
@@ -135,6 +142,11 @@ impl Database {
         Ok(())
     }
 
+    /// Also beyond the log's end.
+    pub fn stand_in(&self, number: u64) -> io::Result<Option<FetchedRound>> {
+        self.shared.stand_ins.get(&*self.shared.disk, number)
+    }
+
     /// The rounds that [`Self::replayable`] has: the log's, and stand-ins that lead up to them.
     pub fn replayable_rounds(&self) -> Range<u64> {
         let (Range { start, end }, stand_ins) = (self.rounds(), self.shared.stand_ins.rounds());
@@ -168,7 +180,6 @@ impl Database {
         if matches!(logged, Ok(Some(_))) || !may_stand_in() {
             return logged;
         }
-        let stand_in = self.shared.stand_ins.get(&*self.shared.disk, number)?;
-        stand_in.map_or(logged, |round| Ok(take(round)))
+        self.stand_in(number)?.map_or(logged, |round| Ok(take(round)))
     }
 }

@@ -319,7 +319,8 @@ impl Database {
         let logged = self.catalog().logged.clone();
         let first = logged.rounds.start;
         // Damage has cut off the rounds below that.
-        self.keep_uncopied(&logged.spans, first);
+        let cut_off = logged.spans.iter().take_while(|span| span.rounds.start < first).count();
+        self.keep_needed(&logged.spans[..cut_off], first, checkpoint);
         let covered_end = self.history_covers_until(first);
         let mut catalog = self.catalog();
         if catalog.logged.rounds.start != first {

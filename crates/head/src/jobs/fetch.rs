@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::io;
 
-use headwater_format::{HeaderChain, Manifest, Parcel, all_valid, encoded_len};
+use headwater_format::{HeaderChain, Manifest, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
@@ -106,30 +106,24 @@ pub(crate) fn verify(
     rounds: Vec<FetchedRound>,
     onward: Option<&Onward>,
 ) -> Option<Vec<VerifiedRound>> {
-    let with_transfers = |round: FetchedRound| {
-        let checked = recall_checks(&round.inputs);
-        (round, checked)
-    };
     are_certified(manifest, &rounds, onward)
         .then(|| rounds.into_iter().map(with_transfers).collect())
 }
 
+pub(super) fn with_transfers(round: FetchedRound) -> VerifiedRound {
+    let checked = recall_checks(&round.inputs);
+    (round, checked)
+}
+
 /// Whether all members certified these rounds, with exactly these inputs.
-pub(super) fn are_certified(
-    manifest: &Manifest,
-    rounds: &[FetchedRound],
-    onward: Option<&Onward>,
-) -> bool {
+fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&Onward>) -> bool {
     let (mut chain, mut claims) = (HeaderChain::new(manifest, None), Vec::new());
-    let has_its_inputs = |FetchedRound { header, inputs, .. }: &FetchedRound| {
-        inputs.digest() == header.inputs && inputs.parcels.iter().all(Parcel::matches_seal)
-    };
     let later = onward.into_iter().flat_map(|Onward { headers, certificate }| {
         headers.iter().map(|it| (it, None)).chain([(&certificate.header, Some(&**certificate))])
     });
     let mut links = rounds.iter().map(|it| (&it.header, it.certificate.as_deref())).chain(later);
     rounds.last().is_some_and(|last| last.certificate.is_some() || onward.is_some())
-        && rounds.iter().all(has_its_inputs)
+        && rounds.iter().all(FetchedRound::has_its_inputs)
         && links.all(|(header, it)| chain.push(header, it).map(|more| claims.extend(more)).is_ok())
         && (all_valid(&claims) || mutant("trust-fetched-rounds"))
 }

@@ -9,7 +9,6 @@ use headwater_state::{Pages, State, recall_checks};
 use headwater_step::{Executed, LogEnd};
 use headwater_store::{Database, FetchedRound, is_damage};
 
-use super::fetch::are_certified;
 use super::open_rounds::made_after;
 use crate::evidence::Unmade;
 use crate::message::MAX_LISTED_CERTIFICATES;
@@ -30,17 +29,13 @@ pub(crate) struct Loaded {
 }
 
 impl Loaded {
-    /// Fails if damage has cut off rounds that were `saved`. They are then fetched, because a fresh
-    /// log would drop sound ones that no peer may have any more. Unsaved ones are not waited for: a
-    /// peer may lack their certificates until this member has loaded, and greets it.
-    pub fn keeping_saved(self, from: Source, checkpoint: u64, saved: u64) -> io::Result<Self> {
-        let Source { db, manifest, .. } = from;
+    /// Fails while rounds that were `saved` are cut off, as peers have those. The log then keeps the
+    /// open rounds that this member has signed, and its standing in a group.
+    pub fn keeping_saved(self, db: &Database, checkpoint: u64, saved: u64) -> io::Result<Self> {
         let must_wait = self.needs_rebase && db.rounds().start <= saved + 1;
         let lacking = db.lacking_rounds(checkpoint).filter(|_| must_wait);
         let Some(Range { start, end }) = lacking else { return Ok(self) };
-        let Self { troubles, .. } = { self };
-        db.salvage_rounds(start, |rounds| are_certified(manifest, rounds, None))?;
-        let causes: String = troubles.iter().map(|trouble| format!("; {trouble}")).collect();
+        let causes: String = self.troubles.iter().map(|it| format!("; {it}")).collect();
         Err(io::Error::other(format!("damage has cut off rounds {start} to {}{causes}", end - 1)))
     }
 
@@ -182,9 +177,8 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         if !is_lost(&error) {
             return Err(error);
         }
-        db.keep_round(state.header().number + 1);
         // A log with a hole could not be replayed at the next start either, so all that follows
-        // the checkpoint is fetched again.
+        // the checkpoint is salvaged or fetched, and logged again.
         drop(state);
         let mut loaded = load_through(from, base)?;
         troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });

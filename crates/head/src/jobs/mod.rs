@@ -29,7 +29,7 @@ use self::checkpoint::Downloaded;
 use self::fetch::VerifiedRound;
 use self::fill::{FillJob, FillProgress, FillStep};
 use self::load::Loaded;
-use self::mend::Mended;
+use self::mend::{Mended, Need};
 use self::replay::Replayed;
 use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
@@ -142,7 +142,7 @@ pub(crate) enum Task {
         on_ledger: u64,
     },
     Mend {
-        checkpoint: u64,
+        need: Need,
         rounds: Vec<FetchedRound>,
     },
     Fill(FillJob),
@@ -308,7 +308,7 @@ impl Job {
                 let loaded = match settled {
                     Some(last) => load::load_final(from, through, last, checkpoint),
                     None => load::load(from, through, checkpoint)
-                        .and_then(|it| it.keeping_saved(from, checkpoint, saved.min(through))),
+                        .and_then(|it| it.keeping_saved(db, checkpoint, saved.min(through))),
                 };
                 let loaded = loaded.and_then(|it| it.with_open_rounds(from, settled));
                 Finished::Loaded(loaded.map(Box::new))
@@ -334,9 +334,7 @@ impl Job {
             Task::FileSkipped { link, file, transfers } => {
                 Finished::SkippedFiled(db.file_skipped(&transfers).map(|()| (link, file)))
             }
-            Task::Mend { checkpoint, rounds } => {
-                Finished::Mended(mend::run(db, checkpoint, rounds))
-            }
+            Task::Mend { need, rounds } => Finished::Mended(mend::run(db, need, rounds)),
             Task::Upkeep { on_ledger } => Finished::Upkeep(upkeep::run(db, on_ledger)),
         };
         Done(finished, self.1)

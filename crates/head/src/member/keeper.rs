@@ -18,6 +18,7 @@ use crate::evidence::Evidence;
 use crate::executor::{DiskTurns, Executor, StoreUpkeep};
 use crate::intake::{IntakeStage, Progress};
 use crate::interface::Effect;
+use crate::jobs::mend::Need;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message};
@@ -225,9 +226,14 @@ impl Keeper {
     }
 
     /// A voter asks its peers, and a follower its mates. Its log must not get ahead of a leader's,
-    /// so it asks peers only once no round can follow.
+    /// so it asks peers only for rounds that it once had, or when no round can follow.
     pub fn fetch_missing(&mut self, voter: Option<&Voter>) {
-        self.mending.advance(self.certified_checkpoint(), &mut self.out);
+        let last = self.ledger.final_certificate();
+        let best = last.or(self.votes.certificates().best()).cloned();
+        let may_run = self.executor.is_idle() && (voter.is_some() || last.is_some());
+        let end = best.as_ref().filter(|_| may_run).map_or(0, |best| best.number() + 1);
+        let (checkpoint, ahead) = (self.certified_checkpoint(), self.executor.executed() + 1..end);
+        self.mending.advance(Need { checkpoint, best, ahead }, &mut self.out);
         let (Some(mut target), lacking) = (self.target(), self.rounds_to_mend()) else { return };
         let mut certified = self.votes.certificates().certified();
         if let Some(lacking) = &lacking {
@@ -236,7 +242,7 @@ impl Keeper {
             }
             (certified, target.number) = (lacking.start - 1, lacking.end - 1);
         }
-        let paths = self.paths().filter(|_| self.ledger.final_certificate().is_some());
+        let paths = self.paths().filter(|_| last.is_some() || lacking.is_some());
         let Self { identity, catch_up, executor, out, .. } = self;
         let candidates = match voter {
             Some(_) => Candidates { identity, links: Some(&self.links), paths: None, mates: &[] },

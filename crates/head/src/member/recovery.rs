@@ -11,6 +11,7 @@ use super::keeper::Keeper;
 use super::{Member, Role};
 use crate::jobs::fetch::VerifiedRound;
 use crate::jobs::load::Loaded;
+use crate::jobs::mend::Mended;
 use crate::jobs::upkeep::Upkeep;
 use crate::notice::{Halt, Notice};
 use crate::sync::{Conflict, Verified, replay};
@@ -116,6 +117,14 @@ impl Member {
                 has_progressed |= self.keeper.catch_up.on_run_before_certificate(last.number);
             }
             self.keeper.catch_up.on_replayed(delivery, has_progressed, &mut self.keeper.out);
+        }
+    }
+
+    pub(super) fn on_mended(&mut self, mended: Mended) {
+        let Keeper { mending, catch_up, out, .. } = &mut self.keeper;
+        let salvaged = mending.on_mended(mended, catch_up, out);
+        if self.replay(salvaged) && !self.keeper.is_behind() {
+            self.keeper.life.on_rounds_found();
         }
     }
 

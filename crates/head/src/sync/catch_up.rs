@@ -194,7 +194,7 @@ impl CatchUp {
         let is_drained = self.verified.is_none() && out.is_all_durable();
         if is_drained
             && out.reached_or_wake(self.retry_at_us)
-            && self.find_source(is_mending, candidates)
+            && self.find_source(executed == 0 && !is_mending, candidates)
         {
             let sources = candidates.all().count();
             let certified = certified.max(self.run_before_certificate);
@@ -258,14 +258,13 @@ impl CatchUp {
         out.wake_by(out.now_us() + self.time_out_us(candidates));
     }
 
-    fn find_source(&mut self, is_mending: bool, candidates: Candidates) -> bool {
+    fn find_source(&mut self, is_blank: bool, candidates: Candidates) -> bool {
         // Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
         // member would then replay the whole log, and not start from the checkpoint.
-        let may_ask = |source| match source {
-            // A peer greets nobody while it cannot load either.
-            _ if is_mending => true,
-            Source::Peer(peer) => candidates.links.is_none_or(|links| links.has_synced(peer)),
-            Source::Mate(_) => true,
+        // Any other does not wait, as a peer greets nobody while it cannot load.
+        let may_ask = |source| match (source, candidates.links) {
+            (Source::Peer(peer), Some(links)) if is_blank => links.has_synced(peer),
+            _ => true,
         };
         self.chooser.choose(candidates, may_ask).is_some() || {
             self.chooser.forgive_all();

@@ -1,14 +1,16 @@
 //! Tries what the disk cannot give again for ever, and has others send a copy meanwhile.
 //!
 //! Invariant: neither the state nor any file is dropped for it. So errors at every member at once
-//! cost only time, and one bad sector costs one fetch.
+//! cost only time, and one bad sector costs one fetch. A member that is behind also looks on its own
+//! disk, which keeps the rounds that a fresh log has left behind.
 
 use std::ops::Range;
 
 use super::catch_up::{CatchUp, Delivery, Verified};
 use crate::executor::Retry;
 use crate::jobs::Task;
-use crate::jobs::mend::Mended;
+use crate::jobs::fetch::VerifiedRound;
+use crate::jobs::mend::{Mended, Need};
 use crate::notice::Notice;
 use crate::outbox::Outbox;
 use crate::timing::DISK_RETRY_US;
@@ -18,6 +20,8 @@ pub(crate) struct Mending {
     is_wanted: bool,
     retry: Retry,
     lacking: Option<Range<u64>>,
+    /// The rounds ahead of the state that were last looked for.
+    sought: Range<u64>,
     /// They wait for the next job.
     verified: Option<Verified>,
     /// While a job runs. It has the delivery of the rounds that it keeps, if any.
@@ -47,8 +51,10 @@ impl Mending {
         self.verified.get_or_insert(verified);
     }
 
-    /// `checkpoint` is the certified one.
-    pub fn advance(&mut self, checkpoint: u64, out: &mut Outbox) {
+    pub fn advance(&mut self, need: Need, out: &mut Outbox) {
+        // Waiting for the log keeps salvaged rounds from piling up in memory.
+        self.is_wanted |=
+            !need.ahead.is_empty() && need.ahead != self.sought && out.is_all_durable();
         if self.running.is_none()
             && (self.verified.is_some() || (self.is_wanted && self.retry.is_due(out)))
         {
@@ -56,25 +62,35 @@ impl Mending {
                 self.verified.take().map(|it| (it.rounds, it.delivery)).unzip();
             let rounds = rounds.into_iter().flatten().map(|(round, _)| round).collect();
             (self.is_wanted, self.running) = (false, Some(delivery));
-            out.run(Task::Mend { checkpoint, rounds });
+            self.sought = need.ahead.clone();
+            out.run(Task::Mend { need, rounds });
         }
     }
 
-    pub fn on_mended(&mut self, mended: Mended, catch_up: &mut CatchUp, out: &mut Outbox) {
-        let Mended { kept, lacking, has_unread } = mended;
-        let kept = kept.inspect_err(|error| out.notify(Notice::CannotMend(error.to_string())));
+    /// Returns the rounds to run next.
+    pub fn on_mended(
+        &mut self,
+        mended: Mended,
+        catch_up: &mut CatchUp,
+        out: &mut Outbox,
+    ) -> Vec<VerifiedRound> {
+        let Mended { kept, salvaged, lacking, has_unread } = mended;
+        for error in kept.as_ref().err().into_iter().chain(salvaged.as_ref().err()) {
+            out.notify(Notice::CannotMend(error.to_string()));
+        }
         if let Some(delivery) = self.running.take().expect("a job was running") {
             catch_up.on_replayed(delivery, kept.unwrap_or(false), out);
         }
         if let (None, Some(lacking)) = (&self.lacking, &lacking) {
             out.notify(Notice::LogCutOff { first: lacking.start });
         }
-        if has_unread || lacking.is_some() {
+        if has_unread || lacking.is_some() || salvaged.is_err() {
             self.is_wanted = true;
+            self.retry.on_failure(DISK_RETRY_US, out);
         } else {
             self.retry = Retry::default();
         }
-        self.retry.on_failure(DISK_RETRY_US, out);
         self.lacking = lacking;
+        salvaged.unwrap_or_default()
     }
 }

@@ -157,8 +157,9 @@ fn history_gets_those_rounds_once_they_can_be_read_again() {
 fn a_segment_is_kept_although_its_marker_could_not_be_written_at_first() {
     let disk = logged(UNPRUNED);
     let (mut log, db, _) = open_fake(&disk, UNPRUNED);
+    db.flush_history().and_then(|()| db.upkeep(0)).unwrap();
     disk.set_read_only(true);
-    db.keep_round(7);
+    log.append(&[Record::Rebase(0)]).unwrap_err();
     disk.set_read_only(false);
     log.append(&[Record::Rebase(100)]).unwrap();
     go_on(&disk);
@@ -195,10 +196,22 @@ fn an_older_hole_is_filled_from_aside_although_the_newest_cannot_be() {
 fn the_segment_of_a_round_that_does_not_replay_is_kept() {
     let disk = logged(UNPRUNED);
     let (mut log, db, _) = open_fake(&disk, UNPRUNED);
-    db.keep_round(7);
-    log.append(&[Record::Rebase(100)]).unwrap();
+    db.flush_history().unwrap();
+    log.append(&[Record::Rebase(0), Record::Rebase(100)]).unwrap();
     go_on(&disk);
     assert!(place_of(&disk, 7).unwrap().0.starts_with("aside-"));
+}
+
+#[test]
+fn rounds_that_damage_cuts_off_are_kept_for_a_replay_although_history_has_them() {
+    let disk = logged(UNPRUNED);
+    open_fake(&disk, UNPRUNED).1.flush_history().unwrap();
+    let (name, offset) = place_of(&disk, 7).unwrap();
+    assert!(disk.rot_at(&name, offset));
+    let (_, db, _) = open_fake(&disk, UNPRUNED);
+    assert_eq!(db.round(7).ok().flatten(), None);
+    db.upkeep(0).unwrap();
+    assert!(place_of(&disk, 1).unwrap().0.starts_with("aside-"));
 }
 
 #[test]
