@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use headwater_format::{Body, EntryId, Transfer, decode};
+use foldhash::HashMap;
+use headwater_format::{Body, Transfer, decode};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
 
 use crate::executor::Executor;
+use crate::jobs::open_rounds::Unmade;
 use crate::jobs::state::SharedState;
 use crate::ledger::LedgerView;
 use crate::phase::Lifecycle;
@@ -90,9 +91,6 @@ fn body_of(bytes: &[u8]) -> Option<Body> {
 fn is_left_out(body: &Body, state: &State, unmade: &Unmade) -> bool {
     state.has_unspent_input(body) || body.inputs.iter().any(|input| unmade.contains(input))
 }
-
-/// Entries that transfers would have made, had the head not settled without them.
-pub(crate) type Unmade = HashSet<EntryId>;
 
 /// Adds to `unmade` those of these transfers, however long their chains. `state` is the final one.
 pub(crate) fn unmade_by<'a>(

@@ -5,7 +5,6 @@
 //! the member's state, so the order of events within a batch never matters.
 //!
 //! Each module keeps its state private, and uses none from a lower group of this list.
-//! `jobs` alone runs code from below, the intake's turns.
 
 mod config;
 mod incarnation;

@@ -3,8 +3,6 @@
 use std::fs::{read_dir, read_to_string};
 use std::path::Path;
 
-const EXCEPTIONS_OF_THE_FIRST_ROW: [&str; 1] = ["intake"];
-
 /// Each module with its row.
 fn table() -> Vec<(String, usize)> {
     let page = read_to_string("../../docs/architecture.md").unwrap();
@@ -32,8 +30,7 @@ fn no_module_uses_one_in_a_lower_row() {
         let code = source(&path) + &source(&path.with_extension("rs"));
         assert!(!code.is_empty(), "there is no module {user}");
         for (used, _) in table.iter().filter(|(_, lower)| lower > row) {
-            let is_allowed = *row == 0 && EXCEPTIONS_OF_THE_FIRST_ROW.contains(&used.as_str());
-            assert!(is_allowed || !code.contains(&format!("crate::{used}")), "{user} uses {used}");
+            assert!(!code.contains(&format!("crate::{used}")), "{user} uses {used}");
         }
     }
 }

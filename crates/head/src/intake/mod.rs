@@ -26,7 +26,7 @@ pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
 use self::resends::Resends;
 use self::screen::{Candidate, Screen, Screened};
-pub(crate) use self::stage::{IntakeStage, Mail, Progress, Turn, TurnTaken};
+pub(crate) use self::stage::{IntakeStage, Mail, Progress};
 use self::verdicts::Verdicts;
 use crate::config::Identity;
 use crate::evidence::Evidence;

@@ -10,7 +10,8 @@ use headwater_state::State;
 use headwater_store::Skipped;
 use parking_lot::Mutex;
 
-use crate::evidence::{Unmade, unmade_by};
+use crate::evidence::unmade_by;
+use crate::jobs::open_rounds::Unmade;
 
 #[derive(Default)]
 struct Known {

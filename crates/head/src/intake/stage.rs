@@ -3,6 +3,7 @@
 //! Invariant: the intake takes its mail in the order in which it was posted. What it puts in the
 //! lane arrives there in order, unless the lane has been cleared since.
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -58,7 +59,7 @@ struct Desk {
 }
 
 /// All that the intake needs for one turn.
-pub(crate) struct Turn {
+struct Turn {
     desk: Box<Desk>,
     mail: Vec<Mail>,
     now: Now,
@@ -68,10 +69,8 @@ pub(crate) struct Turn {
     round_size: RoundSize,
 }
 
-pub(crate) struct TurnTaken(Box<Desk>);
-
 impl Turn {
-    pub fn take(self) -> TurnTaken {
+    fn take(self) -> Box<Desk> {
         let Self { mut desk, progress, .. } = self;
         let (Desk { intake, out, state }, evidence) =
             (&mut *desk, self.evidence.with_state(self.state.as_ref()));
@@ -94,7 +93,7 @@ impl Turn {
         intake.advance(self.round_size, evidence, out);
         intake.answer(progress, evidence, out);
         intake.check_invariants();
-        TurnTaken(desk)
+        desk
     }
 }
 
@@ -211,12 +210,18 @@ impl IntakeStage {
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
         match self.waiting.transfers < self.inline_transfers && !may_wait {
             true => self.on_turn_taken(turn.take(), lanes, out),
-            false => out.run(Task::Intake(Box::new(turn))),
+            false => out.run(Task::Intake(Box::new(|| turn.take()))),
         }
     }
 
-    pub fn on_turn_taken(&mut self, taken: TurnTaken, lanes: Option<&mut Lanes>, out: &mut Outbox) {
-        let Desk { intake, out: own, .. } = &mut **self.desk.insert(taken.0);
+    pub fn on_turn_taken(
+        &mut self,
+        taken: Box<dyn Any>,
+        lanes: Option<&mut Lanes>,
+        out: &mut Outbox,
+    ) {
+        let Desk { intake, out: own, .. } =
+            &mut **self.desk.insert(taken.downcast().expect("a turn gives the desk back"));
         // The intake will offer these again, behind the older ones.
         let is_cleared = self.mail.iter().any(|mail| matches!(mail, Mail::LaneCleared));
         let chunks = intake.outcomes.take_for_lane();

@@ -9,8 +9,7 @@ use headwater_state::{Pages, State, recall_checks};
 use headwater_step::{Executed, LogEnd};
 use headwater_store::{Database, FetchedRound, is_damage};
 
-use super::open_rounds::made_after;
-use crate::evidence::Unmade;
+use super::open_rounds::{Unmade, made_after};
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
 

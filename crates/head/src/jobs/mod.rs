@@ -16,6 +16,7 @@ pub(crate) mod state;
 pub(crate) mod upkeep;
 pub(crate) mod verdicts;
 
+use std::any::Any;
 use std::io;
 use std::sync::Arc;
 
@@ -35,7 +36,6 @@ use self::state::{FullRound, NextPieces, Ran, SharedState};
 use self::upkeep::Upkeep;
 use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
-use crate::intake::{Turn, TurnTaken};
 use crate::message::{Fetch, FetchedRound, Found, Onward};
 use crate::request::{ReadValue, Request, Ticket};
 
@@ -89,7 +89,8 @@ pub(crate) enum Task {
     ReadLog {
         from: u64,
     },
-    Intake(Box<Turn>),
+    /// A turn of the intake. That hands out jobs of its own, so its types cannot be named here.
+    Intake(Box<dyn FnOnce() -> Box<dyn Any + Send> + Send>),
     Read {
         state: SharedState,
         requests: Vec<(Ticket, Request)>,
@@ -174,7 +175,7 @@ pub(crate) enum Finished {
         from: u64,
         found: io::Result<Found>,
     },
-    Intake(Box<TurnTaken>),
+    Intake(Box<dyn Any + Send>),
     /// What the state said after that round.
     Read {
         round: u64,
@@ -276,7 +277,7 @@ impl Job {
             Task::ReadLog { from } => {
                 Finished::LogRead { from, found: fetch::find_rounds(db, from, true) }
             }
-            Task::Intake(turn) => Finished::Intake(Box::new(turn.take())),
+            Task::Intake(turn) => Finished::Intake(turn()),
             Task::Read { state, requests } => {
                 let state = state.read();
                 let read = |(ticket, request)| (ticket, state::read(&state, &request));

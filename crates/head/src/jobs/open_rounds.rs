@@ -3,11 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{EntryId, EventKind, Header, Round, Transfer};
 use headwater_store::Database;
 
-use crate::evidence::Unmade;
+/// Entries that transfers would have made, had the head not settled without them.
+pub(crate) type Unmade = HashSet<EntryId>;
 
 /// Newest first. Those that are lost show nothing.
 fn newest_rounds(
