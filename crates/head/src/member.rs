@@ -6,7 +6,8 @@
 use headwater_store::Summary;
 
 use self::follower::Follower;
-pub use self::grouped::{GroupLog, GroupNews, Logged, Outlook, Tip};
+pub use self::follower::{GroupLog, Logged};
+pub use self::grouped::{GroupNews, Outlook, Tip};
 use self::keeper::Keeper;
 use self::voter::Voter;
 use crate::config::{Config, Now};
@@ -40,6 +41,7 @@ impl Role {
     }
 }
 
+mod chores;
 mod closing;
 #[cfg(test)]
 mod download_tests;

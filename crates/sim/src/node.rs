@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use headwater_format::{BlockRef, Chunk, Hash, HeadView, Signature, ViewQuery};
+use headwater_format::{BlockRef, Chunk, Hash, HeadView, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, JobKind, LinkId, Member, Now};
 use headwater_marks::Contact;
@@ -113,7 +113,7 @@ pub struct Node {
     pub(crate) is_gone: bool,
 
     /// What it is known to have signed, and to have on disk.
-    pub(crate) signed: BTreeMap<u64, Signature>,
+    pub(crate) signed: BTreeMap<u64, Hash>,
     pub(crate) logged: BTreeMap<u64, Hash>,
     pub(crate) promised: Vec<Chunk>,
     pub(crate) durable_best: u64,

@@ -1,6 +1,6 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
-use headwater_format::{Hold, Signature, Transfer};
+use headwater_format::{Claim, Domain, Hash, Header, Hold, Signature, Transfer};
 use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
@@ -53,7 +53,12 @@ impl World {
 
     pub(crate) fn on_send(&mut self, node: usize, link: LinkId, message: &Message) -> Verdict {
         match *message {
-            Message::Signature { number, signature } => self.on_signature(node, number, signature),
+            Message::Signature { number, signature } => match self
+                .signed_header(node, number, signature)
+            {
+                Some(hash) => self.on_signature(node, (number, hash), signature),
+                None => broken!(P1, "node {node} signed a header {number} that nobody has logged"),
+            },
             Message::Synced { .. } => self.check_greeting(node, link),
             Message::Parcel { ref parcel, .. } if self.setup.is_relaying() => {
                 let is_aside = parcel.chunks.is_empty() || message.is_bulk();
@@ -65,31 +70,43 @@ impl World {
         }
     }
 
-    fn on_signature(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
+    fn signed_header(&self, node: usize, number: u64, signature: Signature) -> Option<Hash> {
+        let head = &self.heads[self.nodes[node].head];
+        let key = head.cast.firms[self.nodes[node].member].head.public();
+        let first = (number == 0).then(|| Header::first(&head.cast.manifest).hash());
+        let mut known = head.versions.get(&number).into_iter().flatten().copied().chain(first);
+        known.find(|&hash| Claim { domain: Domain::Header, hash, key, signature }.is_valid())
+    }
+
+    fn on_signature(
+        &mut self,
+        node: usize,
+        (number, hash): (u64, Hash),
+        signature: Signature,
+    ) -> Verdict {
         let this = &mut self.nodes[node];
         let highest = &mut self.heads[this.head].highest_signed[this.member];
         *highest = number.max(*highest);
-        self.check_mark(node, number, signature)?;
+        self.check_mark(node, number, hash)?;
         let this = &mut self.nodes[node];
-        let earlier = this.signed.insert(number, signature);
+        let earlier = this.signed.insert(number, hash);
         require!(
             P1,
-            earlier.is_none_or(|it| it == signature),
+            earlier.is_none_or(|it| it == hash),
             "node {node} signed two headers numbered {number}"
         );
         if earlier.is_some() || number == 0 {
             return Ok(());
         }
         let db = this.process.as_ref().map(|process| &process.db);
-        let logged = this
-            .logged
-            .get(&number)
-            .copied()
-            .or_else(|| Some(db?.round(number).ok()??.header.hash()));
-        let Some(hash) = logged else {
-            broken!(P1, "node {node} signed header {number} before the round was on its disk");
-        };
-        self.check_group_signature(node, (number, hash), signature)?;
+        let is_logged = this.logged.get(&number) == Some(&hash)
+            || db.and_then(|db| db.header(number).ok()?).is_some_and(|it| it.hash() == hash);
+        require!(
+            P1,
+            is_logged,
+            "node {node} signed header {number} before the round was on its disk"
+        );
+        self.check_group_signature(node, number, hash)?;
         if self.setup.liars > 0 {
             self.overhear(node, number, hash, signature);
         }

@@ -3,9 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{
-    Claim, Domain, Hash, Hold, Manifest, PublicKey, SecretKey, Signature, ViewQuery,
-};
+use headwater_format::{Hash, Hold, Manifest, PublicKey, SecretKey, ViewQuery};
 use headwater_guard::{Guard, Knowledge};
 use headwater_head::Event;
 use headwater_marks::{Memory, Reply};
@@ -23,7 +21,7 @@ pub struct Tower {
     /// Until its member has made contact again.
     has_lost_data: bool,
     /// The last signature that any process of its member gave for each number, since it lost data.
-    signed: BTreeMap<u64, Signature>,
+    signed: BTreeMap<u64, Hash>,
     /// For each time that the member signed a number again: that number, and its highest till then.
     forks: Vec<(u64, u64)>,
     /// All that those signatures are on. None for a header that no log has had.
@@ -143,32 +141,29 @@ impl World {
             .all(|node| this.towers.get(self.nodes[node].member).is_some_and(has_rival))
     }
 
-    /// An honest node has sent this signature, so a lone one's watchtower must know of the header.
-    pub(crate) fn check_mark(&mut self, node: usize, number: u64, signature: Signature) -> Verdict {
+    /// An honest node has signed this header, so a lone one's watchtower must know of it.
+    pub(crate) fn check_mark(&mut self, node: usize, number: u64, hash: Hash) -> Verdict {
         let (this, member) = (&self.nodes[node], self.nodes[node].member);
         let head = &mut self.heads[this.head];
-        let is_new = number > 0 && this.signed.get(&number) != Some(&signature);
+        let is_new = number > 0 && this.signed.get(&number) != Some(&hash);
         let needs_mark = is_new && this.listed.is_none();
         let Some(tower) = head.towers.get_mut(member).filter(|it| needs_mark && !it.has_lost_data)
         else {
             return Ok(());
         };
-        let key = head.cast.firms[member].head.public();
-        let is_signed = |hash| Claim { domain: Domain::Header, hash, key, signature }.is_valid();
-        let hash = head.versions.get(&number).into_iter().flatten().find(|&&hash| is_signed(hash));
-        let is_marked = hash.is_some_and(|&hash| tower.memory.has_mark(number, hash));
-        tower.headers.insert((number, hash.copied()));
+        let is_marked = tower.memory.has_mark(number, hash);
+        tower.headers.insert((number, Some(hash)));
         // A second process may have replaced the mark, or certified the round, since the reply.
         let is_covered = tower.number() >= number || tower.memory.doubt().is_some();
         require!(P1, is_marked || is_covered, "node {node} signed {number} with no mark");
         // A replaced process that signs late leaves the certified chain as it is, and is its rival.
-        let is_rival = head.model.snapshot(number).is_ok_and(|it| !is_signed(it.header.hash()));
+        let is_rival = head.model.snapshot(number).is_ok_and(|it| it.header.hash() != hash);
         if head.seats[member] != node && tower.number() >= number && is_rival {
             tower.forks.push((number, number));
             return Ok(());
         }
         let highest = tower.signed.last_key_value().map_or(0, |(highest, _)| *highest);
-        if tower.signed.insert(number, signature).is_some_and(|earlier| earlier != signature) {
+        if tower.signed.insert(number, hash).is_some_and(|earlier| earlier != hash) {
             tower.signed.split_off(&(number + 1));
             tower.forks.push((number, highest));
             self.paths.reach("a member with a watchtower signed a round anew");

@@ -2,14 +2,14 @@
 //! runs the certified rounds of its node's log, fetches what that lacks, and guards.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use headwater_format::{Certificate, Chunk};
+use headwater_format::{Certificate, Chunk, Round};
 use headwater_mutants::mutant;
 use headwater_state::recall_checks;
 use headwater_store::Summary;
 
-use super::grouped::{GroupLog, Logged};
 use super::keeper::Keeper;
 use super::{Member, Role};
 use crate::config::Now;
@@ -26,6 +26,23 @@ const ROUNDS_PER_POLL: u64 = 16;
 /// Its leader's hold waits for what this thread writes next, and nobody for the round. So it runs in
 /// place only this fraction of what a voter would.
 const INLINE_SHARE: usize = 32;
+
+/// A round, and its own certificate if the log has that.
+pub type Logged = (Arc<Round>, Option<Arc<Certificate>>);
+
+/// A node's copy of its group's log.
+pub trait GroupLog {
+    /// All that it says besides rounds.
+    fn facts(&self) -> &Summary;
+
+    fn certified(&self) -> u64;
+
+    /// The first round from `number` on that has a certificate of its own.
+    fn next_certified(&self, number: u64) -> u64;
+
+    /// None if the first has left memory.
+    fn rounds(&self, numbers: RangeInclusive<u64>) -> Option<Vec<Logged>>;
+}
 
 #[derive(Default)]
 pub(super) struct Follower {

@@ -2,16 +2,15 @@
 //! has, and when. It tells it [`GroupNews`], lends it a [`GroupLog`], and reads its [`Outlook`].
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_api::{CloseHold, CloseReason, Condition, NodeTrouble, Status};
-use headwater_format::{Certificate, CheckpointRef, Hold, Round};
+use headwater_format::{Certificate, CheckpointRef, Hold};
 use headwater_mutants::mutant;
 use headwater_store::Summary;
 
-use super::follower::Follower;
+use super::follower::{Follower, GroupLog};
 use super::keeper::Keeper;
 use super::voter::{Term, Voter};
 use super::{Member, Role};
@@ -23,23 +22,6 @@ use crate::message::Message;
 use crate::reads::Reads;
 use crate::request::{Request, Ticket};
 use crate::sync::{Held, Mate, Target, call_link};
-
-/// A round, and its own certificate if the log has that.
-pub type Logged = (Arc<Round>, Option<Arc<Certificate>>);
-
-/// A node's copy of its group's log.
-pub trait GroupLog {
-    /// All that it says besides rounds.
-    fn facts(&self) -> &Summary;
-
-    fn certified(&self) -> u64;
-
-    /// The first round from `number` on that has a certificate of its own.
-    fn next_certified(&self, number: u64) -> u64;
-
-    /// None if the first has left memory.
-    fn rounds(&self, numbers: RangeInclusive<u64>) -> Option<Vec<Logged>>;
-}
 
 pub enum GroupNews {
     /// The log has taken in an entry.

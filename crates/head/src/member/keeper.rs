@@ -6,19 +6,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_guard::{Guard, Knowledge};
+use headwater_guard::Guard;
 use headwater_lookout::Stamp;
 use headwater_mutants::mutant;
 use headwater_step::Lanes;
 use headwater_store::Summary;
 
-use super::voter::Voter;
 use crate::config::{Config, Identity, LinkId, Now};
 use crate::evidence::Evidence;
-use crate::executor::{DiskTurns, Executor, StoreUpkeep};
+use crate::executor::{Executor, StoreUpkeep};
 use crate::intake::{IntakeStage, Progress};
 use crate::interface::Effect;
-use crate::jobs::mend::Need;
 use crate::ledger::{Countdown, Duties, LedgerView};
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message};
@@ -26,13 +24,9 @@ use crate::notice::{CloseReason, Halt, Notice};
 use crate::outbox::Outbox;
 use crate::phase::{Lifecycle, Phase};
 use crate::reads::{Reads, Sources};
-use crate::report::Report;
-use crate::request::{Failure, Reply};
 use crate::retirements::Retirements;
 use crate::stall::{Closers, OwedProposals, OwnWord};
-use crate::sync::{
-    Candidates, CatchUp, Filling, Mate, Mending, Serving, SkippedCopying, Source, Target,
-};
+use crate::sync::{CatchUp, Filling, Mate, Mending, Serving, SkippedCopying, Source, Target};
 use crate::votes::Votes;
 
 pub(super) struct Keeper {
@@ -40,9 +34,9 @@ pub(super) struct Keeper {
     pub out: Outbox,
     pub life: Lifecycle,
     pub links: Links,
-    mates: Vec<Mate>,
+    pub mates: Vec<Mate>,
     /// By bit: the peers that its node could call, while it follows.
-    paths: u16,
+    pub paths: u16,
     pub retirements: Retirements,
     pub intake: IntakeStage,
     pub reads: Reads,
@@ -57,7 +51,7 @@ pub(super) struct Keeper {
     pub ledger: LedgerView,
     pub duties: Duties,
     pub countdown: Countdown,
-    proposals: OwedProposals,
+    pub proposals: OwedProposals,
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
@@ -122,29 +116,6 @@ impl Keeper {
         keeper
     }
 
-    pub fn report<'a>(&'a self, voter: Option<&'a Voter>) -> Report<'a> {
-        Report {
-            identity: &self.identity,
-            out: &self.out,
-            life: &self.life,
-            links: &self.links,
-            intake: &self.intake,
-            reads: &self.reads,
-            lanes: voter.map(|voter| &voter.lanes),
-            executor: &self.executor,
-            filling: &self.filling,
-            votes: &self.votes,
-            ledger: &self.ledger,
-            duties: &self.duties,
-            countdown: &self.countdown,
-            proposals: &self.proposals,
-            closers: &self.closers,
-            stalls: voter.map(|voter| &voter.stalls),
-            lacks_witness: voter.and_then(|it| it.term.as_ref()).is_some_and(|it| !it.has_witness),
-            proposes_end: self.proposes_end,
-        }
-    }
-
     /// From here on this member signs and holds nothing.
     pub fn close(&mut self, why: CloseReason) {
         if self.life.is_closing() {
@@ -188,7 +159,7 @@ impl Keeper {
         self.target().is_some_and(|target| target.number > self.executor.executed())
     }
 
-    fn target(&self) -> Option<Target> {
+    pub fn target(&self) -> Option<Target> {
         (self.ledger.final_certificate().map(Target::of))
             .or(self.catch_up.nearer_target(self.executor.executed()))
             .or(self.votes.certificates().best().map(Target::of))
@@ -223,49 +194,6 @@ impl Keeper {
     pub fn save_as_logged(&mut self) {
         self.votes.tally.save_as_logged(&mut self.out);
         self.votes.tally.save(&mut self.out);
-    }
-
-    /// A voter asks its peers, and a follower its mates. Its log must not get ahead of a leader's,
-    /// so it asks peers only for rounds that it once had, or when no round can follow.
-    pub fn fetch_missing(&mut self, voter: Option<&Voter>) {
-        let last = self.ledger.final_certificate();
-        let best = last.or(self.votes.certificates().best()).cloned();
-        let may_run = self.executor.is_idle() && (voter.is_some() || last.is_some());
-        let end = best.as_ref().filter(|_| may_run).map_or(0, |best| best.number() + 1);
-        let (checkpoint, ahead) = (self.certified_checkpoint(), self.executor.executed() + 1..end);
-        self.mending.advance(Need { checkpoint, best, ahead }, &mut self.out);
-        let (Some(mut target), lacking) = (self.target(), self.rounds_to_mend()) else { return };
-        let mut certified = self.votes.certificates().certified();
-        if let Some(lacking) = &lacking {
-            if self.mending.is_busy() {
-                return;
-            }
-            (certified, target.number) = (lacking.start - 1, lacking.end - 1);
-        }
-        let paths = self.paths().filter(|_| last.is_some() || lacking.is_some());
-        let Self { identity, catch_up, executor, out, .. } = self;
-        let candidates = match voter {
-            Some(_) => Candidates { identity, links: Some(&self.links), paths: None, mates: &[] },
-            None => Candidates { identity, links: None, paths, mates: &self.mates },
-        };
-        catch_up.fetch_missing(target, certified, lacking.is_some(), executor, candidates, out);
-    }
-
-    pub fn fill_history(&mut self, voter: Option<&Voter>) {
-        self.skipped.advance(&self.mates, self.intake.promised(), &mut self.out);
-        let ends_at_us = self.ledger.history_ends_at_us();
-        let has_ended = ends_at_us.is_some_and(|at_us| self.out.reached_or_wake(at_us));
-        self.serving.relaying.advance(&self.mates, has_ended, &mut self.out);
-        if self.executor.is_loaded() && self.catch_up.awaited_link().is_none() {
-            let paths = self.paths();
-            let Self { identity, links, mates, out, .. } = self;
-            let candidates = Candidates { identity, links: voter.and(Some(links)), paths, mates };
-            self.filling.advance(has_ended, candidates, out);
-        }
-    }
-
-    fn paths(&self) -> Option<u16> {
-        Some(self.paths).filter(|_| !mutant("fetch-only-from-mates"))
     }
 
     pub fn set_paths(&mut self, paths: u16) {
@@ -318,60 +246,6 @@ impl Keeper {
             may_lack_skipped: self.skipped.may_lack(),
         };
         (&mut self.reads, sources, &mut self.out)
-    }
-
-    pub fn answer_reads(&mut self, voter: Option<&Voter>) {
-        let is_caught_up = self.life.is_caught_up();
-        let (reads, sources, out) = self.reads();
-        reads.answer(is_caught_up, sources, out);
-        for ticket in reads.take_overdue(out) {
-            let mut waiting_for = self.report(voter).waiting_for();
-            if waiting_for.is_empty() {
-                waiting_for.push(self.identity.me);
-            }
-            self.out.reply(ticket, Reply::Failed(Failure::Stalled { waiting_for }));
-        }
-        self.reads.confirm(&self.links, &mut self.out);
-        self.votes.ask_tower(self.reads.asked_us(), &mut self.out);
-    }
-
-    pub fn write_in_background(&mut self) {
-        let is_lull = self.out.is_all_durable() && self.votes.signing().oldest().is_none();
-        let turns = DiskTurns::new(&self.identity, is_lull);
-        let is_blocked = self.catch_up.is_downloading() || self.life.halted().is_some();
-        // Waiting for the certificate to be logged means that every checkpoint on disk is true.
-        let may_write = |number, out: &Outbox| {
-            !is_blocked && self.votes.certificates().is_durably_certified(number, out)
-        };
-        let is_over_limit = self.upkeep.is_log_over_limit();
-        self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
-        if self.executor.is_loaded() {
-            self.upkeep.run_if_wanted(self.ledger.final_number(), turns, &mut self.out);
-        }
-    }
-
-    /// Old history waits for a header that the ledger lacks.
-    pub fn wants_sync(&self) -> bool {
-        let head = self.ledger.view().and_then(|view| view.head.as_ref());
-        head.is_some_and(|head| self.upkeep.header_to_sync > Some(head.certificate.number()))
-    }
-
-    pub fn guard(&mut self) {
-        let certificates = self.votes.certificates();
-        let head = self.ledger.view().and_then(|view| view.head.as_ref());
-        self.executor.with_pages(head.map(|head| &head.certificate.header), |page| {
-            let knows = Knowledge {
-                best: certificates.best().map(Arc::as_ref),
-                own: certificates.own(self.life.is_closing()).map(Arc::as_ref),
-                publish: self.votes.least_to_publish(),
-                would_publish: self.upkeep.header_to_sync,
-                first: certificates.first(),
-                approved: certificates.approved(),
-                closing: false,
-                page,
-            };
-            self.duties.run(&self.ledger, knows, &mut self.out);
-        });
     }
 
     /// A member in a state that it cannot account for must stop, and recover from its disk.

@@ -8,7 +8,7 @@ mod uplinks;
 
 use std::collections::BTreeMap;
 
-use headwater_format::{Signature, encode};
+use headwater_format::{Hash, encode};
 use headwater_group::{Config, Effect, Event, Notice};
 use headwater_head::{self as head, Incarnation};
 
@@ -29,7 +29,7 @@ pub struct Group {
     /// do not cover it.
     has_lost_data: bool,
     /// What any of its nodes has signed.
-    signed: BTreeMap<u64, Signature>,
+    signed: BTreeMap<u64, Hash>,
     /// When each term's leader began to speak, since the group was last rebuilt.
     pub led_since_us: BTreeMap<u64, u64>,
     /// By node: the last two blocks in which it could reach a leader that takes calls.

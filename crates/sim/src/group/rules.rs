@@ -1,6 +1,6 @@
 //! What must be true of a group whenever one of its nodes speaks for it.
 
-use headwater_format::{Hash, Signature};
+use headwater_format::Hash;
 use headwater_group::{Core, Notice, Replica};
 use headwater_head::{LinkId, NodeRole, Status};
 
@@ -37,13 +37,13 @@ impl World {
     pub(crate) fn check_group_signature(
         &mut self,
         node: usize,
-        (number, hash): (u64, Hash),
-        signature: Signature,
+        number: u64,
+        hash: Hash,
     ) -> Verdict {
         let Some(group) = self.group_mut(node).filter(|it| !it.has_lost_data) else {
             return Ok(());
         };
-        let is_only = group.signed.insert(number, signature).is_none_or(|it| it == signature);
+        let is_only = group.signed.insert(number, hash).is_none_or(|it| it == hash);
         require!(P1, is_only, "the group of node {node} signed two headers numbered {number}");
         let has_it = |it: &Node| it.logged.get(&number) == Some(&hash) || it.durable_best >= number;
         require!(P1, self.is_kept(node, has_it), "node {node} signed {number} with no majority");
