@@ -75,7 +75,7 @@ impl Member {
         self.keeper.hear_peers();
         self.keeper.drop_taken_events();
         if let Role::Voter(voter) = &mut self.role {
-            voter.tend_links(&mut self.keeper);
+            voter.greet(&mut self.keeper);
             self.keeper.run_intake(Some(&mut voter.lanes));
             voter.seal(&mut self.keeper);
             voter.execute(&mut self.keeper);
@@ -89,13 +89,29 @@ impl Member {
         }
         self.settle();
         match &mut self.role {
-            Role::Voter(voter) => voter.end_poll(&mut self.keeper),
-            Role::Follower(follower) => follower.end_poll(&mut self.keeper),
+            Role::Voter(voter) => voter.end_step(&mut self.keeper),
+            Role::Follower(_) => self.keeper.run_intake(None),
         }
-        self.close_if_due();
+        if !self.keeper.reads.is_idle() {
+            self.keeper.answer_reads(self.role.voter());
+        }
+        if self.keeper.are_chores_due() {
+            self.do_chores();
+        }
         self.keeper.out.watch_disk(self.role.voter().is_none_or(|voter| voter.term.is_none()));
         self.keeper.check_invariants();
         self.keeper.out.take_effects()
+    }
+
+    fn do_chores(&mut self) {
+        let steps_us = self.keeper.out.take_wake_up();
+        match &mut self.role {
+            Role::Voter(voter) => voter.do_chores(&mut self.keeper),
+            Role::Follower(follower) => follower.do_chores(&mut self.keeper),
+        }
+        self.close_if_due();
+        self.keeper.on_chores_done();
+        self.keeper.out.wake_by(steps_us);
     }
 
     /// When to poll again if no event comes first.

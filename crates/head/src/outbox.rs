@@ -69,6 +69,11 @@ impl Outbox {
         self.wake_at_us
     }
 
+    /// Returns the wake-up that was asked for so far, and begins to collect another.
+    pub fn take_wake_up(&mut self) -> u64 {
+        std::mem::replace(&mut self.wake_at_us, self.now.mono_us + LONGEST_SLEEP_US)
+    }
+
     pub fn wake_by(&mut self, at_us: u64) {
         self.wake_at_us = self.wake_at_us.min(at_us);
     }

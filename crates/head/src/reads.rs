@@ -206,6 +206,13 @@ impl Reads {
     }
 
     /// Gives every reply that has become possible.
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty()
+            && self.looking_up.is_empty()
+            && self.downloading.is_empty()
+            && self.acceptances.is_empty()
+    }
+
     pub fn answer(&mut self, is_caught_up: bool, from: Sources, out: &mut Outbox) {
         let is_done = |(_, at): &mut (_, _)| out.is_durable(*at) || out.cannot_write();
         for (ticket, at) in self.acceptances.extract_if(.., is_done).collect::<Vec<_>>() {

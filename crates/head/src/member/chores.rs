@@ -1,4 +1,8 @@
 //! All that no vote waits for: links' upkeep, history, reads, stalls and the guard.
+//!
+//! A busy member polls thousands of times a second, so these keep out of its steps. Reads get a turn
+//! while any waits. The rest run when an event is for them, when a time has come that one of them
+//! asked for, and within [`CHORES_GAP_US`] of any step.
 
 use std::sync::Arc;
 
@@ -6,17 +10,25 @@ use headwater_guard::Knowledge;
 use headwater_mutants::mutant;
 
 use super::keeper::Keeper;
-use super::old_rounds::OldRounds;
 use super::voter::Voter;
 use crate::executor::DiskTurns;
 use crate::jobs::mend::Need;
 use crate::outbox::Outbox;
 use crate::report::Report;
 use crate::request::{Failure, Reply};
-use crate::sync::{Candidates, greet};
-use crate::timing::{QUIET_US, STALL_US};
+use crate::sync::Candidates;
+use crate::timing::{CHORES_GAP_US, QUIET_US, STALL_US};
 
 impl Keeper {
+    /// If not, the member wakes when they are. One that does not vote has no steps to spare.
+    pub fn are_chores_due(&mut self) -> bool {
+        !self.life.may_vote() || self.out.reached_or_wake(self.chores_due_us)
+    }
+
+    pub fn on_chores_done(&mut self) {
+        self.chores_due_us = self.out.wake_at_us().min(self.out.now_us() + CHORES_GAP_US);
+    }
+
     pub fn report<'a>(&'a self, voter: Option<&'a Voter>) -> Report<'a> {
         Report {
             identity: &self.identity,
@@ -139,17 +151,12 @@ impl Keeper {
 }
 
 impl Voter {
-    pub fn tend_links(&mut self, keeper: &mut Keeper) {
+    fn tend_links(&mut self, keeper: &mut Keeper) {
         let is_stalled = keeper.report(Some(self)).is_stalled();
         let awaited = keeper.catch_up.awaited_link();
         keeper.serving.guests.send_away_overdue(&mut keeper.out);
         for peer in keeper.identity.peers() {
-            let Keeper { identity, links, votes, out, .. } = keeper;
-            if links.awaits_greeting(peer) && keeper.executor.is_loaded() {
-                let first = keeper.retirements.greeting(peer).chain(OldRounds::greeting(votes));
-                first.for_each(|message| links.send(peer, message, out));
-                greet((identity.me, peer), votes, &mut self.lanes, links, out);
-            }
+            let Keeper { links, out, .. } = keeper;
             let is_excused = links.link_to(peer) == awaited;
             if links.ping_or_give_up(peer, is_stalled, is_excused, out) {
                 self.disconnect(peer, "it has gone silent", keeper);
@@ -166,12 +173,10 @@ impl Voter {
         }
     }
 
-    pub fn end_poll(&mut self, keeper: &mut Keeper) {
-        keeper.votes.tally.check_votes(self.lanes.round_size().is_tiny(), &mut keeper.out);
+    pub fn do_chores(&mut self, keeper: &mut Keeper) {
+        self.tend_links(keeper);
         keeper.fetch_missing(Some(self));
         keeper.fill_history(Some(self));
-        keeper.run_intake(Some(&mut self.lanes));
-        keeper.answer_reads(Some(self));
         keeper.write_in_background();
         self.watch_peers(keeper);
         self.watch_silence(keeper);
@@ -182,7 +187,6 @@ impl Voter {
     }
 
     fn watch_peers(&mut self, keeper: &mut Keeper) {
-        self.lanes.watch(&keeper.links, &mut keeper.out);
         for peer in keeper.identity.peers().filter(|_| keeper.life.is_closing()) {
             let why = self.stalls.standings.closed_because(peer);
             why.into_iter().for_each(|why| keeper.closers.note(peer, why, &mut keeper.out));

@@ -63,14 +63,12 @@ enum LogReading {
 }
 
 impl Follower {
-    pub fn end_poll(&self, keeper: &mut Keeper) {
+    pub fn do_chores(&self, keeper: &mut Keeper) {
         // It first runs what its own log has.
         if !self.is_busy(keeper) {
             keeper.fetch_missing(None);
         }
         keeper.fill_history(None);
-        keeper.run_intake(None);
-        keeper.answer_reads(None);
         keeper.write_in_background();
         // Routine work is the leader's: three guards would only outbid each other.
         let has_ended = keeper.votes.certificates().best().is_some_and(|best| best.header.last)

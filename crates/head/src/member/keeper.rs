@@ -55,6 +55,7 @@ pub(super) struct Keeper {
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
+    pub chores_due_us: u64,
 }
 
 impl Keeper {
@@ -93,6 +94,7 @@ impl Keeper {
             closers: Closers::of(&summary),
             word: OwnWord::of(&summary),
             proposes_end: summary.ending,
+            chores_due_us: 0,
             life,
             identity,
         };
