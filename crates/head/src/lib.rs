@@ -60,7 +60,6 @@ pub use member::{GroupLog, GroupNews, Logged, Member, Outlook, Tip};
 pub use message::*;
 pub use notice::*;
 pub use request::*;
-pub use retirements::Retirement;
 pub use sync::call_link;
 pub use sync::{Held, Mate, Target, called_on};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};

@@ -95,6 +95,7 @@ impl Member {
         if !self.keeper.reads.is_idle() {
             self.keeper.answer_reads(self.role.voter());
         }
+        self.keeper.write_in_background();
         if self.keeper.are_chores_due() {
             self.do_chores();
         }

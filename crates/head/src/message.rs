@@ -12,7 +12,6 @@ pub use headwater_store::FetchedRound;
 use headwater_store::{Offer, SkippedTransfer};
 
 use crate::incarnation::{Incarnation, Succession};
-use crate::retirements::Retirement;
 
 /// Room for a fetched round in which every member's parcel is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
@@ -103,6 +102,13 @@ pub enum Message {
 pub struct Clock {
     pub time_ms: u64,
     pub sealed: u64,
+}
+
+/// A member's word that one of its nodes is gone for good.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retirement {
+    pub(crate) node: String,
+    pub(crate) signature: Signature,
 }
 
 impl Message {

@@ -205,7 +205,6 @@ impl Reads {
         }
     }
 
-    /// Gives every reply that has become possible.
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty()
             && self.looking_up.is_empty()
@@ -213,6 +212,7 @@ impl Reads {
             && self.acceptances.is_empty()
     }
 
+    /// Gives every reply that has become possible.
     pub fn answer(&mut self, is_caught_up: bool, from: Sources, out: &mut Outbox) {
         let is_done = |(_, at): &mut (_, _)| out.is_durable(*at) || out.cannot_write();
         for (ticket, at) in self.acceptances.extract_if(.., is_done).collect::<Vec<_>>() {

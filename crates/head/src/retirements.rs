@@ -6,26 +6,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Claim, Domain, Hash, HeadId, Signature, hash_of};
+use headwater_format::{Claim, Domain, Hash, HeadId, hash_of};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use crate::by_member;
 use crate::config::Identity;
-use crate::message::{Message, Offence};
+use crate::message::{Message, Offence, Retirement};
 use crate::outbox::Outbox;
 
 /// For each member. None is ever dropped, so a liar gets only so many writes.
 const MAX_RETIREMENTS: usize = 128;
 const MAX_NAME_BYTES: usize = 64;
-
-/// A member's word that one of its nodes is gone for good.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Retirement {
-    node: String,
-    signature: Signature,
-}
 
 pub(crate) struct Retirements {
     identity: Arc<Identity>,

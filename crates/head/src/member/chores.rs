@@ -1,7 +1,8 @@
 //! All that no vote waits for: links' upkeep, history, reads, stalls and the guard.
 //!
 //! A busy member polls thousands of times a second, so these keep out of its steps. Reads get a turn
-//! while any waits. The rest run when an event is for them, when a time has come that one of them
+//! while any waits, and background writes look for a lull in each poll.
+//! The rest run when an event is for them, when a time has come that one of them
 //! asked for, and within [`CHORES_GAP_US`] of any step.
 
 use std::sync::Arc;
@@ -177,7 +178,6 @@ impl Voter {
         self.tend_links(keeper);
         keeper.fetch_missing(Some(self));
         keeper.fill_history(Some(self));
-        keeper.write_in_background();
         self.watch_peers(keeper);
         self.watch_silence(keeper);
         self.give_word(keeper);

@@ -69,7 +69,6 @@ impl Follower {
             keeper.fetch_missing(None);
         }
         keeper.fill_history(None);
-        keeper.write_in_background();
         // Routine work is the leader's: three guards would only outbid each other.
         let has_ended = keeper.votes.certificates().best().is_some_and(|best| best.header.last)
             && !mutant("leave-the-end-to-the-leader");

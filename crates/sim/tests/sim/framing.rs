@@ -4,7 +4,7 @@ use headwater_format::Terms;
 use headwater_head::{Condition, Debt, Owed};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
-use crate::mutants::assert_script_catches;
+use crate::mutants::{assert_race_catches, assert_script_catches};
 use crate::script::{Script, funded, with_liar};
 
 const LIAR: usize = 2;
@@ -73,8 +73,9 @@ fn a_seal_that_its_author_never_signed_proves_nothing() {
 
 #[test]
 fn a_seal_from_before_a_restart_puts_no_debt_on_its_author() {
-    assert_script_catches("blame-resealing", || {
-        let mut world = with_liar()?;
+    // The liar garbles some of the seals that it shows, and may happen to garble both.
+    assert_race_catches("blame-resealing", |seed| {
+        let mut world = World::funded(Setup { liars: 1, ..Setup::default() }, seed)?;
         world.run_blocks(20)?;
         world.back_up(LIAR);
         // Only the liar gets both seals, and its core then forgets them.

@@ -365,13 +365,15 @@ fn in_a_long_outage() -> Verdict<(World, [Fault; 3], [Fault; 2])> {
     setup.terms.stall_limit_blocks = 40;
     let (mut world, leader, [second, third]) = grouped(setup)?;
     let cut = |node| Fault::LedgerCut { node };
-    let (peers, group) = ([0, 1].map(cut), [leader, second, third].map(cut));
+    let (peers, mut group) = ([0, 1].map(cut), [leader, second, third].map(cut));
     peers.iter().try_for_each(|&cut| world.inject(cut))?;
     world.run_blocks(8)?;
     assert_eq!(world.pay(leader, 2)?, None);
     group.iter().try_for_each(|&cut| world.inject(cut))?;
     world.run_blocks(45)?;
     assert_eq!(world.phase(0), Some(Phase::Open));
+    // It may have handed over to a mate whose lease lasted a moment longer.
+    group.sort_by_key(|it| *it != cut(roles(&world).0));
     Ok((world, group, peers))
 }
 
