@@ -305,8 +305,11 @@ impl World {
         let seen_saved =
             |world: &Self| world.nodes.iter().filter_map(|it| it.process.as_ref()?.announced).max();
         let (start, mut saved, mut busy_blocks) = (self.blocks_mined, seen_saved(self), 0);
-        let starts = self.nodes.iter().filter_map(|it| Some(it.process.as_ref()?.started_us));
-        let spared_us = (starts.max().unwrap_or(0) + SPARED_US).saturating_sub(self.now_us());
+        let spared_until_us = self.nodes.iter().filter_map(|it| it.process.as_ref()).map(|it| {
+            (it.started_us + SPARED_US)
+                .max(it.outage_ended_us.map_or(0, |us| us + headwater_head::RECONNECT_US))
+        });
+        let spared_us = spared_until_us.max().unwrap_or(0).saturating_sub(self.now_us());
         let spared_blocks = spared_us.div_ceil(self.setup.block_us());
         let extra_blocks = |world: &Self| {
             if seen_saved(world) > saved && world.phase(0) == Some(Phase::Open) {

@@ -138,6 +138,13 @@ impl World {
                 offer_answered: Some(sent),
             };
             let process = this.process.as_mut().expect("it has just polled");
+            if tip_age_ms.is_some()
+                && std::mem::replace(&mut process.shown_height, tip.height)
+                    + headwater_lookout::LEASE_BLOCKS
+                    < tip.height
+            {
+                process.outage_ended_us = Some(now_us);
+            }
             let was_cut_short = process.poll.take().is_none() && process.last_tip.is_none();
             process.last_tip = Some(tip).filter(|_| !is_cut_short && !was_cut_short);
             if sighting.has_young_tip() {

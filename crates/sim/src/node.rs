@@ -65,6 +65,9 @@ pub(crate) struct Process {
     /// The highest certificate that it has handed to its log.
     pub best_logged: u64,
     pub has_held: bool,
+    /// The ledger's height at its last answer, and when that last rose by more than a lease.
+    pub shown_height: u64,
+    pub outage_ended_us: Option<u64>,
     /// What fell due during a pause.
     backlog: Vec<Task>,
 }
@@ -318,6 +321,8 @@ impl World {
             started_us: self.agenda.now_us(),
             best_logged: 0,
             has_held: false,
+            shown_height: self.ledger.tip().height,
+            outage_ended_us: None,
             backlog: Vec::new(),
         });
         let beat = this.listed.map(|_| Task::Beat);
