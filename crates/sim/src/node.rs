@@ -207,7 +207,7 @@ impl Node {
         links.rfind(|(_, (_, far))| *far == node).map(|(link, _)| *link)
     }
 
-    pub(crate) fn clock(&self, now_us: u64) -> Now {
+    pub fn clock(&self, now_us: u64) -> Now {
         let wall_ms = EPOCH_MS + self.clock_skew_ms + (now_us / 1000) as i64;
         Now { mono_us: now_us - self.frozen_us, wall_ms: wall_ms as u64 }
     }

@@ -1,5 +1,7 @@
 //! A transfer that is in the log is never refused. So every start can offer them all, on any disk.
 
+mod earlier_release;
+
 use std::sync::Arc;
 
 use headwater_format::{
@@ -71,6 +73,11 @@ fn append(world: &World, disk: &FakeDisk, records: &[Record]) {
     let opened =
         headwater_store::open(Arc::new(disk.clone()), world.heads[0].id, world.setup.store);
     opened.and_then(|(mut log, ..)| log.append(records)).expect("it opens");
+}
+
+fn remove_checkpoints(disk: &FakeDisk) {
+    let names = disk.list().unwrap().into_iter();
+    names.filter(|it| it.starts_with("checkpoint-")).for_each(|it| disk.remove(&it).unwrap());
 }
 
 fn record_of(transfers: &[Transfer]) -> Record {
@@ -158,33 +165,43 @@ fn a_node_that_is_catching_up_logs_only_what_its_state_allows() -> Verdict {
 }
 
 #[test]
-fn on_an_empty_disk_that_is_nothing() -> Verdict {
-    let mut world = funded()?;
-    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
-    world.wipe(2)?;
-    let payment = world.payment();
-    assert_eq!(world.answer_to(2, &payment)?, Answer::Refused(Refusal::CatchingUp));
+fn on_an_empty_disk_that_is_nothing_and_what_it_refuses_stays_unpaid() -> Verdict {
+    for towers in [0, 3] {
+        let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
+        outgrow_the_peers_logs(&mut world)?;
+        [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+        world.wipe(2)?;
+        let payment = world.payment();
+        assert_eq!(world.answer_to(2, &payment)?, Answer::Refused(Refusal::CatchingUp));
+        (0..3).try_for_each(|_| world.restart(2))?;
+        [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(8)?;
+        assert!(world.paths.count("checkpoint fetched") > 0 && !is_saved(&world, &payment));
+        assert!(matches!(world.answer_to(2, &payment)?, Answer::Saved { .. }), "a resend is new");
+    }
     Ok(())
 }
 
 #[test]
 fn what_became_pending_on_a_restored_disk_outlasts_restarts_and_a_fetched_checkpoint() -> Verdict {
-    let mut world = funded()?;
-    world.trade(1)?;
-    let (copy, payment) = (world.nodes[2].disk.copy(), side_payment(&mut world, None));
-    outgrow_the_peers_logs(&mut world)?;
-    [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
-    world.inject(Fault::LedgerCut { node: 2 })?;
-    put_back(&mut world, copy)?;
-    for _ in 0..3 {
-        send_until_pending(&mut world, 2, &payment)?;
-        assert_eq!(world.status_of(2)?.open_transfers, 1, "a resend adds no copy");
-        world.restart(2)?;
+    for towers in [0, 3] {
+        let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
+        world.trade(1)?;
+        let (copy, payment) = (world.nodes[2].disk.copy(), side_payment(&mut world, None));
+        outgrow_the_peers_logs(&mut world)?;
+        [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
+        world.inject(Fault::LedgerCut { node: 2 })?;
+        put_back(&mut world, copy)?;
+        for _ in 0..3 {
+            send_until_pending(&mut world, 2, &payment)?;
+            assert_eq!(world.status_of(2)?.open_transfers, 1, "a resend adds no copy");
+            world.restart(2)?;
+        }
+        world.heal_all()?;
+        [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(8)?;
+        assert!(world.paths.count("checkpoint fetched") > 0 && is_saved(&world, &payment));
     }
-    world.heal_all()?;
-    [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
-    world.run_blocks(8)?;
-    assert!(world.paths.count("checkpoint fetched") > 0 && is_saved(&world, &payment));
     Ok(())
 }
 
@@ -197,8 +214,7 @@ fn a_sound_log_keeps_what_is_pending_although_its_checkpoints_are_gone() -> Verd
     let payment = side_payment(&mut world, None);
     send_until_pending(&mut world, 2, &payment)?;
     let copy = world.nodes[2].disk.copy();
-    let names = copy.list().unwrap().into_iter();
-    names.filter(|it| it.starts_with("checkpoint-")).for_each(|it| copy.remove(&it).unwrap());
+    remove_checkpoints(&copy);
     put_back(&mut world, copy)?;
     [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
     world.run_blocks(8)?;
@@ -349,77 +365,114 @@ fn each_leader_of_a_group_takes_it_over() -> Verdict {
     Ok(())
 }
 
-/// Returns a backup of node 2 as release 0.7 would have left it, with a `pending` transfer that is
-/// valid now. If it `was_skipped` by a round since, that release refused it.
-fn earlier_backup(world: &mut World, was_skipped: bool) -> Verdict<(FakeDisk, Transfer)> {
-    world.trade(1)?;
-    let parent = side_payment(world, None);
-    let child = child_of(world, &parent, None);
-    let copy = world.nodes[2].disk.copy();
-    append(world, &copy, &[Record::Refusable(None), record_of(std::slice::from_ref(&child))]);
-    if was_skipped {
-        // That release streamed it unjudged.
-        with_mutant("stream-junk", || world.answer_to(2, &child)).expect("it runs")?;
-    }
-    world.answer_to(0, &parent)?;
-    Ok((copy, child))
+#[test]
+fn a_resend_after_a_restart_counts_once_against_the_limit() -> Verdict {
+    counts_resends_once(|world| world.restart(2))
 }
 
-#[test]
-fn what_an_earlier_release_logged_and_a_round_skipped_is_never_offered_again() -> Verdict {
-    for hides_the_round in [false, true] {
-        let is_paid = |heeds_the_rule: bool| -> Verdict<bool> {
-            let mut world = funded()?;
-            let (copy, child) = earlier_backup(&mut world, true)?;
-            if hides_the_round {
-                outgrow_the_peers_logs(&mut world)?;
-            }
-            let rule = if heeds_the_rule { "none" } else { "offer-what-was-refused" };
-            with_mutant(rule, || put_back(&mut world, copy)).expect("it starts")?;
-            for _ in 0..2 {
-                world.run_blocks(8)?;
-                world.restart(2)?;
-            }
-            let is_paid = is_saved(&world, &child);
-            assert!(is_paid || matches!(look_up(&mut world, &child)?, Answer::Refused(_)));
-            assert!(matches!(world.answer_to(2, &child)?, Answer::Saved { .. }), "a resend is new");
-            Ok(is_paid)
-        };
-        assert_eq!([is_paid(true)?, is_paid(false)?], [false, true]);
+fn counts_resends_once(restart: fn(&mut World) -> Verdict) -> Verdict {
+    let tuning = Tuning { max_open_transfers: 4, ..Tuning::default() };
+    let mut world = World::funded(Setup { tuning, ..Setup::default() }, 1)?;
+    world.crash(0, false);
+    let mut chain = vec![world.payment()];
+    while chain.len() < 5 {
+        chain.push(child_of(&mut world, &chain[chain.len() - 1], None));
     }
+    let is_taken = |world: &mut World, at: usize| -> Verdict<bool> {
+        let ticket = world.send_transfer(2, &chain[at]);
+        world.run_blocks(2)?;
+        Ok(world.heads[0].history.submissions[&ticket].was_pending)
+    };
+    assert!(is_taken(&mut world, 0)? && is_taken(&mut world, 1)?);
+    restart(&mut world)?;
+    for at in 0..3 {
+        assert!(is_taken(&mut world, at)?, "transfer {at} is refused");
+    }
+    world.restart(2)?;
+    assert!(is_taken(&mut world, 3)?, "the fourth is refused");
+    assert!(!is_taken(&mut world, 4)?, "the limit still holds");
     Ok(())
 }
 
-#[test]
-fn all_else_that_it_logged_is() -> Verdict {
-    let mut world = funded()?;
-    let (copy, child) = earlier_backup(&mut world, false)?;
-    put_back(&mut world, copy)?;
+/// Returns once a round that is certified and not saved has skipped it.
+fn skipped_in_an_open_round(world: &mut World) -> Verdict<(Transfer, Ticket)> {
+    let (early, ticket) = pending_too_early(world)?;
+    // With no lease, node 1 signs and does not hold.
+    world.inject(Fault::LedgerCut { node: 1 })?;
     world.run_blocks(8)?;
-    assert!(is_saved(&world, &child));
-    Ok(())
+    world.heal(PAUSE)?;
+    world.run_blocks(2)?;
+    let status = world.status_of(2)?;
+    let round = world.nodes[2].db().unwrap().round(status.saved + 1).unwrap().expect("it has run");
+    let count =
+        round.inputs.parcels.iter().flat_map(|it| &it.chunks).map(Chunk::count).sum::<usize>();
+    let has_skipped = (0..count as u32).any(|it| round.results.skip_reason(it).is_some());
+    assert!(status.certified > Some(status.saved) && has_skipped);
+    Ok((early, ticket))
 }
 
-/// Its chunk has the same hash as the one that the earlier release logged.
 #[test]
-fn so_is_a_resend_of_what_that_release_refused_however_often_the_node_restarts() -> Verdict {
-    for restarts in 0..3 {
-        let mut world = funded()?;
-        world.trade(1)?;
-        let parent = side_payment(&mut world, None);
-        let child = child_of(&mut world, &parent, None);
-        let copy = world.nodes[2].disk.copy();
-        append(&world, &copy, &[Record::Refusable(None), record_of(std::slice::from_ref(&child))]);
-        with_mutant("stream-junk", || world.answer_to(2, &child)).expect("it runs")?;
-        [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
-        put_back(&mut world, copy)?;
-        for transfer in [&parent, &child] {
-            send_until_pending(&mut world, 2, transfer)?;
-        }
-        (0..restarts).try_for_each(|_| world.restart(2))?;
-        [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
-        world.run_blocks(8)?;
-        assert!(is_saved(&world, &child), "after {restarts} restarts");
+fn one_that_an_open_round_has_skipped_is_pending_after_a_restart() -> Verdict {
+    let mut world = funded()?;
+    let (early, _) = skipped_in_an_open_round(&mut world)?;
+    world.restart(2)?;
+    for _ in 0..2 {
+        world.run_blocks(1)?;
+        assert_eq!(look_up(&mut world, &early)?, Answer::Pending);
     }
-    Ok(())
+    world.heal_all()?;
+    world.wait_for("its saving", |world| is_saved(world, &early))?;
+    world.heal_and_finish()
+}
+
+#[test]
+fn a_copy_that_has_the_very_round_that_skipped_it_gives_the_later_answer() -> Verdict {
+    let mut world = funded()?;
+    let (early, ticket) = skipped_in_an_open_round(&mut world)?;
+    let copy = world.nodes[2].disk.copy();
+    world.heal_all()?;
+    let saved = world.await_outcome(ticket)?;
+    assert!(matches!(saved, Answer::Saved { .. }));
+    put_back(&mut world, copy)?;
+    world.run_blocks(6)?;
+    assert_eq!(look_up(&mut world, &early)?, saved);
+    world.heal_and_finish()
+}
+
+/// An entry's id does not name its maker, and members do not tell each other what they reject.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: it still waits")]
+    fn a_child_is_rejected_once_another_member_has_rejected_its_maker() {
+        let story = || {
+            let mut world = funded()?;
+            let (first, _) = parent_and_child(&mut world);
+            let expired = child_of(&mut world, &first, Some(0));
+            let child = child_of(&mut world, &expired, None);
+            world.answer_to(0, &first)?;
+            restart_with(&mut world, std::slice::from_ref(&child))?;
+            assert_eq!(world.answer_to(0, &expired)?, Answer::Rejected(Rejection::Expired));
+            world.run_blocks(20)?;
+            look_up(&mut world, &child)
+        };
+        assert!(story().unwrap() == NEVER_MADE, "known issue: it still waits");
+    }
+
+    /// Nobody sends its maker again, and a rival then spends that one's input.
+    #[test]
+    #[should_panic(expected = "known issue: it still waits")]
+    fn a_child_ends_although_only_a_replaced_round_had_its_maker() {
+        let story = || {
+            let mut world = funded()?;
+            let (_, child) = parent_and_child(&mut world);
+            restart_with(&mut world, std::slice::from_ref(&child))?;
+            let rival = world.withdrawal(&[3]);
+            assert!(matches!(world.answer_to(2, &rival)?, Answer::Saved { .. }));
+            world.run_blocks(20)?;
+            look_up(&mut world, &child)
+        };
+        assert!(story().unwrap() == NEVER_MADE, "known issue: it still waits");
+    }
 }
