@@ -39,8 +39,22 @@ was never offered, and stayed `pending` for ever. Copies now join by id and sign
 
 **What went.** `arrivals.rs`, `doubles.rs`, the records `PendingAt` and `PendingSinceDoubt`, `drop_restored`, and the search of the log for runs of restored chunks.
 
-**What remains.** A transfer whose input was made only in a round that was replaced waits until it expires or the head ends. An earlier release's backup from
-before its first saved round cannot be told from a moved folder, and is offered.
+**Found by telling the old scripts again.** The first tests of this rule had lost many stories of `refusals.rs`. Four of those failed when they were told for a disk that 0.7.0 had written.
+
+| Story | What happened |
+|---|---|
+| A transfer became `pending` on a restored disk, which was upgraded before it had fetched a checkpoint. | It was dropped. |
+| So did a resend of one that had been refused. | It was dropped. |
+| A backup of a new disk had a transfer that was refused later. | It was paid. |
+| Resends after the upgrade, and then a restart. | They counted twice against the limit until the state was loaded. |
+
+The first three had one cause. A chunk was dated by the last snapshot that its disk had saved, which says nothing on a disk that is behind. Release 0.7.0 noted the height and the time for exactly those chunks,
+and we had thrown that away with its guesses. A round now counts only if the member's own seal of it is no older than that note. Nothing new is written, and this release's own chunks need none of it.
+
+**What remains.** An earlier release's chunk has no such note if no ledger was in sight. On a disk that had saved nothing it is then offered, and on one that needs a fetched checkpoint it is dropped.
+
+A child waits until it expires or the head ends, if its maker was only in a round that was replaced, or was rejected only at another member. That is a delay, and no wrong answer, as the member cannot know that the maker will never come:
+an entry's id does not name its maker. Sending the maker to that member ends it. Logging each child's unsaved makers would mend it, but they can be in any peer's lane, with chains of any length.
 
 **Tests.** `crates/sim/tests/sim/pending.rs` replaces `refusals.rs`, whose scripts all needed a refusal after `pending`. Nine of its scripts failed before the change.
 Every simulated run now fails on any `refused` after `pending`, and so does the checker.

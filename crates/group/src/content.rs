@@ -199,6 +199,7 @@ impl Content {
             word_ms,
             successions,
             pending_after: _,
+            pending_at: _,
             refusable,
             group: _,
             is_damaged: _,

@@ -52,7 +52,7 @@ pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use stand_ins::FetchedRound;
 pub use upkeep::Usage;
-pub use verdict::Horizon;
+pub use verdict::{Horizon, LoggedAt};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct StoreConfig {

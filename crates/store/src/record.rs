@@ -62,8 +62,9 @@ pub enum Record {
     Word(u64),
     /// The proofs that peers' processes have been replaced. Replaces the last.
     Successions(Vec<u8>),
-    /// Release 0.7 wrote this and the next. They mean nothing now.
+    /// Release 0.7 wrote this. It means nothing now.
     PendingSinceDoubt(Option<Vec<Hash>>),
+    /// Adds to [`Summary::pending_at`]. Only release 0.7 wrote it.
     PendingAt {
         replaces: bool,
         chunks: Vec<(Hash, [u64; 2])>,
@@ -158,6 +159,9 @@ pub struct Summary {
     /// What the holds showed to be saved when the newest of those was logged, if that is known.
     #[borsh(skip)]
     pub pending_after: Option<u64>,
+    /// The final height and the time at which release 0.7 logged chunks while it was catching up.
+    #[borsh(skip)]
+    pub pending_at: Vec<(Hash, [u64; 2])>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -178,6 +182,7 @@ impl Summary {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Refusable(chunks) => self.refusable.clone_from(chunks),
+            Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),
             Record::Pending { replaces, chunks } => {
                 if *replaces {
                     self.pending.clear();
@@ -196,6 +201,9 @@ impl Summary {
                         .as_mut()
                         .and_then(|all| all.extract_if(.., |it| it == hash).next());
                 }
+                self.pending_at.retain(|at| {
+                    !hashes.contains(&at.0) || self.pending.iter().any(|it| it.hash() == at.0)
+                });
             }
             Record::Stall(stall) => self.stall.clone_from(stall),
             Record::Skipped { replaces: true, transfers } => self.skipped = transfers.clone(),

@@ -11,8 +11,8 @@ use crate::files::SegmentId;
 use crate::frame::{Frame, Kind};
 use crate::{Summary, Vouched};
 
-/// What release 0.7 noted about when its chunks became `pending`.
-type Guesses = (Vec<Hash>, bool, Vec<(Hash, [u64; 2])>);
+/// What release 0.7 guessed about its chunks, from whether its folder looked like a copy.
+type Guesses = (Vec<Hash>, bool);
 
 /// The first frame of a segment.
 pub struct Opening {
@@ -32,12 +32,16 @@ impl BorshSerialize for Opening {
         (self.facts.postponed, Vouched::default(), &self.facts.stall).serialize(writer)?;
         (&self.facts.retirements, self.carried).serialize(writer)?;
         (&self.facts.closers, &self.facts.settled).serialize(writer)?;
-        let Summary { word_ms, pending_after, successions, refusable, .. } = &self.facts;
+        let Summary { word_ms, pending_after, successions, refusable, pending_at, .. } =
+            &self.facts;
         // An opening that ends here has their defaults.
-        if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None) {
+        if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
+            && pending_at.is_empty()
+        {
             return Ok(());
         }
-        (word_ms, pending_after, successions, Guesses::default(), refusable).serialize(writer)
+        (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
+            .serialize(writer)
     }
 }
 
@@ -56,7 +60,8 @@ impl BorshDeserialize for Opening {
         let (carried, (closers, settled)) = (added_later(rest)?, added_later(rest)?);
         let ((word_ms, pending_after), successions) = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { closers, settled, word_ms, pending_after, successions, ..facts };
-        let _: Guesses = (added_later(rest)?, added_later(rest)?, added_later(rest)?);
+        let _: Guesses = (added_later(rest)?, added_later(rest)?);
+        let facts = Summary { pending_at: added_later(rest)?, ..facts };
         let facts = Summary { refusable: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),

@@ -23,6 +23,16 @@ pub struct Horizon {
     pub settled: bool,
 }
 
+/// When a release before 0.8 logged a `pending` transfer.
+#[derive(Debug, Clone, Copy)]
+pub struct LoggedAt {
+    pub member: usize,
+    /// The last snapshot that its disk had saved. A disk that is behind knows of too few.
+    pub after: u64,
+    /// See [`crate::Summary::pending_at`].
+    pub moment: Option<[u64; 2]>,
+}
+
 impl Database {
     /// The answer for a transfer: `Saved` first, then `Rejected` if history proves it, then
     /// `Refused` for the reason that this submission was `skipped`, or else `Unknown`. Where a hole
@@ -118,21 +128,35 @@ impl Database {
         })
     }
 
-    /// Why a round above `after` skipped the transfer. Only the log has skipped ones, so any that it
-    /// lacks may have. A folder that had saved nothing by then was new, and so no backup.
+    /// Why a round skipped the transfer after it was logged. Only the log has skipped ones, so any
+    /// round that it lacks may have.
     pub fn may_have_skipped(
         &self,
         id: TransferId,
-        after: u64,
+        LoggedAt { member, after, moment }: LoggedAt,
         at: Horizon,
     ) -> io::Result<Option<Invalid>> {
-        let copies = self.search(at, |search| search.copies(id))?;
-        let seen = copies.iter().filter(|it| it.snapshot > after).find_map(|it| it.skipped);
-        let is_hidden = after > 0 && self.rounds().start > after + 1;
-        if self.readable_rounds().start > self.rounds().start.max(after + 1) {
+        let first = self.rounds().start;
+        if self.readable_rounds().start > first.max(after + 1) {
             return Err(io::Error::other(HistoryError::NotHereYet));
         }
-        Ok(seen.or(is_hidden.then_some(Invalid::InputMissing)))
+        // Only its own seal dates a round. The header goes by the peers', which can be much older.
+        let is_later = |number| -> io::Result<bool> {
+            let Some([height, time_ms]) = moment else { return Ok(true) };
+            let round = self.round(number)?.ok_or(io::Error::other(HistoryError::NotHereYet))?;
+            let seal = round.inputs.parcels.get(member).map(|it| &it.seal);
+            // One with no time was made before the member had seen the ledger.
+            let seal = seal.filter(|it| it.clock_ms > 0);
+            Ok(seal.is_none_or(|it| it.final_height > height || it.clock_ms >= time_ms))
+        };
+        for copy in self.search(at, |search| search.copies(id))? {
+            if copy.skipped.is_some() && copy.snapshot > after && is_later(copy.snapshot)? {
+                return Ok(copy.skipped);
+            }
+        }
+        // With nothing else to go by, a folder that had saved nothing was new, and so no backup.
+        let is_hidden = first > after + 1 && (after > 0 || moment.is_some()) && is_later(first)?;
+        Ok(is_hidden.then_some(Invalid::InputMissing))
     }
 
     /// None if that header is not at hand.

@@ -67,7 +67,7 @@ struct Intake {
 
 impl Intake {
     fn new(identity: Arc<Identity>, facts: &Summary) -> Self {
-        let logged = Logged::new(identity.head, facts);
+        let logged = Logged::new(identity.head, identity.me, facts);
         Self {
             queue: CheckQueue::default(),
             resends: Resends::default(),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use headwater_format::{
     AccountProof, Answer, Flaw, Hold, Invalid, Refusal, Rejection, Transfer, TransferId,
 };
-use headwater_store::{Database, Horizon};
+use headwater_store::{Database, Horizon, LoggedAt};
 
 use crate::request::{Reply, Ticket};
 
@@ -28,8 +28,8 @@ pub(crate) struct Question {
     skipped: Option<Invalid>,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
-    /// An earlier release logged it after this snapshot, and refused it if a later round skipped it.
-    logged_after: Option<u64>,
+    /// An earlier release logged it then, and refused it if a later round skipped it.
+    logged_at: Option<LoggedAt>,
 }
 
 impl Question {
@@ -41,8 +41,8 @@ impl Question {
         Self { bytes: Bytes::copy_from_slice(bytes), skipped, ..Self::default() }
     }
 
-    pub fn earlier(bytes: &[u8], logged_after: u64) -> Self {
-        Self { logged_after: Some(logged_after), ..Self::ran(bytes, None) }
+    pub fn earlier(bytes: &[u8], logged_at: LoggedAt) -> Self {
+        Self { logged_at: Some(logged_at), ..Self::ran(bytes, None) }
     }
 
     pub fn owed_if(self, is_owed: bool) -> Self {
@@ -60,10 +60,10 @@ impl Question {
         };
         // History that cannot be read proves nothing either way.
         let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at).and_then(|verdict| {
-            let Some(after) = self.logged_after.filter(|_| !verdict.is_final()) else {
+            let Some(logged_at) = self.logged_at.filter(|_| !verdict.is_final()) else {
                 return Ok(verdict);
             };
-            let skipped = db.may_have_skipped(id, after, at)?;
+            let skipped = db.may_have_skipped(id, logged_at, at)?;
             Ok(skipped.map_or(Answer::Unknown, Answer::for_invalid))
         });
         match (verdict.unwrap_or(Answer::Refused(Refusal::NotHereYet)), self.refusal) {

@@ -15,7 +15,7 @@ use headwater_format::{Answer, Chunk, Hash, HeadId, Invalid, Refusal, Rejection,
 use headwater_mutants::mutant;
 use headwater_state::Checked;
 use headwater_step::{LogPosition, weight};
-use headwater_store::{Record, Skipped, SkippedTransfer, Summary};
+use headwater_store::{LoggedAt, Record, Skipped, SkippedTransfer, Summary};
 
 use self::orphans::Orphans;
 use self::review::Reviews;
@@ -39,8 +39,8 @@ struct Transfer {
     /// A current state has lacked one of its inputs, ever since this round.
     lacks_input_since: Option<u64>,
     is_asked: bool,
-    /// An earlier release logged it, and may have refused it since.
-    may_be_refused: bool,
+    /// An earlier release logged it then, and may have refused it since.
+    earlier: Option<LoggedAt>,
 }
 
 /// One chunk of the log.
@@ -67,8 +67,9 @@ pub(super) struct Logged {
     outdated: BTreeSet<u64>,
     /// The numbers that are on their way to the disk. All below them are `pending`.
     writing: VecDeque<(Range<u64>, LogPosition)>,
-    /// What the log says an earlier release left, and what that had saved by then.
-    refusable: (Option<Vec<Hash>>, u64),
+    /// What the log says an earlier release left.
+    refusable: Option<Vec<Hash>>,
+    earlier_at_start: usize,
     promised: Promised,
     orphans: Orphans,
     reviews: Reviews,
@@ -81,8 +82,10 @@ pub(super) struct Logged {
 
 impl Logged {
     /// Takes over what an earlier process or leader has logged.
-    pub fn new(head: HeadId, facts: &Summary) -> Self {
-        let refusable = (facts.refusable.clone(), facts.pending_after.unwrap_or(facts.saved()));
+    pub fn new(head: HeadId, member: usize, facts: &Summary) -> Self {
+        let moments: HashMap<_, _> = facts.pending_at.iter().copied().collect();
+        let (refusable, after) =
+            (facts.refusable.clone(), facts.pending_after.unwrap_or(facts.saved()));
         let orphans = Orphans::of(head, &facts.skipped);
         let mut this = Self { refusable, orphans, ..Self::default() };
         let mut earlier = facts.refusable.clone();
@@ -92,7 +95,9 @@ impl Logged {
                 |all: &mut Vec<_>| all.extract_if(.., |it| *it == chunk.hash()).next().is_some();
             let may_be_refused =
                 earlier.as_mut().is_none_or(take) && !mutant("offer-what-was-refused");
-            for number in this.insert(chunk, &[], may_be_refused) {
+            let at = LoggedAt { member, after, moment: moments.get(&chunk.hash()).copied() };
+            for number in this.insert(chunk, &[], may_be_refused.then_some(at)) {
+                this.earlier_at_start += usize::from(may_be_refused);
                 this.promise(number);
                 this.set_aside(number);
                 this.let_claim(number);
@@ -110,9 +115,14 @@ impl Logged {
         self.aside.len()
     }
 
-    /// The count and the weight of those, once they have been screened.
+    /// The count and the weight of those, once they have been screened. An earlier release's fail from
+    /// the start, and their resends are logged beside them.
     pub fn failing(&self) -> (usize, usize) {
-        if self.reviews.has_had_state() { (self.aside.len(), self.aside_weight) } else { (0, 0) }
+        if self.reviews.has_had_state() {
+            (self.aside.len(), self.aside_weight)
+        } else {
+            (self.earlier_at_start, 0)
+        }
     }
 
     pub fn take_answers(&mut self) -> Vec<(Ticket, Answer)> {
@@ -121,24 +131,29 @@ impl Logged {
 
     /// Logs a chunk of the lane. Returns the numbers of its transfers.
     pub fn add(&mut self, chunk: &Chunk, tickets: &[Ticket], out: &mut Outbox) -> Vec<u64> {
-        let (logged_at, numbers) = (self.append(chunk, out), self.insert(chunk, tickets, false));
+        let (logged_at, numbers) = (self.append(chunk, out), self.insert(chunk, tickets, None));
         self.writing.push_back((numbers.clone(), logged_at));
         numbers.collect()
     }
 
     fn append(&mut self, chunk: &Chunk, out: &mut Outbox) -> LogPosition {
-        if self.refusable.0.is_none() {
+        if self.refusable.is_none() {
             self.log_refusable(self.records.values().map(|it| it.hash).collect(), out);
         }
         out.append(Record::Pending { replaces: false, chunks: vec![chunk.clone()] })
     }
 
     fn log_refusable(&mut self, chunks: Vec<Hash>, out: &mut Outbox) {
-        self.refusable.0 = Some(chunks);
-        out.append(Record::Refusable(self.refusable.0.clone()));
+        self.refusable = Some(chunks);
+        out.append(Record::Refusable(self.refusable.clone()));
     }
 
-    fn insert(&mut self, chunk: &Chunk, tickets: &[Ticket], may_be_refused: bool) -> Range<u64> {
+    fn insert(
+        &mut self,
+        chunk: &Chunk,
+        tickets: &[Ticket],
+        earlier: Option<LoggedAt>,
+    ) -> Range<u64> {
         let (record, count) = (self.next, chunk.count());
         self.next += count as u64;
         let numbers = record..self.next;
@@ -153,7 +168,7 @@ impl Logged {
                 flaw: None,
                 lacks_input_since: None,
                 is_asked: false,
-                may_be_refused,
+                earlier,
             };
             self.orphans.on_logged(&transfer.checked);
             self.transfers.insert(record + at as u64, transfer);
@@ -181,7 +196,7 @@ impl Logged {
 
     fn let_claim(&mut self, number: u64) {
         let transfer = &self.transfers[&number];
-        if !transfer.may_be_refused && !mutant("resend-as-new") {
+        if transfer.earlier.is_none() && !mutant("resend-as-new") {
             self.unclaimed.insert(transfer.bytes.clone(), number);
         }
     }
@@ -258,7 +273,7 @@ impl Logged {
             let Written { hash, numbers, count } = &self.records[&key];
             let (hash, left) = (*hash, || self.transfers.range(numbers.clone()));
             let must_wait =
-                |(number, it): (_, &Transfer)| !self.aside.contains(number) || it.may_be_refused;
+                |(number, it): (_, &Transfer)| !self.aside.contains(number) || it.earlier.is_some();
             if left().count() == *count || left().any(must_wait) {
                 continue;
             }

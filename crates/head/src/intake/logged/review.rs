@@ -84,7 +84,7 @@ impl Intake {
         let (mut admitted, mut failed) = (Vec::new(), Vec::new());
         for (at, number) in numbers.into_iter().enumerate() {
             let transfer = logged.transfers.get_mut(&number).expect("it has not ended");
-            let is_held = transfer.may_be_refused || transfer.flaw.is_some();
+            let is_held = transfer.earlier.is_some() || transfer.flaw.is_some();
             let verdict = match is_held || mutant("offer-the-logged-once") {
                 true => Err(Objection::Invalid(Invalid::InputMissing)),
                 false => {
@@ -111,10 +111,10 @@ impl Logged {
     fn question(&mut self, number: u64, evidence: Evidence) -> Option<(u64, Question)> {
         let transfer = self.transfers.get_mut(&number).filter(|it| !it.is_asked)?;
         let is_sure = transfer.lacks_input_since.is_some_and(|it| it <= evidence.horizon.saved);
-        let question = match transfer.may_be_refused {
+        let question = match transfer.earlier {
             // Only once every round is saved that the earlier release can have answered from.
-            true => is_sure.then(|| Question::earlier(&transfer.bytes, self.refusable.1))?,
-            false => Question::ran(&transfer.bytes, transfer.flaw).owed_if(!is_sure),
+            Some(at) => is_sure.then(|| Question::earlier(&transfer.bytes, at))?,
+            None => Question::ran(&transfer.bytes, transfer.flaw).owed_if(!is_sure),
         };
         transfer.is_asked = true;
         Some((number, question))
@@ -129,7 +129,7 @@ impl Logged {
         for (number, (question, verdict)) in verdicts {
             let Some(transfer) = self.transfers.get_mut(&number) else { continue };
             transfer.is_asked = false;
-            let may_be_refused = transfer.may_be_refused;
+            let may_be_refused = transfer.earlier.is_some();
             has_cleared |= may_be_refused;
             let has_ended = match verdict {
                 Answer::Refused(Refusal::Invalid(_)) => may_be_refused,
@@ -147,14 +147,14 @@ impl Logged {
             if has_ended {
                 self.end(number, verdict);
             } else if let Some(it) = self.transfers.get_mut(&number).filter(|_| may_be_refused) {
-                (it.may_be_refused, it.lacks_input_since) = (false, None);
+                (it.earlier, it.lacks_input_since) = (None, None);
                 self.outdated.insert(it.record);
                 self.let_claim(number);
                 self.reviews.on_news();
             }
         }
         self.write_ends(out);
-        if has_cleared && self.transfers.values().all(|it| !it.may_be_refused) {
+        if has_cleared && self.transfers.values().all(|it| it.earlier.is_none()) {
             self.log_refusable(Vec::new(), out);
         }
     }

@@ -139,17 +139,26 @@ fn its_backup_pays_no_refused_transfer_after_losing_its_checkpoints() -> Verdict
     Ok(())
 }
 
-#[test]
-fn its_backup_from_before_the_first_round_pays_no_refused_transfer() -> Verdict {
+fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool> {
     let (mut world, copy) = (funded()?, FakeDisk::new(0));
     world.trade(1)?;
     let parent = side_payment(&mut world, None);
     let child = child_of(&mut world, &parent, None);
-    log_with_the_time(&mut world, &copy, &child);
+    match saw_the_ledger {
+        true => log_with_the_time(&mut world, &copy, &child),
+        false => append(&world, &copy, &[record_of(std::slice::from_ref(&child))]),
+    }
     refuse(&mut world, &child)?;
     world.answer_to(0, &parent)?;
     outgrow_the_peers_logs(&mut world)?;
-    assert!(!pays(&mut world, copy, &child)? && world.paths.count("checkpoint fetched") > 0);
+    let is_paid = pays(&mut world, copy, &child)?;
+    assert!(world.paths.count("checkpoint fetched") > 0);
+    Ok(is_paid)
+}
+
+#[test]
+fn its_backup_from_before_the_first_round_pays_no_refused_transfer() -> Verdict {
+    assert!(!backup_from_before_the_first_round_pays(true)?);
     Ok(())
 }
 
@@ -165,6 +174,8 @@ fn nor_one_that_was_refused_in_a_round_which_the_peers_had_sealed_before() -> Ve
     world.run_blocks(4)?;
     let copy = world.nodes[2].disk.copy();
     log_with_the_time(&mut world, &copy, &child);
+    // That release sealed by the same clock. This one goes by the ledger's, which differs a little.
+    world.run_blocks(1)?;
     let round = world.saved() + 1;
     world.start(2)?;
     refuse(&mut world, &child)?;
@@ -233,4 +244,14 @@ fn what_an_open_round_has_skipped_is_pending_after_the_upgrade() -> Verdict {
 #[test]
 fn a_resend_after_the_upgrade_counts_once_against_the_limit() -> Verdict {
     counts_resends_once(upgrade)
+}
+
+mod known_issues {
+    /// That release noted no time then, so the backup looks like a new folder that was upgraded.
+    #[test]
+    #[should_panic(expected = "known issue: it is paid")]
+    fn an_old_backup_from_a_time_with_no_ledger_pays_no_refused_transfer() {
+        let is_paid = super::backup_from_before_the_first_round_pays(false).unwrap();
+        assert!(!is_paid, "known issue: it is paid");
+    }
 }
