@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Accounts, MAX_LIMIT, PageQuery, PaymentsQuery};
 use headwater_files::read_key;
-use headwater_format::{Address, Asset, HeadAddress, PublicKey};
+use headwater_format::{Address, HeadAddress, PublicKey};
 use headwater_ledger_net::LedgerClient;
 use headwater_reconcile::Holding;
 use serde_json::json;
 
-use super::client::{LedgerArgs, NodeArgs};
+use super::client::{AssetArg, LedgerArgs, NodeArgs, naming};
 use super::listed::OwnAccounts;
 use crate::output::Output;
 
@@ -28,6 +28,8 @@ pub struct Args {
     /// Add the account's sub-accounts to it. With --owner they always count, and this lists each.
     #[arg(long, conflicts_with = "on_ledger")]
     sub_accounts: bool,
+    #[command(flatten)]
+    asset: AssetArg,
     /// Look on the main ledger, not in the head.
     #[arg(long)]
     on_ledger: bool,
@@ -53,24 +55,31 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     };
     if args.on_ledger {
         return super::block_on(async {
-            on_ledger(args.ledger.client()?.as_found().await?, address.plain(), out).await
+            on_ledger(args.ledger.client()?.as_found().await?, address.plain(), &args.asset, out)
+                .await
         });
     }
     let client = args.node.client()?;
     let balance = super::block_on(async {
-        let address = address.in_head(client.manifest().await?.head_id())?;
+        let manifest = client.manifest().await?;
+        let address = address.in_head(manifest.head_id())?;
+        let client = client.in_asset(args.asset.among(&manifest.units())?.asset);
         Ok(match args.sub_accounts {
             true => client.account_balance(&address).await?,
             false => client.balance(&address).await?,
         })
     })?;
-    let (amount, entries, snapshot) = (balance.amount, balance.entries, balance.snapshot);
+    let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
+    let (entries, snapshot) = (balance.entries, balance.snapshot);
     out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
     Ok(())
 }
 
 async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) -> Result<()> {
-    let head = client.manifest().await?.head_id();
+    let manifest = client.manifest().await?;
+    let (head, unit) = (manifest.head_id(), args.asset.among(&manifest.units())?);
+    let (client, show) =
+        (client.in_asset(unit.asset), |amount: i128| unit.show(amount.unsigned_abs()));
     let holder = args.accounts.holders(&[owner], head)?.remove(0);
     let total = client.owner_balance(&owner).await?;
     let mut accounts = BTreeMap::<_, i128>::new();
@@ -83,24 +92,29 @@ async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) ->
         let (is_own, named) = (holder.owns(&address), address.named(head));
         sum.add(is_own, amount);
         let note = if is_own { "" } else { "  (not listed)" };
-        writeln!(text, "{amount:>20}  {named}{note}")?;
+        writeln!(text, "{:>20}  {named}{note}", show(amount))?;
         let amount = amount.to_string();
         shown.push(json!({ "amount": amount, "address": address, "head_address": named, "is_own": is_own }));
     }
     if sum.others > 0 {
         let advice = "name the accounts whose keys you hold with --account";
-        writeln!(text, "{:>20}  that others can spend: {advice}", sum.others)?;
+        writeln!(text, "{:>20}  that others can spend: {advice}", show(sum.others))?;
     }
-    write!(text, "{:>20}  of its own, at snapshot {}", sum.own, total.snapshot)?;
+    let offered = i128::from(total.amount) - sum.total();
+    if offered > 0 {
+        writeln!(text, "{:>20}  in open offers", show(offered))?;
+    }
+    write!(text, "{:>20}  of its own, at snapshot {}", show(sum.own), total.snapshot)?;
     let report = json!({
         "snapshot": total.snapshot,
         "owner": owner,
         "amount": sum.own.to_string(),
         "others_amount": sum.others.to_string(),
+        "offered": offered.to_string(),
         "total": total.amount.to_string(),
         "accounts": shown,
     });
-    out.result(&report, text);
+    out.result(&naming(&unit, report), text);
     Ok(())
 }
 
@@ -123,7 +137,8 @@ async fn balances_at(
     let (mut from, mut is_done) = ((snapshot + 1).to_string(), last == snapshot);
     while !is_done {
         let (limit, sub_accounts) = (Some(MAX_LIMIT), true);
-        let query = PaymentsQuery { from: Some(from.clone()), limit, wait_ms: None, sub_accounts };
+        let query =
+            PaymentsQuery { from: Some(from.clone()), limit, sub_accounts, ..Default::default() };
         let moved = client.owner_payments(&owner, &query).await?;
         for payment in &moved.payments {
             // New addresses join the list's end, so one that it lacks was empty at the last page.
@@ -137,12 +152,21 @@ async fn balances_at(
     Ok(read.into_iter().map(|(address, (_, amount))| (address, amount)))
 }
 
-async fn on_ledger(ledger: LedgerClient, address: Address, out: Output) -> Result<()> {
-    let found = ledger.all_entries(&address, Asset::COIN).await?;
+async fn on_ledger(
+    ledger: LedgerClient,
+    address: Address,
+    asset: &AssetArg,
+    out: Output,
+) -> Result<()> {
+    let unit = asset.look_up(ledger.units()).await?;
+    let found = ledger.all_entries(&address, unit.asset).await?;
     let amount: u128 = found.iter().map(|found| u128::from(found.entry.amount)).sum();
     out.result(
-        &json!({ "address": address, "amount": amount.to_string(), "entries": found.len() }),
-        format_args!("{amount} (entries: {}, on the main ledger)", found.len()),
+        &naming(
+            &unit,
+            json!({ "address": address, "amount": amount.to_string(), "entries": found.len() }),
+        ),
+        format_args!("{} (entries: {}, on the main ledger)", unit.show(amount), found.len()),
     );
     Ok(())
 }

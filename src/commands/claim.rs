@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use headwater_claim::{Pages, pay_all, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
-use headwater_format::{Address, Asset, Manifest, Page, PublicKey, SecretKey};
+use headwater_format::{Address, Amounts, Asset, Manifest, PublicKey, SecretKey, Sum};
 use headwater_ledger_net::Views;
 use headwater_reconcile::Archive;
 use headwater_tower::describe;
@@ -70,34 +70,43 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     })?;
 
     let owner = args.owner.unwrap_or(payer.public());
-    let page = if args.data.is_some() || archive.is_some() {
+    let (mut found, units) = (Vec::new(), manifest.units());
+    if args.data.is_some() || archive.is_some() {
         out.progress(format_args!("rebuilding the pages of snapshot {}", last.number()));
         let pages = rebuild(&manifest, &last.header, args.data.as_deref(), archive.as_ref())?;
         if args.all {
             return claim_all(&mut views, &manifest, &pages, &payer, out).await;
         }
-        pages.page_of(&owner, Asset::COIN)
+        found.extend(units.iter().filter_map(|unit| pages.page_of(&owner, unit.asset)));
     } else {
-        args.node.client()?.fanout_page(&owner).await?.page
-    };
-    let (page, amount) = find_owner(page, owner).with_context(|| {
+        let client = args.node.client()?;
+        for unit in &units {
+            found.extend(client.in_asset(unit.asset).fanout_page(&owner).await?.page);
+        }
+    }
+    found.sort_by_key(|page| page.index);
+    found.dedup_by_key(|page| page.index);
+    let leaves = found.iter().flat_map(|page| &page.owners).filter(|leaf| leaf.owner == owner);
+    let owed: Amounts = leaves.map(|leaf| leaf.payout().value()).collect();
+    let indexes: Vec<_> = found.iter().map(|page| page.index).collect();
+    let first = indexes.first().filter(|_| !owed.is_empty()).with_context(|| {
         format!("{owner} has no page: it owned nothing in the head, or is a member and was paid with the others")
     })?;
-    out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
     let below_disputes = manifest.terms.dispute_fee.saturating_sub(1).max(view.min_fee);
-    pay_page(&mut views, &page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
-    let paid_to = Address::owner_only(owner);
+    for page in &found {
+        out.progress(format_args!("waiting until page {} is paid, and that is final", page.index));
+        pay_page(&mut views, page, &payer, args.max_fee.unwrap_or(below_disputes)).await?;
+    }
+    let (amount, assets, paid_to) =
+        (owed.of(Asset::COIN), manifest.other_sums(&owed), Address::owner_only(owner));
     out.result(
-        &json!({ "head": manifest.head_id(), "page": page.index, "amount": amount.to_string(), "paid_to": paid_to }),
-        format_args!("paid {amount} to {paid_to}. The payout is final."),
+        &json!({
+            "head": manifest.head_id(), "page": first, "pages": indexes, "amount": amount.to_string(),
+            "assets": assets, "paid_to": paid_to,
+        }),
+        format_args!("paid {} to {paid_to}. The payout is final.", Sum::list(amount, &assets)),
     );
     Ok(())
-}
-
-fn find_owner(page: Option<Page>, owner: PublicKey) -> Option<(Page, u64)> {
-    let page = page?;
-    let amount = page.owners.iter().find(|leaf| leaf.owner == owner)?.total;
-    Some((page, amount))
 }
 
 async fn claim_all(
@@ -116,9 +125,13 @@ async fn claim_all(
     pay_all(views, manifest, pages, payer, report).await?;
     let owners = pages.header().other_owners;
     let (count, amount) = (owners.count, owners.total);
+    let assets = manifest
+        .other_sums(&pages.header().all_totals().map(|it| (it.asset, it.other_total)).collect());
+    let (all, paid) =
+        (Sum::list(amount, &assets), if assets.is_empty() { "owners" } else { "owners' holdings" });
     out.result(
-        &json!({ "head": manifest.head_id(), "pages": owners.page_count(), "owners": count, "amount": amount.to_string() }),
-        format_args!("all {count} outside owners are paid, {amount} in all. The payouts are final."),
+        &json!({ "head": manifest.head_id(), "pages": owners.page_count(), "owners": count, "amount": amount.to_string(), "assets": assets }),
+        format_args!("all {count} outside {paid} are paid, {all} in all. The payouts are final."),
     );
     Ok(())
 }

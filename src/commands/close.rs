@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{CloseHold, Condition, Status};
 use headwater_files::fingerprint;
+use headwater_format::Sum;
 use serde_json::json;
 
 use super::client::NodeArgs;
@@ -61,10 +62,12 @@ async fn close(args: Args, out: Output) -> Result<()> {
         return Ok(());
     }
     out.progress(&accepted.message);
-    let Status { saved, exit_amount, .. } = await_settlement(&client).await?;
+    let status = await_settlement(&client).await?;
+    let (Status { saved, exit_amount, .. }, assets) = (&status, status.other_exit_amounts());
+    let paid = Sum::list(exit_amount, &assets);
     out.result(
-        &json!({ "snapshot": saved, "amount": exit_amount.to_string() }),
-        format_args!("settled on snapshot {saved}: this member's funds key was paid {exit_amount}"),
+        &json!({ "snapshot": saved, "amount": exit_amount.to_string(), "assets": assets }),
+        format_args!("settled on snapshot {saved}: this member's funds key was paid {paid}"),
     );
     Ok(())
 }
@@ -74,7 +77,10 @@ fn confirm(status: &Status, out: Output) -> Result<()> {
         "this ends head {} for all {} members, and cannot be undone; this member would get {}",
         fingerprint(status.head),
         status.members,
-        status.known_exit_amount().map_or("an amount not yet known".into(), |it| it.to_string())
+        status.known_exit_amount().map_or("an amount not yet known".into(), |it| Sum::list(
+            it,
+            &status.other_exit_amounts()
+        ))
     );
     ensure!(out.is_confirmed(&stakes, "close")?, "not confirmed: the head is left as it is");
     Ok(())

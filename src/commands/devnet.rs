@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_devnet::{Devnet, MemberId, MemberPlan, Plan, Spec};
 use headwater_files::{Readers, write_key, write_new};
 use headwater_format::limits::{MAX_MEMBERS, MIN_MEMBERS};
-use headwater_format::{Address, HeadAddress, SecretKey};
+use headwater_format::{Address, Asset, Entry, HeadAddress, SecretKey, Sum, Unit};
 use headwater_node::GROUP_SIZE;
 use serde_json::{Value, json};
 
@@ -31,12 +31,21 @@ pub struct Args {
     /// Make every member a group of three nodes.
     #[arg(long)]
     groups: bool,
+    /// Another asset for every head, such as EUR:2, which each member gets too. It can be repeated.
+    #[arg(long, value_name = "CODE:DECIMALS", value_parser = code_and_decimals)]
+    asset: Vec<(String, u8)>,
     /// The main ledger's time between blocks.
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u64).range(50..=3_600_000))]
     block_ms: u64,
     /// A new or empty folder for keys, data and logs, which is kept [default: a temporary one]
     #[arg(long)]
     folder: Option<PathBuf>,
+}
+
+fn code_and_decimals(text: &str) -> Result<(String, u8), &'static str> {
+    let parsed =
+        text.split_once(':').and_then(|it| Some((it.0.to_uppercase(), it.1.parse().ok()?)));
+    parsed.ok_or("give a code and its number of decimals, such as EUR:2 or BOND:0")
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -53,6 +62,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
     let mut spec = Spec::new(vec![args.members.into(); args.heads.into()]);
     spec.member_funds = vec![SPARE_FUNDS];
+    let unit = |((code, decimals), number)| Unit { asset: Asset(number), code, decimals };
+    spec.assets = args.asset.iter().cloned().zip(1..).map(unit).collect();
     // Thousands of members cannot keep up with fast blocks.
     let members = spec.heads.iter().sum::<usize>();
     if args.groups {
@@ -65,7 +76,12 @@ async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
     let devnet = Devnet::start(&std::env::current_exe()?, folder, Plan::new(spec)?).await?;
     out.progress("depositing");
     let deposits: Vec<_> = devnet.plan().members().map(|member| (member.id, DEPOSIT)).collect();
-    devnet.deposit(&deposits).await?;
+    let assets: Vec<_> = devnet.plan().manifests[0].units().iter().map(|it| it.asset).collect();
+    devnet.deposit_in(&assets, &deposits).await?;
+    for &asset in &assets[1..] {
+        let spare = |&(id, _)| Entry { amount: SPARE_FUNDS, address: devnet.address(id), asset };
+        devnet.ledger_admin()?.faucet(&deposits.iter().map(spare).collect::<Vec<_>>()).await?;
+    }
     devnet.ledger_admin()?.set_block_ms(args.block_ms).await?;
     let desks = devnet.plan().members().map(|member| set_up_wallet(&devnet, member));
     let desks = desks.collect::<Result<Vec<_>>>()?;
@@ -130,6 +146,7 @@ fn describe(devnet: &Devnet, desks: &[HeadAddress]) -> Value {
         "ledger_url": plan.ledger_url(),
         "ledger_pid": devnet.ledger().and_then(|ledger| ledger.pid()),
         "ledger_admin_token_file": devnet.root().join("ledger/admin.token").display().to_string(),
+        "assets": plan.spec.assets,
         "members": members.collect::<Vec<_>>(),
     })
 }
@@ -137,8 +154,11 @@ fn describe(devnet: &Devnet, desks: &[HeadAddress]) -> Value {
 fn instructions(devnet: &Devnet, desk: HeadAddress) -> Result<String> {
     let plan = devnet.plan();
     let urls = |id| plan.machines(id).map(MemberPlan::api_url).collect::<Vec<_>>().join(",");
+    let [deposit, spare] = [DEPOSIT, SPARE_FUNDS].map(|amount| {
+        Sum::list(amount, &plan.spec.assets.iter().map(|it| it.sum(amount)).collect::<Vec<_>>())
+    });
     let mut text = format!(
-        "The devnet is ready. Each member has {DEPOSIT} in its head, and {SPARE_FUNDS} on the \
+        "The devnet is ready. Each member has {deposit} in its head, and {spare} on the \
          main ledger.\n\n"
     );
     for member in plan.members().take(MEMBERS_SHOWN) {

@@ -3,13 +3,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use headwater_files::{fingerprint, read_manifest, write_manifest};
-use headwater_format::{Hash, LedgerId, Manifest, Terms};
+use headwater_format::{Hash, HeadAsset, LedgerId, Manifest, Terms, Unit};
 use headwater_http::ServiceUrl;
 use headwater_ledger_net::LedgerClient;
 use headwater_node::check_keys_unused;
 use serde_json::json;
 
 use super::card::read_card;
+use super::client::amount_in;
 use crate::output::Output;
 
 /// Combine member cards into a head's manifest, or show one.
@@ -34,6 +35,9 @@ enum Step {
         ledger_ca_file: Option<PathBuf>,
         #[arg(long, value_name = "FILE", default_value = "manifest.json")]
         out: PathBuf,
+        /// An asset besides the coin, with its smallest deposit if you set one: EUR or EUR=100.00. It can be repeated.
+        #[arg(long, value_name = "CODE[=AMOUNT]")]
+        asset: Vec<String>,
         #[command(flatten)]
         terms: TermArgs,
     },
@@ -70,9 +74,18 @@ struct TermArgs {
 pub fn run(args: Args, out: Output) -> Result<()> {
     let manifest = match args.step {
         Step::Show { file } => read_manifest(&file)?,
-        Step::New { cards, ledger, ledger_ca_file, out: file, terms } => {
+        Step::New { cards, ledger, ledger_ca_file, out: file, asset, terms } => {
             let members =
                 cards.iter().map(|path| Ok(read_card(path)?.card)).collect::<Result<_>>()?;
+            let assets = super::block_on(async {
+                let mut found = Vec::new();
+                for text in &asset {
+                    let client = LedgerClient::new(&ledger, ledger_ca_file.as_deref());
+                    let units = client.context("--asset needs the ledger's URL")?.units().await?;
+                    found.push(head_asset(&units, text)?);
+                }
+                Ok(found)
+            })?;
             let (ledger, client) = find_ledger(&ledger, ledger_ca_file).context("--ledger")?;
             let terms = Terms {
                 window_blocks: terms.window_blocks,
@@ -83,7 +96,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 checkpoint_transfers: terms.checkpoint_transfers,
             };
             let nonce = Hash(rand::random());
-            let manifest = Manifest::new(ledger, nonce, terms, members);
+            let manifest = Manifest::new(ledger, nonce, terms, members).with_assets(assets);
             manifest.check()?;
             client.iter().try_for_each(|client| refuse_reused_keys(client, &manifest, out))?;
             write_manifest(&file, &manifest)?;
@@ -92,6 +105,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         }
     };
     show(&manifest, out)
+}
+
+/// Reads `CODE` or `CODE=AMOUNT`, for one of the ledger's `units`.
+pub fn head_asset(units: &[Unit], text: &str) -> Result<HeadAsset> {
+    let (code, least) = text.split_once('=').map_or((text, None), |it| (it.0, Some(it.1)));
+    let unit = Unit::find(units, code)?;
+    let min_deposit = least.map_or(Ok(1), |least| amount_in(&unit, least))?;
+    Ok(HeadAsset { unit, min_deposit })
 }
 
 pub fn refuse_reused_keys(ledger: &LedgerClient, manifest: &Manifest, out: Output) -> Result<()> {
@@ -123,6 +144,10 @@ fn show(manifest: &Manifest, out: Output) -> Result<()> {
     writeln!(text, "dispute fee  {}", terms.dispute_fee)?;
     writeln!(text, "stall limit  {} blocks", terms.stall_limit_blocks)?;
     writeln!(text, "deposits     at least {}", terms.min_deposit)?;
+    for HeadAsset { unit, min_deposit } in &manifest.assets {
+        let (Unit { code, decimals, .. }, least) = (unit, unit.show(*min_deposit));
+        writeln!(text, "asset        {code}, with {decimals} decimals; deposits at least {least}")?;
+    }
     writeln!(text, "entries      at most {}", terms.max_entries)?;
     writeln!(text, "checkpoints  at least {} transfers apart", terms.checkpoint_transfers)?;
     for (member, keys) in members.iter().enumerate() {
@@ -132,6 +157,7 @@ fn show(manifest: &Manifest, out: Output) -> Result<()> {
     text += "Before anyone deposits, compare the whole fingerprint with every other firm.";
     let value = json!({
         "fingerprint": fingerprint, "head": head, "ledger": ledger, "terms": terms, "members": members,
+        "assets": manifest.assets,
     });
     out.result(&value, text);
     Ok(())

@@ -2,7 +2,8 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use headwater_files::{PAYOUT_FILE, Payout};
+use headwater_files::Payout;
+use headwater_format::Unit;
 
 use crate::output::Output;
 
@@ -11,21 +12,31 @@ use crate::output::Output;
 pub struct Args {
     /// The node's data folder, or a copy of the payout.csv in it.
     path: PathBuf,
+    /// In a data folder: the code of the asset to show [default: the coin].
+    #[arg(long, value_name = "CODE")]
+    asset: Option<String>,
 }
 
-pub fn run(Args { path }: Args, out: Output) -> Result<()> {
+pub fn run(Args { path, asset }: Args, out: Output) -> Result<()> {
     ensure!(path.exists(), "there is no file or folder named {}", path.display());
-    let file = if path.is_dir() { path.join(PAYOUT_FILE) } else { path };
+    let code = asset.map(|it| it.to_uppercase()).filter(|it| *it != Unit::coin().code);
+    let file = if path.is_dir() { path.join(Payout::file_name(code.as_deref())) } else { path };
     ensure!(
         file.exists(),
         "there is no {}: a running node writes it once its head's settlement is final",
         file.display()
     );
     let (payout, mut text) = (Payout::read(&file)?, String::new());
+    let unit = payout.unit.clone().unwrap_or_default();
     for account in &payout.accounts {
-        writeln!(text, "{:>20}  {}", account.amount, account.address)?;
+        writeln!(text, "{:>20}  {}", unit.show(account.amount), account.address)?;
     }
-    write!(text, "{:>20}  in all, by the final snapshot {}", payout.total.amount, payout.snapshot)?;
+    write!(
+        text,
+        "{:>20}  in all, by the final snapshot {}",
+        unit.show(payout.total.amount),
+        payout.snapshot
+    )?;
     if let Some(entry) = payout.ledger_entry {
         write!(text, "\npaid to {}\nas main-ledger entry {entry}", payout.total.address)?;
     }

@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, pretty_json, read_text_up_to, replace, write_new};
 use headwater_format::{
-    Address, Body, Deposit, Entry, HeadId, Operation, PublicKey, Rekey, SecretKey, Transfer,
-    VERSION, Witness,
+    Address, Asset, Body, Deposit, Entry, HeadId, Manifest, Operation, PublicKey, Rekey, SecretKey,
+    Transfer, Unit, VERSION, Witness,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -29,6 +29,9 @@ pub struct Prepared {
     /// For a `Rekey`: how many came before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rekeys: Option<u32>,
+    /// For a deposit of another asset than the coin: it has the code and the decimals.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifest: Option<Manifest>,
 }
 
 /// What a file does, taken only from what is signed.
@@ -39,7 +42,15 @@ pub enum Purpose<'a> {
 
 impl Prepared {
     pub fn new(head: HeadId, from: Address, transfers: Vec<Transfer>) -> Self {
-        Self { version: VERSION, head, from, transfers, former_tags: Vec::new(), rekeys: None }
+        Self {
+            version: VERSION,
+            head,
+            from,
+            transfers,
+            former_tags: Vec::new(),
+            rekeys: None,
+            manifest: None,
+        }
     }
 
     pub fn after_rekeys(self, rekeys: u32) -> Self {
@@ -83,7 +94,7 @@ impl Prepared {
         if let [transfer] = &self.transfers[..]
             && let Some(Operation::Deposit(deposit)) = transfer.body.operation.as_deref()
             && let [entry] = deposit.entries[..]
-            && transfer.body.outputs.len() <= 1
+            && transfer.body.outputs.len() <= 1 + usize::from(!entry.asset.is_coin())
         {
             return Ok(Purpose::Deposit { deposit, entry, transfer });
         }
@@ -94,6 +105,12 @@ impl Prepared {
             return Ok(Purpose::Rekey { rekey, transfer });
         }
         bail!("the file is neither one deposit nor one change of key: prepare it again")
+    }
+
+    /// A false code would mislead the signer, so it counts only if the signed `head` vouches for it.
+    pub fn unit(&self, head: HeadId, asset: Asset) -> Unit {
+        let vouched_for = self.manifest.as_ref().filter(|it| it.hash().0 == head.0);
+        vouched_for.map_or_else(|| Unit::unnamed(asset), |manifest| manifest.unit(asset))
     }
 
     pub fn is_signed(&self) -> bool {

@@ -3,7 +3,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, fingerprint, pretty_json, read_json, read_manifest, write_new};
-use headwater_format::{BadReceipt, Manifest, Receipt, Transfer, TransferId, reference_text};
+use headwater_format::{
+    BadReceipt, Manifest, Offer, Receipt, Transfer, TransferId, reference_text,
+};
 use headwater_ledger_net::Stamp;
 use serde_json::json;
 
@@ -98,11 +100,21 @@ fn verify(
     );
     // A wallet splits its change, which would bury the payment.
     let runs = outputs.as_deref().unwrap_or_default().chunk_by(|a, b| {
-        (a.address, &a.reference, a.to_main_ledger) == (b.address, &b.reference, b.to_main_ledger)
+        a.offer.is_none() && *a == headwater_format::Output { amount: a.amount, ..b.clone() }
     });
     for run in runs {
         let (output, amount) = (&run[0], run.iter().map(|it| u128::from(it.amount)).sum::<u128>());
-        write!(text, "\n{amount:>20}  to {}", output.address)?;
+        write!(text, "\n{:>20}  ", manifest.unit(output.asset).show(amount))?;
+        match output.offer.as_deref() {
+            None => write!(text, "to {}", output.address)?,
+            Some(Offer { taker, price, until }) => {
+                write!(text, "offered by {} to {taker}", output.address)?;
+                price.iter().try_for_each(|it| {
+                    write!(text, " for {}", manifest.unit(it.asset).show(it.amount))
+                })?;
+                until.iter().try_for_each(|height| write!(text, " until block {height}"))?;
+            }
+        }
         if output.to_main_ledger {
             text.push_str(" on the main ledger");
         }

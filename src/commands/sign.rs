@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use headwater_files::{fingerprint, read_key};
-use headwater_format::{Address, PublicKey, Rekey, Venue, check_shape};
+use headwater_format::{Address, Entry, PublicKey, Rekey, Venue, check_shape};
 use serde_json::json;
 
 use super::prepared::{Prepared, Purpose, add_witness};
@@ -74,10 +74,16 @@ fn describe(prepared: &Prepared, signer: PublicKey) -> Result<(String, Venue)> {
         }
         Purpose::Deposit { deposit, entry, transfer } => {
             let (body, head) = (&transfer.body, fingerprint(deposit.head));
-            let mut text = format!("deposit {} into the head {head}\n", entry.amount);
+            let show = |it: Entry| prepared.unit(deposit.head, it.asset).show(it.amount);
+            let mut text = format!("deposit {} into the head {head}\n", show(entry));
             writeln!(text, "credit it to {}", keys(entry.address))?;
             for change in &body.outputs {
-                writeln!(text, "pay change of {} to {}", change.amount, keys(change.address))?;
+                writeln!(
+                    text,
+                    "pay change of {} to {}",
+                    show(change.entry()),
+                    keys(change.address)
+                )?;
             }
             let (deadline, refund) = (deposit.deadline, keys(deposit.refund));
             writeln!(text, "if it is not taken by block {deadline}, refund it to {refund}")?;

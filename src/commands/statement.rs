@@ -12,7 +12,7 @@ use headwater_reconcile::{
 use headwater_wallet::RemoteWallet;
 use serde_json::json;
 
-use super::client::NodeArgs;
+use super::client::{AssetArg, NodeArgs};
 use super::listed::{self, OwnAccounts};
 use crate::output::Output;
 
@@ -35,6 +35,8 @@ pub struct Args {
     owner: Vec<PublicKey>,
     #[command(flatten)]
     accounts: OwnAccounts,
+    #[command(flatten)]
+    asset: AssetArg,
     /// Open just after this snapshot, or at this UTC date or RFC 3339 time [default: the oldest].
     #[arg(long, value_name = "SNAPSHOT|TIME")]
     from: Option<Bound>,
@@ -46,10 +48,10 @@ pub struct Args {
     archive: Option<PathBuf>,
     /// The balance at --from, for an archive that does not start at snapshot 1.
     #[arg(long, value_name = "AMOUNT")]
-    opening_balance: Option<u64>,
+    opening_balance: Option<String>,
     /// Likewise what others could spend at --from, for an --owner that is not a member.
     #[arg(long, value_name = "AMOUNT", requires_all = ["owner", "opening_balance"])]
-    opening_others_balance: Option<u64>,
+    opening_others_balance: Option<String>,
     /// Write to this file, whole or not at all. It replaces only an earlier statement [default: standard output].
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -89,7 +91,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let draft = Draft::new(path, Readers::OwnerOnly, Replaces::Earlier(is_statement))?;
         let all = write(&args, format, draft.file(), out).await?;
         draft.finish()?;
-        for totals @ Totals { from, to, opening, closing, movements, .. } in &all {
+        for totals @ Totals { from, to, opening, closing, movements, unit, .. } in &all {
+            let unit = unit.clone().unwrap_or_default();
+            let [opening, closing] = [opening, closing].map(|it| unit.show(it.unsigned_abs()));
             let text = format!(
                 "wrote {}: {opening} at snapshot {from}, {movements} movements, {closing} at \
                  snapshot {to}",
@@ -112,12 +116,18 @@ async fn write(
         None => Source::Member(args.node.client()?),
     };
     let statement = Statement::new(source, args.from, args.to).await?;
+    let unit = args.asset.among(&statement.units())?;
+    let statement = statement.in_unit(unit.clone());
     let (head, list) = (statement.head(), args.addresses_file.as_deref());
     let holder = if args.sub_accounts { Holder::account } else { Holder::address };
     let addresses = listed::addresses(&args.addresses, list, head)?.into_iter().map(holder);
     let holders: Vec<_> = addresses.chain(args.accounts.holders(&args.owner, head)?).collect();
     ensure!(!holders.is_empty(), "--addresses-file has no address");
-    let given = Given { own: args.opening_balance, others: args.opening_others_balance };
+    let read = |text: &Option<String>| {
+        text.as_ref().map(|it| unit.parse(it)).transpose().context("the opening balance")
+    };
+    let given =
+        Given { own: read(&args.opening_balance)?, others: read(&args.opening_others_balance)? };
     ensure!(holders.len() == 1 || given.own.is_none(), "--opening-balance fits only one account");
     if let Some(doubtful) = statement.doubtful_times() {
         out.progress(format_args!(
@@ -134,15 +144,17 @@ async fn write(
         }
         None => Default::default(),
     };
-    let (mut sheet, mut all) = (Sheet::new(format, payment_ids, BufWriter::new(file))?, Vec::new());
+    let (mut sheet, mut all) =
+        (Sheet::new(format, unit.clone(), payment_ids, BufWriter::new(file))?, Vec::new());
     for holder in &holders {
         all.push(statement.write(holder, given, &mut sheet).await?);
     }
     let others: i128 = all.iter().map(|it| it.others_closing).sum();
     if others > 0 {
         out.progress(format_args!(
-            "{others} more is in accounts that you did not list, so it shows apart, as money that \
-             others can spend. Name the accounts whose keys you hold with --account"
+            "{} more is in accounts that you did not list, or in offers, so it shows apart, as money \
+             that others can spend. Name the accounts whose keys you hold with --account",
+            unit.show(others.unsigned_abs())
         ));
     }
     if sheet.unknown_ids() > 0 {

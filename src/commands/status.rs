@@ -2,10 +2,11 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use headwater_client::api::{
-    Condition, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus, NodeStatus,
-    PeerReport, Recent, Status, Tone, blocks_and_time, duration,
+    AssetStatus, Condition, Debt, GroupNode, GroupStatus, HistoryStatus, LaneRoom, LedgerStatus,
+    NodeStatus, PeerReport, Recent, Status, Tone, blocks_and_time, duration,
 };
 use headwater_files::fingerprint;
+use headwater_format::Sum;
 
 use super::client::NodeArgs;
 use crate::output::Output;
@@ -73,11 +74,13 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
         ("disk", format!("{free:.1} GiB free of {size:.1}{}", full.unwrap_or_default()))
     }));
     let pages = status.fanout_pages;
-    let payout = status
-        .known_exit_amount()
-        .map_or("not known: it has no certificate yet".into(), |amount| {
+    let payout = status.known_exit_amount().map_or(
+        "not known: it has no certificate yet".into(),
+        |amount| {
+            let amount = Sum::list(amount, &status.other_exit_amounts());
             format!("{amount} to this member's funds key; pages for other owners: {pages}")
-        });
+        },
+    );
     rows.push((if node.has_paid() { "paid out" } else { "on exit" }, payout));
     rows
 }
@@ -196,10 +199,15 @@ fn ledger_rows(node: &NodeStatus, ledger: &LedgerStatus) -> Vec<Row> {
 fn money_rows(status: &Status, ledger: &LedgerStatus) -> [Row; 2] {
     let LedgerStatus { fuel, deposits_waiting, deposits_uncredited, .. } = ledger;
     let reserve = if ledger.has_dispute_reserve { "enough" } else { "NO FINAL RESERVE" };
+    let with_assets = |coins, of: fn(&AssetStatus) -> u128| {
+        let others = status.assets.iter().filter(|it| of(it) > 0).map(|it| it.unit.sum(of(it)));
+        Sum::list(coins, &others.collect::<Vec<_>>())
+    };
+    let deposits_waiting = with_assets(*deposits_waiting, |it| it.deposits_waiting);
     let in_transit = format!(
         "{deposits_waiting} in deposits not yet taken, {deposits_uncredited} deposits taken and \
          not yet final, {} in withdrawals",
-        status.withdrawals_in_transit
+        with_assets(status.withdrawals_in_transit, |it| it.withdrawals_in_transit)
     );
     [("fuel", format!("{fuel}: {reserve} for a dispute")), ("in transit", in_transit)]
 }

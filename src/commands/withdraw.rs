@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout_at};
 
-use super::client::{NodeArgs, PayerArgs, Payment, amount, naming_stalls};
+use super::client::{AssetArg, NodeArgs, PayerArgs, Payment, amount, amount_in, naming_stalls};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,7 +24,9 @@ const FEED_WAIT_MS: u64 = 1000;
 #[command(mut_arg("key", |key| key.required(false).required_unless_present("follow")))]
 pub struct Args {
     #[arg(value_parser = amount, required_unless_present = "follow")]
-    amount: Option<u64>,
+    amount: Option<String>,
+    #[command(flatten)]
+    asset: AssetArg,
     /// The main-ledger address to pay [default: the owner of --from, with no account key].
     /// If the head has replaced its key, its owner alone is paid.
     #[arg(long, value_name = "ADDRESS")]
@@ -64,13 +66,16 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
-    let (amount, from) = (args.amount.context("give an amount")?, args.payer.address()?);
+    let (amount, from) = (args.amount.as_ref().context("give an amount")?, args.payer.address()?);
     // An account key is hot. It should not be able to spend what has left the head.
     let to = args.to.unwrap_or(Address::owner_only(from.owner).into());
     ensure!(!to.plain().is_sub_account(), "--to is a sub-account, and the main ledger has none");
-    let output = |to| format::Output { to_main_ledger: true, ..format::Output::new(amount, to) };
     let member = args.payer.member(&args.node, client).await?;
-    let client = &member.client;
+    let unit = args.asset.among(&member.verifier.manifest().units())?;
+    let (amount, asset) = (amount_in(&unit, amount)?, unit.asset);
+    let output =
+        |to| format::Output { asset, to_main_ledger: true, ..format::Output::new(amount, to) };
+    let client = &member.client.in_asset(asset);
     let order = args.payer.order(&member, to, output)?;
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
@@ -122,7 +127,8 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     payment.answer.is_final = withdrawal.as_ref().is_none_or(|it| it.is_final);
     let text = format!(
         "{}\n{}\ntransfer {}",
-        args.payer.headline(&payment, format_args!("{amount} has left the head for {to}")),
+        args.payer
+            .headline(&payment, format_args!("{} has left the head for {to}", unit.show(amount))),
         withdrawal.as_ref().map_or("it is final on the main ledger".into(), describe),
         payment.id()
     );

@@ -1,6 +1,7 @@
 //! Tests of the real program, on real processes, sockets and disks.
 
 mod api;
+mod assets;
 mod bench;
 mod broken_disks;
 mod commands;

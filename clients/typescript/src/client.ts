@@ -31,6 +31,13 @@ export interface ClientOptions {
   timeoutMs?: number;
 }
 
+/** What a feed shows. By default that is the coin at one address, with no offers. */
+export interface FeedOptions {
+  asset?: number | "all";
+  subAccounts?: boolean;
+  offers?: boolean;
+}
+
 export class Client {
   readonly #nodes: Nodes;
 
@@ -53,9 +60,12 @@ export class Client {
   }
 
   /** With `subAccounts`, theirs counts too. */
-  async balance(address: string, { subAccounts = false } = {}): Promise<replies.Balance> {
+  async balance(
+    address: string,
+    { asset = 0, subAccounts = false } = {},
+  ): Promise<replies.Balance> {
     const path = ["addresses", tidyAddress(address), "balance"];
-    return call(this.#nodes, replies.Balance, path, { query: asking(subAccounts) });
+    return call(this.#nodes, replies.Balance, path, { query: asking({ asset, subAccounts }) });
   }
 
   /** The account's record, with its proof. `verifyAccount` gives the record. */
@@ -84,14 +94,30 @@ export class Client {
   }
 
   /** All that this public key would be paid if the head ended. */
-  ownerBalance(owner: string): Promise<replies.OwnerBalance> {
-    return call(this.#nodes, replies.OwnerBalance, ["owners", owner, "balance"]);
+  ownerBalance(owner: string, { asset = 0 } = {}): Promise<replies.OwnerBalance> {
+    return call(this.#nodes, replies.OwnerBalance, ["owners", owner, "balance"], {
+      query: asking({ asset }),
+    });
+  }
+
+  /** The open offers that it has made or can take, in every asset, oldest first. */
+  async *offers(
+    address: string,
+    { subAccounts = false } = {},
+  ): AsyncGenerator<replies.OpenOffer, void> {
+    const path = ["addresses", tidyAddress(address), "offers"];
+    const query = { after: null as string | null, limit: PAGE_ITEMS, ...asking({ subAccounts }) };
+    do {
+      const page = await call(this.#nodes, replies.OpenOffers, path, { query });
+      yield* page.offers;
+      query.after = page.next;
+    } while (query.after !== null);
   }
 
   /** Oldest first. Each page that this reads is true of its own snapshot. */
-  async *entries(address: string): AsyncGenerator<replies.Unspent, void> {
+  async *entries(address: string, { asset = 0 } = {}): AsyncGenerator<replies.Unspent, void> {
     const path = ["addresses", tidyAddress(address), "entries"];
-    const query = { after: null as string | null, limit: PAGE_ITEMS };
+    const query = { after: null as string | null, limit: PAGE_ITEMS, ...asking({ asset }) };
     do {
       const page = await call(this.#nodes, replies.Entries, path, { query });
       yield* page.entries;
@@ -162,17 +188,16 @@ export class Client {
 
   /**
    * One page of the feed. `cursor` may also be "now", or null for the head's start.
-   * With `subAccounts`, the feed covers the account's sub-accounts too.
    */
   async payments(
     address: string,
     cursor: string | null,
-    options: { limit?: number; waitMs?: number; signal?: AbortSignal; subAccounts?: boolean } = {},
+    options: { limit?: number; waitMs?: number; signal?: AbortSignal } & FeedOptions = {},
   ): Promise<replies.Payments> {
-    const { limit = PAGE_ITEMS, subAccounts = false, ...sending } = options;
+    const { limit = PAGE_ITEMS, waitMs, signal } = options;
     const path = ["addresses", tidyAddress(address), "payments"];
-    const query = { from: cursor, limit, ...asking(subAccounts) };
-    const page = await call(this.#nodes, replies.Payments, path, { ...sending, query });
+    const query = { from: cursor, limit, ...asking(options) };
+    const page = await call(this.#nodes, replies.Payments, path, { waitMs, signal, query });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
   }
@@ -184,13 +209,13 @@ export class Client {
   async *follow(
     address: string,
     cursor: string | null,
-    { signal, subAccounts }: { signal?: AbortSignal; subAccounts?: boolean } = {},
+    { signal, ...shown }: { signal?: AbortSignal } & FeedOptions = {},
   ): AsyncGenerator<replies.Payments, void> {
     // The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
     let [failures, waitMs] = [0, 0];
     const pollMs = this.#nodes.areSeveral ? SHORT_POLL_MS : LONG_POLL_MS;
     for (;;) {
-      const options = { waitMs, signal, subAccounts };
+      const options = { ...shown, waitMs, signal };
       const page = await this.payments(address, cursor, options).catch(ownError);
       if (signal?.aborted) return;
       if (page instanceof HeadwaterError) {
@@ -204,7 +229,17 @@ export class Client {
   }
 }
 
-const asking = (subAccounts: boolean) => ({ sub_accounts: subAccounts ? "true" : null });
+/** Leaves out the defaults, which a node before 0.8.0 would refuse. */
+function asking({ asset = 0, subAccounts, offers }: FeedOptions) {
+  const flag = (isSet?: boolean) => (isSet ? "true" : null);
+  const named = asset === "all" || asset === 0 ? null : asset;
+  return {
+    asset: named,
+    all_assets: flag(asset === "all"),
+    sub_accounts: flag(subAccounts),
+    offers: flag(offers),
+  };
+}
 
 function ownError(error: unknown): HeadwaterError {
   if (error instanceof HeadwaterError) return error;

@@ -115,6 +115,8 @@ const SUMMARY = P.struct({
 const SUMMARY_V3 = P.tuple([SUMMARY, HASH]);
 const CHAINED = P.tuple([P.U8, HASH, P.U64LE, HASH, HASH]);
 const TOTAL_SALT = P.tuple([HASH, P.U32LE]);
+const ASSET_SALT = P.tuple([HASH, P.U32LE, P.U32LE]);
+const ASSET_ROOTS = list(P.struct({ asset: P.U32LE, root: HASH }));
 const TOTAL = P.tuple([HASH, P.U64LE]);
 
 export function headerHash(header: ShownHeader): string {
@@ -135,16 +137,30 @@ export function accountsDigest(header: ShownHeader): string | undefined {
   return hashOf("accounts", PAIR, [hashOf("accounts salt", HASH, header.inputs), header.accounts]);
 }
 
+function totalsRoot(header: Extract<Header, { version: 2 | 3 }>): string {
+  const salt = (member: number, asset: number) =>
+    asset
+      ? hashOf("total salt", ASSET_SALT, [header.inputs, member, asset])
+      : hashOf("total salt", TOTAL_SALT, [header.inputs, member]);
+  const rootOf = (asset: number, totals: bigint[]) => {
+    const leaves = totals.map((total, member) =>
+      hashOf("total", TOTAL, [salt(member, asset), total]),
+    );
+    return { asset, root: rootOfLeaves(leaves) };
+  };
+  const coin = rootOf(0, header.member_totals);
+  const rows = header.version === 3 ? (header.assets ?? []) : [];
+  const others = rows.map((row) => rootOf(row.asset, row.member_totals));
+  return others.length === 0 ? coin.root : hashOf("totals", ASSET_ROOTS, [coin, ...others]);
+}
+
 function summarize(header: Extract<Header, { version: 2 | 3 }>) {
-  const leaves = header.member_totals.map((total, member) =>
-    hashOf("total", TOTAL, [hashOf("total salt", TOTAL_SALT, [header.inputs, member]), total]),
-  );
   const fields = { ...header, time_fall: header.time_fall ?? null };
   const hidden =
     header.version === 2
       ? hashOf("hidden", HIDDEN, fields)
       : hashOf("hidden", HIDDEN_V3, [fields, header.assets ?? []]);
-  return { ...header, totals_root: rootOfLeaves(leaves), hidden };
+  return { ...header, totals_root: totalsRoot(header), hidden };
 }
 
 export function chainedHash(head: string, number: bigint, previous: string, summary: string) {

@@ -8,7 +8,7 @@ export {
   type AccountReceipt,
 } from "./accounts.js";
 export { addressIn, addressOf, parseAddress, subAccount, type AddressKeys } from "./address.js";
-export { Client, type ClientOptions, type Delivery } from "./client.js";
+export { Client, type ClientOptions, type Delivery, type FeedOptions } from "./client.js";
 export type { StatementPage, SubAccount, SubAccountToken } from "./customers.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
 export { parseHeader, type Header } from "./header.js";
@@ -19,6 +19,7 @@ export {
   checkManifest,
   headId,
   parseManifest,
+  unitOf,
   verifyCertificate,
   type Certificate,
   type Manifest,
@@ -27,6 +28,7 @@ export { parseReceipt, receiptToJson, verifyReceipt, type Receipt } from "./rece
 export type {
   Answer,
   Balance,
+  OpenOffer,
   Payment,
   Payments,
   Progress,
@@ -47,8 +49,10 @@ export {
   Transfer,
   type Body,
   type Link,
+  type Offer,
   type Output,
   type Rekey,
   type Witness,
 } from "./transfer.js";
+export { COIN, parseAmount, showAmount, type Unit } from "./units.js";
 export { Wallet, type Payout } from "./wallet.js";

@@ -33,7 +33,7 @@ export function rekeyBody(
   return { ...PLAIN, inputs, outputs: [], operation: { rekey } };
 }
 
-/** `last` is the book's newest link. All `inputs` must be at `from`. */
+/** `last` is the book's newest link. All `inputs` must be at `from`, or offered to it. */
 export function linkBody(
   { book, from, note = new Uint8Array() }: Omit<Link, "note"> & Partial<Link>,
   head: string,

@@ -4,12 +4,15 @@ import * as P from "micro-packed";
 import { z } from "zod";
 
 import { ADDRESS } from "./address.js";
-import { ensure } from "./errors.js";
+import { ensure, Invalid } from "./errors.js";
 import { Header, headerHash, type ShownHeader } from "./header.js";
 import { Amount, fromJson, Hex32, Signature, U32, U8, U64 } from "./json.js";
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
+import { COIN, Unit } from "./units.js";
 import { ASSET, HASH, hashOf, KEY, list, MAX_AMOUNT, SIGNATURE, sum, VERSION } from "./wire.js";
+
+const [MAX_ASSETS, MAX_DECIMALS] = [8, 18];
 
 export const Manifest = z.object({
   version: U8,
@@ -29,6 +32,8 @@ export const Manifest = z.object({
       proofs: z.array(Signature).length(3),
     }),
   ),
+  /** Besides the coin. */
+  assets: z.array(Unit.extend({ min_deposit: Amount })).optional(),
 });
 export type Manifest = z.output<typeof Manifest>;
 
@@ -54,6 +59,13 @@ const MANIFEST = P.struct({
   }),
   members: list(P.struct({ keys: MEMBER_KEYS, proofs: P.array(3, SIGNATURE) })),
 });
+const HEAD_ASSET = P.struct({
+  asset: P.U32LE,
+  code: P.string(P.U32LE),
+  decimals: P.U8,
+  min_deposit: P.U64LE,
+});
+const MANIFEST_V2 = P.struct({ first: MANIFEST, amends: P.bool, assets: list(HEAD_ASSET) });
 const ENTRIES = list(P.struct({ amount: P.U64LE, asset: ASSET, address: ADDRESS }));
 
 const TERM_RANGES = [
@@ -66,12 +78,46 @@ const TERM_RANGES = [
 ] as const;
 
 export const parseManifest = (json: string): Manifest => fromJson(Manifest, json);
-export const headId = (manifest: Manifest): string => hashOf("head", MANIFEST, manifest);
+
+export function headId(manifest: Manifest): string {
+  const { version, assets = [] } = manifest;
+  if (version <= VERSION && assets.length === 0) return hashOf("head", MANIFEST, manifest);
+  return hashOf("head", MANIFEST_V2, { first: manifest, amends: false, assets });
+}
+
+/** The head's asset with this code. Its `asset` is the number that calls take. */
+export function unitOf({ assets = [] }: Manifest, code: string): Unit {
+  const units = [COIN, ...assets];
+  const found = units.find((unit) => unit.code === code.toUpperCase());
+  if (found !== undefined) return found;
+  throw new Invalid("Asset", `this head has only ${units.map((unit) => unit.code).join(", ")}`);
+}
+
+function checkAssets(assets: NonNullable<Manifest["assets"]>): void {
+  const units = [COIN, ...assets];
+  ensure(units.length <= MAX_ASSETS, "AssetCount", `a head has at most ${MAX_ASSETS} assets`);
+  const differIn = (field: keyof Unit) =>
+    new Set(units.map((it) => it[field])).size === units.length;
+  for (const { code, decimals, min_deposit } of assets) {
+    const isSound = /^[A-Z][A-Z0-9]{1,11}$/.test(code) && decimals <= MAX_DECIMALS;
+    ensure(
+      isSound && differIn("asset") && differIn("code"),
+      "Unit",
+      "an asset is malformed, or listed twice",
+    );
+    ensure(min_deposit > 0n, "Term", "min_deposit must be above 0");
+  }
+}
 
 /** Throws `Invalid` unless the main ledger would open this head. */
-export function checkManifest({ version, terms, members }: Manifest): void {
-  ensure(version === VERSION, "Version", "the manifest's version must be 1");
+export function checkManifest({ version, terms, members, assets = [] }: Manifest): void {
+  ensure(
+    version === VERSION + Number(assets.length > 0),
+    "Version",
+    "the manifest's version does not fit its fields",
+  );
   ensure(members.length >= 2 && members.length <= 16, "MemberCount", "a head has 2 to 16 members");
+  checkAssets(assets);
   for (const [name, least, most] of TERM_RANGES) {
     const fits = terms[name] >= least && terms[name] <= most;
     ensure(fits, "Term", `${name} must be from ${least} to ${most}`);
@@ -104,6 +150,11 @@ export function verifyCertificate(certificate: Certificate, manifest: Manifest):
   ensure(isListed, "Unpaid", "its withdrawals were changed");
   const held = sum(member_totals) + header.other_owners.total + withdrawals.total;
   ensure(held === header.deposits.total, "Unbalanced", "its totals do not add up");
+  for (const row of header.version === 3 ? (header.assets ?? []) : []) {
+    const addsUp = sum(row.member_totals) + row.other_total + row.withdrawn === row.deposited;
+    const isNamed = manifest.assets?.some(({ asset }) => asset === row.asset) ?? false;
+    ensure(addsUp && isNamed, "Unbalanced", "an asset does not add up");
+  }
 }
 
 export function verifySigned(header: ShownHeader, signatures: string[], manifest: Manifest): void {

@@ -3,7 +3,11 @@
 import { z } from "zod";
 
 import { Amount, Count, Hex32, Reference, Total } from "./json.js";
-import { Body, Output } from "./transfer.js";
+import { Body, Offer, Output } from "./transfer.js";
+import { Unit } from "./units.js";
+
+/** The coin's amounts come with no unit. */
+const Sum = Unit.partial().extend({ amount: Amount });
 
 const answer = { id: Hex32.optional(), message: z.string() };
 const final = { ...answer, final: z.literal(true) };
@@ -40,7 +44,7 @@ export const ErrorBody = z.object({
   }),
 });
 
-export const OwnerBalance = z.object({ snapshot: Count, amount: Amount });
+export const OwnerBalance = Sum.extend({ snapshot: Count });
 export type OwnerBalance = z.output<typeof OwnerBalance>;
 
 export const Balance = OwnerBalance.extend({ entries: Count });
@@ -51,15 +55,21 @@ export type Unspent = z.output<typeof Unspent>;
 
 export const Entries = z.object({ entries: z.array(Unspent), next: z.string().nullable() });
 
-const Movement = z.object({
+const OpenOffer = Sum.extend({ entry: Hex32, maker: z.string(), offer: Offer });
+/** One that nobody has spent. It may have lapsed. */
+export type OpenOffer = z.output<typeof OpenOffer>;
+
+export const OpenOffers = z.object({ offers: z.array(OpenOffer), next: z.string().nullable() });
+
+const Movement = Sum.extend({
   cursor: z.string(),
   snapshot: Count,
   // The members' clocks set this, and a wild one must not stop the feed.
   time_ms: z.coerce.number(),
   id: Hex32,
   address: z.string(),
-  amount: Amount,
 });
+const offered = { entry: Hex32, maker: z.string(), offer: Offer };
 const paid = { reference: Reference, from: z.array(z.string()) };
 
 const Payment = z.discriminatedUnion("kind", [
@@ -68,6 +78,14 @@ const Payment = z.discriminatedUnion("kind", [
   Movement.extend({ kind: z.literal("change"), entry: Hex32, reference: Reference }),
   Movement.extend({ kind: z.literal("spent"), inputs: z.array(Hex32), outputs: z.array(Output) }),
   Movement.extend({ kind: z.literal("withdrawal"), number: Count, ...paid }),
+  Movement.extend({ kind: z.literal("offered"), ...offered, reference: Reference }),
+  Movement.extend({ kind: z.literal("offer_ended"), ...offered, by: z.string(), returned: Amount }),
+  Movement.extend({
+    kind: z.literal("returned"),
+    entry: Hex32,
+    reference: Reference,
+    offer_entry: Hex32,
+  }),
 ]);
 /** One movement. Only `received` and `deposit` are new money. */
 export type Payment = z.output<typeof Payment>;
@@ -128,6 +146,11 @@ export const Status = z.object({
     .nullable(),
   exit_amount: Amount,
   withdrawals_in_transit: Total,
+  assets: z
+    .array(
+      Unit.extend({ exit_amount: Amount, withdrawals_in_transit: Total, deposits_waiting: Total }),
+    )
+    .default([]),
   version: z.string(),
 });
 export type Status = z.output<typeof Status>;

@@ -3,7 +3,7 @@
 import * as P from "micro-packed";
 import { z } from "zod";
 
-import { ADDRESS, type AddressKeys, parseAddress } from "./address.js";
+import { ADDRESS, type AddressKeys, parseAddress, tidyAddress } from "./address.js";
 import { ensure, Invalid } from "./errors.js";
 import { Amount, Hex32, Reference, U32, U8, U64 } from "./json.js";
 import { hasSmallOrder, isSigned, type SecretKey } from "./keys.js";
@@ -17,6 +17,15 @@ const MAX_TRANSFER_BYTES = 16_384;
 const MAX_NOTE_BYTES = 1024;
 const DOMAIN = "headwater/transfer";
 
+export const Offer = z.object({
+  taker: z.string(),
+  price: z.object({ asset: U32.optional(), amount: Amount }).nullable(),
+  /** The last height at which the taker can spend it. The maker can only do so afterwards. */
+  until: U64.nullable(),
+});
+/** Sets a link's output aside for `taker`. With a price it is a swap, and else a reservation. */
+export type Offer = z.output<typeof Offer>;
+
 export const Output = z.object({
   amount: Amount,
   /** Left out for the coin. */
@@ -24,6 +33,7 @@ export const Output = z.object({
   address: z.string(),
   reference: Reference,
   to_main_ledger: z.boolean(),
+  offer: Offer.optional(),
 });
 export type Output = z.output<typeof Output>;
 
@@ -82,18 +92,47 @@ const OPERATION = P.wrap<Operation | undefined>({
     return { rekey: { account, key, book } };
   },
 });
+const [WITHDRAWAL_FLAG, OFFER_FLAG] = [1, 2];
+const OUTPUT_START = P.struct({
+  amount: P.U64LE,
+  asset: wire.ASSET,
+  address: ADDRESS,
+  reference: P.bytes(P.U32LE),
+  flags: P.U8,
+});
+const OFFER = P.struct({
+  taker: ADDRESS,
+  price: wire.option(P.struct({ asset: P.U32LE, amount: P.U64LE })),
+  until: wire.option(P.U64LE),
+});
+const OUTPUT = P.wrap<Output>({
+  encodeStream(writer, { to_main_ledger, offer, ...start }) {
+    const flags = (to_main_ledger ? WITHDRAWAL_FLAG : 0) + (offer ? OFFER_FLAG : 0);
+    OUTPUT_START.encodeStream(writer, { ...start, flags });
+    if (offer)
+      OFFER.encodeStream(writer, {
+        ...offer,
+        price: offer.price && { ...offer.price, asset: offer.price.asset ?? 0 },
+      });
+  },
+  decodeStream(reader) {
+    const { asset, flags, ...start } = OUTPUT_START.decodeStream(reader);
+    if (flags > WITHDRAWAL_FLAG + OFFER_FLAG) throw reader.err("unknown kind of output");
+    const output = {
+      ...start,
+      ...(asset && { asset }),
+      to_main_ledger: (flags & WITHDRAWAL_FLAG) > 0,
+    };
+    if (flags < OFFER_FLAG) return output;
+    const { taker, price = null, until = null } = OFFER.decodeStream(reader);
+    const shown = price && { amount: price.amount, ...(price.asset && { asset: price.asset }) };
+    return { ...output, offer: { taker, price: shown, until } };
+  },
+});
 const BODY = P.struct({
   version: P.U8,
   inputs: wire.list(wire.HASH),
-  outputs: wire.list(
-    P.struct({
-      amount: P.U64LE,
-      asset: wire.ASSET,
-      address: ADDRESS,
-      reference: P.bytes(P.U32LE),
-      to_main_ledger: P.bool,
-    }),
-  ),
+  outputs: wire.list(OUTPUT),
   fee: P.U64LE,
   valid_from: wire.option(P.U64LE),
   valid_until: wire.option(P.U64LE),
@@ -120,11 +159,15 @@ export class Transfer {
     this.#bytes = Uint8Array.from(bytes);
     const { body, witnesses } = TRANSFER.decode(this.toBytes());
     this.id = bodyId(body);
-    const { version, inputs, fee, valid_from = null, valid_until = null, operation } = body;
-    const outputs = body.outputs.map(({ asset, ...rest }) => ({
-      ...rest,
-      ...(asset && { asset }),
-    }));
+    const {
+      version,
+      inputs,
+      outputs,
+      fee,
+      valid_from = null,
+      valid_until = null,
+      operation,
+    } = body;
     const plain = { version, inputs, outputs, fee, valid_from, valid_until };
     this.body = { ...plain, ...(operation && { operation }) };
     this.witnesses = witnesses;
@@ -200,6 +243,7 @@ function checkBody(body: Body): void {
   const isEmpty = valid_until !== null && (valid_from ?? 0n) > valid_until;
   ensure(!isEmpty, "EmptyInterval", "valid_from is above valid_until");
   ensure(fee === 0n, "NotForHead", "a transfer in a head has no fee");
+  for (const output of outputs) checkOffer(output, operation?.link);
   if (operation?.link) checkLink(operation.link);
   if (operation?.rekey) {
     checkRekey(operation.rekey);
@@ -211,6 +255,21 @@ function checkRekey({ account, key, book }: Rekey): void {
   const areAccounts = [account, book ?? account].every((it) => !plainAddress(it).number);
   ensure(key === null || !hasSmallOrder(key), "SmallOrderKey", "anyone could sign for that key");
   ensure(areAccounts, "Rekey", "a Rekey names accounts, not sub-accounts");
+}
+
+function checkOffer({ offer, address, to_main_ledger }: Output, link?: Link): void {
+  if (offer === undefined) return;
+  plainAddress(offer.taker);
+  const maker = tidyAddress(address);
+  const isPlaced =
+    link !== undefined && tidyAddress(link.from) === maker && tidyAddress(offer.taker) !== maker;
+  ensure(
+    isPlaced && !to_main_ledger,
+    "Offer",
+    "an offer is a link's output to its own `from`, for another address",
+  );
+  const hasTerms = offer.price ? offer.price.amount > 0n : offer.until !== null;
+  ensure(hasTerms, "Offer", "an offer needs a price above 0, or an `until`");
 }
 
 function checkLink({ book, from, note }: Link): void {
@@ -232,13 +291,17 @@ export function checkOutputs(outputs: readonly Output[]): void {
   for (const { amount, address, reference, to_main_ledger } of outputs) {
     // Callers in plain JavaScript get no help from the types.
     ensure(typeof amount === "bigint", "Amount", "an amount is a bigint, such as 250n");
+    ensure(typeof to_main_ledger === "boolean", "Output", "to_main_ledger is true or false");
     ensure(amount > 0n, "ZeroAmount", "each amount must be above 0");
     const isPayable = !(plainAddress(address).number && to_main_ledger);
     ensure(isPayable, "WithdrawalToSubAccount", "the main ledger has no sub-accounts");
     const fits = reference instanceof Uint8Array && reference.length <= MAX_REFERENCE_BYTES;
     ensure(fits, "LongReference", `a reference is a Uint8Array of at most ${MAX_REFERENCE_BYTES}`);
   }
-  ensure(totalOf(outputs) <= wire.MAX_AMOUNT, "Overflow", "the amounts add up to over 2^64 - 1");
+  for (const asset of new Set(outputs.map((output) => output.asset ?? 0))) {
+    const total = totalOf(outputs.filter((output) => (output.asset ?? 0) === asset));
+    ensure(total <= wire.MAX_AMOUNT, "Overflow", "the amounts add up to over 2^64 - 1");
+  }
   const fits = outputs.filter((output) => output.to_main_ledger).length <= MAX_WITHDRAWALS;
   ensure(fits, "TooManyWithdrawals", `give at most ${MAX_WITHDRAWALS} withdrawals`);
 }

@@ -17,14 +17,15 @@ const NONCE_BYTES = 16;
 const HEIGHTS_LAST_MS = 1000;
 
 /** An output, where only the amount and the address must be given. */
-export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "asset">>;
+export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "offer">>;
 
 /**
- * Spends from `address`, by default the key's owner-only one.
+ * Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
  * It reserves nothing: of two open payments that chose the same entry, one is rejected.
  */
 export class Wallet {
   readonly address: string;
+  readonly asset: number;
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
@@ -34,10 +35,11 @@ export class Wallet {
   constructor(
     client: Client,
     key: SecretKey,
-    { address = addressOf(key.public), validBlocks = VALID_BLOCKS } = {},
+    { address = addressOf(key.public), asset = 0, validBlocks = VALID_BLOCKS } = {},
   ) {
     this.#isKeyChecked = Object.values(parseAddress(address)).includes(key.public);
     this.address = tidyAddress(address);
+    this.asset = asset;
     this.#client = client;
     this.#key = key;
     this.#validBlocks = validBlocks;
@@ -51,6 +53,7 @@ export class Wallet {
   async prepare(...payouts: Payout[]): Promise<Transfer> {
     const outputs = await this.#inThisHead(payouts.map(outputOf));
     checkOutputs(outputs);
+    this.#checkAsset(outputs);
     await this.#checkKey();
     for (;;) {
       const coins = await this.#gather(totalOf(outputs));
@@ -69,7 +72,13 @@ export class Wallet {
 
   /** Returns a prepared payment's inputs to this address. At most one of the two is saved. */
   async cancellation({ body, head }: Transfer): Promise<Transfer> {
+    this.#checkAsset(body.outputs);
     return (await this.#sign(body.inputs, [this.#back(totalOf(body.outputs))])).forHead(head);
+  }
+
+  #checkAsset(outputs: readonly Output[]): void {
+    const areItsOwn = outputs.every(({ asset = 0 }) => asset === this.asset);
+    ensure(areItsOwn, "Asset", `this wallet pays only outputs with asset: ${this.asset}`);
   }
 
   /** Only the head knows a key that a Rekey has set. */
@@ -98,7 +107,7 @@ export class Wallet {
   async #gather(needs: bigint): Promise<Unspent[]> {
     const coins: Unspent[] = [];
     let has = 0n;
-    for await (const coin of this.#client.entries(this.address)) {
+    for await (const coin of this.#client.entries(this.address, { asset: this.asset })) {
       coins.push(coin);
       has += coin.amount;
       if (has >= needs) break;
@@ -111,7 +120,7 @@ export class Wallet {
   }
 
   #back(amount: bigint): Output {
-    return outputOf({ amount, address: this.address });
+    return outputOf({ amount, asset: this.asset, address: this.address });
   }
 
   async #inThisHead(outputs: Output[]): Promise<Output[]> {
@@ -149,9 +158,16 @@ function idsOf(coins: Unspent[]): string[] {
 }
 
 function outputOf(payout: Payout): Output {
-  const { amount, address, reference = new Uint8Array(), to_main_ledger = false, ...rest } = payout;
+  const {
+    amount,
+    asset,
+    address,
+    reference = new Uint8Array(),
+    to_main_ledger = false,
+    ...rest
+  } = payout;
   // A misspelt `to_main_ledger` or `reference` must not be dropped silently.
   const unknown = Object.keys(rest).join(", ");
   ensure(unknown === "", "Output", `an output has no field ${unknown}`);
-  return { amount, address, reference, to_main_ledger };
+  return { amount, asset, address, reference, to_main_ledger };
 }

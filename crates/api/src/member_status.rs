@@ -1,7 +1,7 @@
 //! What a member says about itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::HeadId;
+use headwater_format::{HeadId, Sum, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -74,6 +74,9 @@ pub struct Status {
     /// Withdrawn, and not yet final on the main ledger.
     #[serde_as(as = "DisplayFromStr")]
     pub withdrawals_in_transit: u128,
+    /// The same figures for each asset other than the coin.
+    #[serde(default)]
+    pub assets: Vec<AssetStatus>,
     /// Whether this member proposes to end the head.
     pub proposes_end: bool,
     /// Those that say so, this one included.
@@ -86,7 +89,26 @@ pub struct Status {
     pub group: Option<GroupStatus>,
 }
 
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct AssetStatus {
+    #[serde(flatten)]
+    pub unit: Unit,
+    #[serde_as(as = "DisplayFromStr")]
+    pub exit_amount: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub withdrawals_in_transit: u128,
+    #[serde_as(as = "DisplayFromStr")]
+    pub deposits_waiting: u128,
+}
+
 impl Status {
+    /// What an exit pays besides the coin.
+    pub fn other_exit_amounts(&self) -> Vec<Sum> {
+        let held = self.assets.iter().filter(|it| it.exit_amount > 0);
+        held.map(|it| it.unit.sum(it.exit_amount)).collect()
+    }
+
     pub fn has_paid(&self) -> bool {
         self.condition == Condition::Settled
             || self.ledger.as_ref().is_some_and(|ledger| ledger.paid_height.is_some())

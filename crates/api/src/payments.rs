@@ -54,6 +54,12 @@ pub struct PaymentsQuery {
     /// Also lists what moved at sub-accounts, and names other parties' exactly.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub sub_accounts: bool,
+    /// Lists every asset, and not only the one that the request names.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub all_assets: bool,
+    /// Also lists offers. Without it, what returns from one shows as change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub offers: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

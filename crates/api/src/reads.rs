@@ -1,7 +1,7 @@
 //! Reads. Each names the saved snapshot that it is true of.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Certificate, Entry, EntryId, Page, PublicKey};
+use headwater_format::{Address, Certificate, Entry, EntryId, Offer, Page, PublicKey, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
 
@@ -30,23 +30,29 @@ pub struct HorizonQuery {
 }
 
 #[serde_as]
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
     pub snapshot: u64,
     pub address: Address,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
     pub entries: u64,
 }
 
 /// All that an owner would be paid if the head ended now.
 #[serde_as]
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OwnerBalance {
     pub snapshot: u64,
     pub owner: PublicKey,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
 }
 
 #[serde_as]
@@ -107,6 +113,31 @@ pub struct Accounts {
     pub snapshot: u64,
     /// The balance of each address that has money.
     pub accounts: Vec<Entry>,
+    /// None on the last page.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub next: Option<u128>,
+}
+
+/// An offer that nobody has spent. It may have lapsed.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenOffer {
+    pub entry: EntryId,
+    pub maker: Address,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
+    pub offer: Offer,
+}
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenOffers {
+    pub snapshot: u64,
+    /// Oldest first.
+    pub offers: Vec<OpenOffer>,
     /// None on the last page.
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub next: Option<u128>,

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    AccountReceipt, Address, Answer, AppliedRound, Certificate, DepositId, HeadId, Manifest,
+    AccountReceipt, Address, Answer, AppliedRound, Asset, Certificate, DepositId, HeadId, Manifest,
     PublicKey, Receipt, Refusal, TransferId, decode,
 };
 use headwater_http::failover::Cause;
@@ -24,6 +24,7 @@ pub struct Client {
     pub(crate) nodes: Arc<Nodes>,
     token: Arc<str>,
     head: Option<HeadId>,
+    asset: Asset,
 }
 
 impl Client {
@@ -38,13 +39,27 @@ impl Client {
     ) -> Result<Self, Error> {
         let nodes =
             Nodes::new(urls.into(), ca_file).map_err(|error| Error::Setup(format!("{error:#}")))?;
-        Ok(Self { nodes: Arc::new(nodes), token: token.trim().into(), head: None })
+        Ok(Self {
+            nodes: Arc::new(nodes),
+            token: token.trim().into(),
+            head: None,
+            asset: Asset::COIN,
+        })
     }
 
     /// A client whose requests a member of any other head refuses, but for its status and manifest.
     /// It would in time call a transfer expired, and has entries and withdrawals of its own.
     pub fn for_head(&self, head: HeadId) -> Self {
         Self { head: Some(head), ..self.clone() }
+    }
+
+    /// A client whose balances, entries, accounts, pages and feeds are of this asset, not of the coin.
+    pub fn in_asset(&self, asset: Asset) -> Self {
+        Self { asset, ..self.clone() }
+    }
+
+    pub fn asset(&self) -> Asset {
+        self.asset
     }
 
     /// The node that the next call tries first.
@@ -137,13 +152,14 @@ impl Client {
     }
 
     pub async fn balance(&self, address: &Address) -> Result<Balance, Error> {
-        self.json(self.get(&format!("/v1/addresses/{address}/balance"))).await
+        self.json(self.get_in_asset(&format!("/v1/addresses/{address}/balance"))).await
     }
 
     /// The account's money together with its sub-accounts'.
     pub async fn account_balance(&self, account: &Address) -> Result<Balance, Error> {
         let query = BalanceQuery { sub_accounts: true };
-        self.json(self.get(&format!("/v1/addresses/{account}/balance")).query(&query)).await
+        self.json(self.get_in_asset(&format!("/v1/addresses/{account}/balance")).query(&query))
+            .await
     }
 
     /// The record of this address's account. Not yet verified: see [`AccountReceipt::verify`].
@@ -152,15 +168,24 @@ impl Client {
     }
 
     pub async fn entries(&self, address: &Address, page: PageQuery) -> Result<Entries, Error> {
-        self.json(self.get(&format!("/v1/addresses/{address}/entries")).query(&page)).await
+        self.json(self.get_in_asset(&format!("/v1/addresses/{address}/entries")).query(&page)).await
+    }
+
+    /// The open offers that the address has made or can take, in every asset.
+    pub async fn offers(
+        &self,
+        address: &Address,
+        page: AccountsQuery,
+    ) -> Result<OpenOffers, Error> {
+        self.json(self.get(&format!("/v1/addresses/{address}/offers")).query(&page)).await
     }
 
     pub async fn owner_balance(&self, owner: &PublicKey) -> Result<OwnerBalance, Error> {
-        self.json(self.get(&format!("/v1/owners/{owner}/balance"))).await
+        self.json(self.get_in_asset(&format!("/v1/owners/{owner}/balance"))).await
     }
 
     pub async fn accounts(&self, owner: &PublicKey, page: PageQuery) -> Result<Accounts, Error> {
-        self.json(self.get(&format!("/v1/owners/{owner}/accounts")).query(&page)).await
+        self.json(self.get_in_asset(&format!("/v1/owners/{owner}/accounts")).query(&page)).await
     }
 
     /// As [`Self::accounts`], with their sub-accounts.
@@ -170,11 +195,11 @@ impl Client {
         page: PageQuery,
     ) -> Result<Accounts, Error> {
         let query = AccountsQuery { after: page.after, limit: page.limit, sub_accounts: true };
-        self.json(self.get(&format!("/v1/owners/{owner}/accounts")).query(&query)).await
+        self.json(self.get_in_asset(&format!("/v1/owners/{owner}/accounts")).query(&query)).await
     }
 
     pub async fn fanout_page(&self, owner: &PublicKey) -> Result<FanoutPage, Error> {
-        self.json(self.get(&format!("/v1/owners/{owner}/page"))).await
+        self.json(self.get_in_asset(&format!("/v1/owners/{owner}/page"))).await
     }
 
     /// The certificate of a saved snapshot.
@@ -281,6 +306,11 @@ impl Client {
         self.request(Method::POST, path).timeout(REPLY_TIMEOUT)
     }
 
+    fn get_in_asset(&self, path: &str) -> RequestBuilder {
+        let asset = Some(self.asset).filter(|it| !it.is_coin());
+        asset.iter().fold(self.get(path), |it, asset| it.query(&[("asset", asset)]))
+    }
+
     fn binary(&self, path: &str) -> RequestBuilder {
         self.get(path).header(header::ACCEPT, BINARY)
     }
@@ -300,7 +330,7 @@ impl Client {
     }
 
     async fn feed(&self, path: &str, query: &PaymentsQuery) -> Result<Payments, Error> {
-        let request = waiting(self.get(path), query.wait_ms).query(query);
+        let request = waiting(self.get_in_asset(path), query.wait_ms).query(query);
         let has_moved = |page: &Payments| page.caught_up || Some(&page.next) != query.from.as_ref();
         self.page(request, sizes::PAYMENTS, from_json, has_moved).await
     }

@@ -72,7 +72,11 @@ impl Devnet {
             ledger.start()?;
         }
         let probe = || async { Ok(self.ledger_client.info().await.map(drop)?) };
-        wait_for(self.ledger.as_ref(), probe).await.context("the ledger did not start")
+        wait_for(self.ledger.as_ref(), probe).await.context("the ledger did not start")?;
+        for unit in &self.plan().spec.assets {
+            self.ledger_admin()?.issue(&unit.code, unit.decimals).await?;
+        }
+        Ok(())
     }
 
     /// Members open their heads on the ledger by themselves.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::wallet::Wallet;
 use headwater_format::{
-    Address, Answer, Body, Certificate, Deposit, Entry, HeadAddress, Operation, Output, Transfer,
-    TransferId, ViewQuery, encode,
+    Address, Answer, Asset, Body, Certificate, Deposit, Entry, HeadAddress, Operation, Output,
+    Transfer, TransferId, ViewQuery, encode,
 };
 use headwater_guard::pay_for;
 use tokio::time::Instant;
@@ -27,31 +27,46 @@ impl Devnet {
     }
 
     pub async fn balance(&self, id: MemberId) -> Result<u64> {
-        Ok(self.client(id)?.balance(&self.address(id)).await?.amount)
+        self.balance_in(id, Asset::COIN).await
+    }
+
+    pub async fn balance_in(&self, id: MemberId, asset: Asset) -> Result<u64> {
+        Ok(self.client(id)?.in_asset(asset).balance(&self.address(id)).await?.amount)
     }
 
     /// Deposits each amount for its member, and waits until all are spendable. The faucet pays, so
     /// nobody's main-ledger money changes. Nothing else may spend from those members meanwhile.
     pub async fn deposit(&self, deposits: &[(MemberId, u64)]) -> Result<()> {
+        self.deposit_in(&[Asset::COIN], deposits).await
+    }
+
+    /// As [`Self::deposit`], with that amount of each of `assets`.
+    pub async fn deposit_in(&self, assets: &[Asset], deposits: &[(MemberId, u64)]) -> Result<()> {
         let (ledger, info) = (self.ledger_client(), self.ledger_client().info().await?);
         let (fee, deadline) = (info.config.min_fee, info.height + DEPOSIT_DEADLINE_BLOCKS);
-        let grant = |&(id, amount)| Entry::new(fee + amount, self.address(id));
-        let grants: Vec<_> = deposits.iter().map(grant).collect();
-        let inputs = self.ledger_admin()?.faucet(&grants).await?;
+        let entry = |(id, amount), asset| (id, Entry { amount, address: self.address(id), asset });
+        let deposits = assets.iter().flat_map(|&it| deposits.iter().map(move |&of| entry(of, it)));
+        let deposits: Vec<_> = deposits.collect();
+        let grants = |entry: Entry| match entry.asset.is_coin() {
+            true => vec![Entry::new(fee + entry.amount, entry.address)],
+            false => vec![Entry::new(fee, entry.address), entry],
+        };
+        let all: Vec<_> = deposits.iter().flat_map(|it| grants(it.1)).collect();
+        let mut inputs = self.ledger_admin()?.faucet(&all).await?.into_iter();
         let mut expected = std::collections::BTreeMap::new();
-        for (&(id, amount), input) in deposits.iter().zip(inputs) {
-            let before = self.balance(id).await?;
-            *expected.entry(id).or_insert(before) += amount;
+        for (id, entry) in deposits {
+            let before = self.balance_in(id, entry.asset).await?;
+            *expected.entry((id, entry.asset)).or_insert(before) += entry.amount;
             let (head, address) = (self.plan().manifests[id.head].head_id(), self.address(id));
-            let entries = vec![Entry::new(amount, address)];
-            let deposit = Deposit { head, entries, refund: address, deadline };
+            let inputs = inputs.by_ref().take(grants(entry).len()).collect();
+            let deposit = Deposit { head, entries: vec![entry], refund: address, deadline };
             let operation = Some(Box::new(Operation::Deposit(deposit)));
-            let body = Body { fee, operation, ..Body::new(vec![input], Vec::new()) };
+            let body = Body { fee, operation, ..Body::new(inputs, Vec::new()) };
             ledger.offer(&body.sign([&self.plan().member(id).funds_key])).await?;
         }
-        for (id, expected) in expected {
+        for ((id, asset), expected) in expected {
             let is_credited = || async {
-                let balance = self.balance(id).await?;
+                let balance = self.balance_in(id, asset).await?;
                 ensure!(balance >= expected, "its balance is {balance}, not {expected}");
                 Ok(())
             };
@@ -64,7 +79,8 @@ impl Devnet {
     /// Signs a payment from the member's funds, and does not send it.
     pub async fn prepare(&self, from: MemberId, output: Output) -> Result<Transfer> {
         let key = self.plan().member(from).funds_key.clone();
-        let wallet = Wallet::new(self.client(from)?, key, self.address(from))?;
+        let wallet =
+            Wallet::new(self.client(from)?.in_asset(output.asset), key, self.address(from))?;
         Ok(wallet.prepare_with_change(vec![output], Instant::now() + PAYMENT_PATIENCE).await?)
     }
 

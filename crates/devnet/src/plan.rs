@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{Address, Entry, Hash, LedgerId, Manifest, MemberCard, SecretKey, hash_of};
+use headwater_format::{
+    Address, Entry, Hash, HeadAsset, LedgerId, Manifest, MemberCard, SecretKey, Unit, hash_of,
+};
 
 use crate::ports::Ports;
 use crate::{ApiTls, Hosts, MACHINE_NAMES, MachineId, MemberId, MemberPlan, Spec};
@@ -78,6 +80,8 @@ impl Plan {
                 spec.terms,
                 plans.iter().map(card).collect(),
             );
+            let named = |unit: &Unit| HeadAsset { unit: unit.clone(), min_deposit: 1 };
+            let manifest = manifest.with_assets(spec.assets.iter().map(named));
             manifest.check()?;
             manifests.push(manifest);
             members.push(plans);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use headwater_format::{Entry, Terms};
+use headwater_format::{Entry, Terms, Unit};
 
 use crate::MemberId;
 
@@ -15,6 +15,8 @@ pub struct Spec {
     /// The members that are groups of three machines. The others are lone nodes.
     pub groups: BTreeSet<MemberId>,
     pub terms: Terms,
+    /// Issued on the ledger, and named by every head. Their numbers must run from 1.
+    pub assets: Vec<Unit>,
     pub ledger: LedgerSettings,
     /// What each member's funds key owns on the main ledger at the start, one amount an entry.
     pub member_funds: Vec<u64>,
@@ -59,6 +61,7 @@ impl Spec {
             heads,
             groups: BTreeSet::new(),
             terms: Terms::default(),
+            assets: Vec::new(),
             ledger: LedgerSettings { block_ms: 1000, tx_per_block, background_tx: 0, max_tx_bytes },
             member_funds: vec![1_000_000_000; 4],
             extra_genesis: Vec::new(),

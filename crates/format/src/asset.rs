@@ -9,7 +9,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use crate::limits::{
     MAX_ASSETS, MAX_MEMBERS, MAX_UNCREDITED, MAX_UNCREDITED_WITH_ASSETS, MAX_UNPAID,
 };
-use crate::{Deposit, Header, HeaderVersion, Manifest, Unit};
+use crate::{Deposit, Header, HeaderVersion, Manifest, Sum, Unit};
 
 #[derive(
     Debug,
@@ -192,10 +192,14 @@ impl Manifest {
         [Unit::coin()].into_iter().chain(self.assets.iter().map(|it| it.unit.clone())).collect()
     }
 
-    /// An asset that it does not name shows as its number, in its smallest parts.
     pub fn unit(&self, asset: Asset) -> Unit {
-        let unnamed = || Unit { asset, code: format!("of asset {}", asset.0), decimals: 0 };
-        self.units().into_iter().find(|it| it.asset == asset).unwrap_or_else(unnamed)
+        let named = self.assets.iter().find(|it| it.unit.asset == asset);
+        named.map_or_else(|| Unit::unnamed(asset), |it| it.unit.clone())
+    }
+
+    /// All of `amounts` but the coin.
+    pub fn other_sums(&self, amounts: &Amounts) -> Vec<Sum> {
+        amounts.without_coin().iter().map(|(asset, amount)| self.unit(asset).sum(amount)).collect()
     }
 
     /// None if the head does not take that asset.

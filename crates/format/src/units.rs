@@ -1,7 +1,10 @@
 //! What an asset is called, and how people write its amounts.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
 
 use crate::Asset;
 
@@ -18,6 +21,23 @@ pub struct Unit {
     pub asset: Asset,
     pub code: String,
     pub decimals: u8,
+}
+
+/// An amount that says what it is of.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sum {
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u128,
+    #[serde(flatten)]
+    pub unit: Unit,
+}
+
+impl Sum {
+    /// Such as `7 and 12.50 EUR`.
+    pub fn list(coins: impl fmt::Display, others: &[Self]) -> String {
+        others.iter().fold(coins.to_string(), |text, it| text + " and " + &it.unit.show(it.amount))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -57,8 +77,25 @@ impl Unit {
         Self { asset: Asset::COIN, code: COIN_CODE.into(), decimals: 0 }
     }
 
+    /// For an asset whose code is not known. It shows as its number, in its smallest parts.
+    pub fn unnamed(asset: Asset) -> Self {
+        match asset {
+            Asset::COIN => Self::coin(),
+            Asset(number) => Self { asset, code: format!("of asset {number}"), decimals: 0 },
+        }
+    }
+
     pub fn is_coin(&self) -> bool {
         self.asset.is_coin()
+    }
+
+    /// What JSON adds to an amount. The coin's have nothing added, as before there were assets.
+    pub fn unless_coin(&self) -> Option<Self> {
+        (!self.is_coin()).then(|| self.clone())
+    }
+
+    pub fn sum(&self, amount: impl Into<u128>) -> Sum {
+        Sum { amount: amount.into(), unit: self.clone() }
     }
 
     /// Whether an asset other than the coin can be this one, if the `earlier` ones exist.
@@ -73,9 +110,11 @@ impl Unit {
         if is_sound && is_new { Ok(()) } else { Err(BadUnit) }
     }
 
-    /// The one of `known` that has this code, in either case.
+    /// The one of `known` that has this code, in either case, or this number.
     pub fn find(known: &[Self], code: &str) -> Result<Self, UnknownAsset> {
-        let found = known.iter().find(|it| it.code.eq_ignore_ascii_case(code.trim()));
+        let (code, number) = (code.trim(), code.parse().ok().map(Asset));
+        let found =
+            known.iter().find(|it| it.code.eq_ignore_ascii_case(code) || Some(it.asset) == number);
         found.cloned().ok_or_else(|| UnknownAsset {
             code: code.chars().take(2 * MAX_CODE_BYTES).collect(),
             known: known.iter().map(|it| &*it.code).collect::<Vec<_>>().join(", "),

@@ -1,10 +1,12 @@
 //! Works out what the member waits for, and its status. It reads every module, and changes none.
 
 use headwater_api::{
-    CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport, Standing,
-    Status,
+    AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport,
+    Standing, Status,
 };
-use headwater_format::{Certificate, Phase as LedgerPhase, Refusal};
+use headwater_format::{
+    Amounts, Asset, Certificate, Entry, HeadAsset, Phase as LedgerPhase, Refusal,
+};
 use headwater_lookout::Lapse;
 use headwater_mutants::mutant;
 use headwater_step::Lanes;
@@ -296,6 +298,16 @@ impl Report<'_> {
         // A close waits for nobody.
         let waits = !self.life.is_closing() && !is_settled;
         let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
+        let in_transit = best.filter(|_| !is_settled).map(|best| self.in_transit(best));
+        let (in_transit, waiting) = (in_transit.unwrap_or_default(), self.deposits_waiting());
+        let exit_amount =
+            |asset| paid.map_or(0, |it| it.totals(asset).member_totals[self.identity.me]);
+        let asset_status = |HeadAsset { unit, .. }: &HeadAsset| AssetStatus {
+            unit: unit.clone(),
+            exit_amount: exit_amount(unit.asset),
+            withdrawals_in_transit: in_transit.of(unit.asset),
+            deposits_waiting: waiting.of(unit.asset),
+        };
         Status {
             head: self.identity.head,
             member: self.identity.me,
@@ -317,11 +329,10 @@ impl Report<'_> {
             entries: self.executor.entry_count(),
             lanes: self.executor.lane_rooms(),
             open_transfers: self.intake.open_transfers(),
-            exit_amount: paid.map_or(0, |header| header.member_totals[self.identity.me]),
+            exit_amount: exit_amount(Asset::COIN),
             fanout_pages: paid.map_or(0, |header| header.other_owners.page_count()),
-            withdrawals_in_transit: best
-                .filter(|_| !is_settled)
-                .map_or(0, |best| self.in_transit(best)),
+            withdrawals_in_transit: in_transit.of(Asset::COIN),
+            assets: self.identity.manifest.assets.iter().map(asset_status).collect(),
             proposes_end: self.proposes_end,
             closed_by: self.closed_by(),
             close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
@@ -330,10 +341,18 @@ impl Report<'_> {
     }
 
     /// The head may have no round left in which to learn that a withdrawal is final.
-    fn in_transit(&self, best: &Certificate) -> u128 {
+    fn in_transit(&self, best: &Certificate) -> Amounts {
         let paid =
             self.ledger.withdrawals_paid().saturating_sub(best.header.withdrawals.first_unpaid);
-        best.unpaid.iter().skip(paid as usize).map(|it| u128::from(it.amount)).sum()
+        best.unpaid.iter().skip(paid as usize).map(Entry::value).collect()
+    }
+
+    fn deposits_waiting(&self) -> Amounts {
+        // A close leaves them to be refunded, and so does a deadline.
+        let open = self.ledger.view().into_iter().filter(|view| !view.shows_close());
+        let waiting =
+            open.flat_map(|view| view.deposits.iter().filter(|it| it.1.deadline > view.tip.height));
+        waiting.map(|(_, deposit)| (deposit.asset(), deposit.value())).collect()
     }
 
     fn ledger_status(&self) -> Option<LedgerStatus> {
@@ -341,9 +360,6 @@ impl Report<'_> {
         let best = self.votes.certificates().best();
         let credited = best.map_or(0, |best| best.header.deposits.count);
         let absorbed = view.head.as_ref().map_or(0, |head| head.absorbed);
-        // A close leaves them to be refunded, and so does a deadline.
-        let can_come_in = |deadline| !view.shows_close() && deadline > view.tip.height;
-        let waiting = view.deposits.iter().filter(|(_, it)| can_come_in(it.deadline));
         let has_paid = matches!(view.phase(), Some(LedgerPhase::Settled { .. }));
         Some(LedgerStatus {
             height: view.tip.height,
@@ -361,7 +377,7 @@ impl Report<'_> {
                 }
                 _ => self.duties.needs_fuel(view),
             },
-            deposits_waiting: waiting.map(|(_, deposit)| deposit.value()).sum(),
+            deposits_waiting: self.deposits_waiting().of(Asset::COIN),
             deposits_uncredited: if has_paid { 0 } else { absorbed.saturating_sub(credited) },
             window_blocks_left: match view.phase() {
                 Some(LedgerPhase::Closed { blocks_left, .. }) => Some(*blocks_left),

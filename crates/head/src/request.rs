@@ -5,9 +5,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::{Horizon, Status};
 use headwater_format::{
-    Account, AccountProof, AccountReceipt, Address, Answer, Certificate, Entry, EntryId, Page,
-    PublicKey, Receipt, TransferId,
+    Account, AccountProof, AccountReceipt, Address, Answer, Asset, Certificate, Entry, EntryId,
+    Page, PublicKey, Receipt, TransferId,
 };
+use headwater_state::OpenOffer;
 
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;
@@ -31,14 +32,17 @@ pub enum Request {
     Barrier,
     Balance {
         address: Address,
+        asset: Asset,
     },
     /// All that `owner` would be paid if the head ended now.
     OwnerTotal {
         owner: PublicKey,
+        asset: Asset,
     },
     /// The balances of `owner`'s addresses. `after` is the previous reply's `next`.
     Accounts {
         owner: PublicKey,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
         sub_accounts: bool,
@@ -46,6 +50,7 @@ pub enum Request {
     /// Oldest first. `after` is the previous reply's `next`.
     Entries {
         address: Address,
+        asset: Asset,
         after: Option<u64>,
         limit: usize,
     },
@@ -62,6 +67,7 @@ pub enum Request {
     /// The `Fanout` page that pays `owner`.
     Page {
         owner: PublicKey,
+        asset: Asset,
     },
     /// Closes on the main ledger, alone.
     Close,
@@ -84,6 +90,7 @@ pub enum Request {
     /// The balance of `account` together with its sub-accounts'.
     AccountBalance {
         account: Address,
+        asset: Asset,
     },
     /// What holds for the account of each of these, whether or not it has a record.
     Records {
@@ -92,6 +99,13 @@ pub enum Request {
     /// The record of this address's account, with proof.
     Account {
         address: Address,
+    },
+    /// The open offers that it has made or can take, oldest first. `after` is the previous reply's `next`.
+    Offers {
+        address: Address,
+        after: Option<u64>,
+        limit: usize,
+        sub_accounts: bool,
     },
 }
 
@@ -149,6 +163,10 @@ pub enum ReadValue {
     Records(Vec<Account>),
     /// Never sent: the reply is a [`Reply::Account`] that is made from it.
     Proof(Box<AccountProof>),
+    Offers {
+        offers: Vec<OpenOffer>,
+        next: Option<u64>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use headwater_files::{PAYOUT_FILE, Payout};
-use headwater_format::{Address, Asset, Entry, EntryId};
+use headwater_files::Payout;
+use headwater_format::{Address, Entry, EntryId, Unit};
 use headwater_head::{Condition, ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
@@ -21,17 +21,21 @@ pub async fn write_once_settled(backend: Backend, member: usize) {
         sleep(jittered(CHECK_INTERVAL)).await;
     }
     let mut retry = Retry::new("the payout's file", CHECK_INTERVAL);
-    while retry.check(write(&backend, member).await).await.is_none() {}
+    // The coin's comes last, so whoever sees that file has them all.
+    for unit in backend.manifest.units().iter().rev() {
+        while retry.check(write(&backend, member, unit).await).await.is_none() {}
+    }
 }
 
-async fn write(backend: &Backend, member: usize) -> Result<()> {
+async fn write(backend: &Backend, member: usize, unit: &Unit) -> Result<()> {
     let (head, owner) = (backend.manifest.head_id(), backend.manifest.members[member].keys.funds);
     let settled = backend.ledger.head(head).await?.filter(|it| it.settled_height.is_some());
     let Some(settled) = settled else { bail!("the ledger does not show the head as settled") };
-    let header = &settled.certificate.header;
+    let (header, asset) = (&settled.certificate.header, unit.asset);
     let (mut accounts, mut after) = (Vec::new(), None);
     loop {
-        let request = Request::Accounts { owner, after, limit: PAGE_ACCOUNTS, sub_accounts: true };
+        let request =
+            Request::Accounts { owner, asset, after, limit: PAGE_ACCOUNTS, sub_accounts: true };
         let reply = ask(backend, request).await?;
         let Reply::Read { snapshot, value: ReadValue::Accounts { accounts: page, next } } = reply
         else {
@@ -44,14 +48,15 @@ async fn write(backend: &Backend, member: usize) -> Result<()> {
             break;
         }
     }
-    let amount = header.member_totals.get(member).copied().unwrap_or(0);
+    let amount = header.totals(asset).member_totals.get(member).copied().unwrap_or(0);
     let payout = Payout {
         snapshot: header.number,
         accounts,
-        total: Entry::new(amount, Address::owner_only(owner)),
-        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member, Asset::COIN)),
+        total: Entry { amount, address: Address::owner_only(owner), asset },
+        ledger_entry: (amount > 0).then(|| EntryId::of_member_payout(head, member, asset)),
+        unit: unit.unless_coin(),
     };
-    let path = backend.data_dir.join(PAYOUT_FILE);
+    let path = backend.data_dir.join(Payout::file_name(payout.unit.as_ref().map(|it| &*it.code)));
     let file = path.display().to_string();
     tokio::task::spawn_blocking(move || payout.write(&path)).await??;
     info!(file, amount, "wrote the payout by account");

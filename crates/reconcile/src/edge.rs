@@ -1,7 +1,7 @@
 //! A statement's opening or closing balance, and its proof.
 
 use anyhow::{Result, ensure};
-use headwater_format::{Asset, HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof};
+use headwater_format::{Asset, HeadId, Header, HeaderProof, Manifest, PublicKey, TotalProof, Unit};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -44,19 +44,20 @@ impl Edge {
         header: &Header,
         backing: Option<&Backing>,
         member: Option<usize>,
+        asset: Asset,
         Holding { own, others }: Holding,
     ) -> Self {
         // A version 1 header shows every firm's total, and says nothing about an account.
         let backing = backing.filter(|_| member.is_some() || !header.is_v1());
         let proof = backing.map(|Backing { links, certificate }| EdgeProof {
             header: HeaderProof::new(links, certificate),
-            total: member.and_then(|member| header.total_proof(member, Asset::COIN)),
+            total: member.and_then(|member| header.total_proof(member, asset)),
         });
         let time = time_of(header).map(|time| format!("{time:.3}"));
         Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
     }
 
-    fn verify(&self, manifest: &Manifest, member: Option<usize>) -> Result<Signed> {
+    fn verify(&self, manifest: &Manifest, member: Option<usize>, asset: Asset) -> Result<Signed> {
         let parts = u64::try_from(self.balance).ok().zip(u64::try_from(self.others_balance).ok());
         let balance = parts.and_then(|(own, others)| own.checked_add(others));
         let Some(EdgeProof { header, total }) = &self.proof else {
@@ -73,8 +74,7 @@ impl Edge {
             "its time is not the one that was signed"
         );
         let Some(member) = member else { return Ok(Signed::Snapshot) };
-        let is_proven =
-            |it| header.proves_total(manifest, member, (Asset::COIN, it), total.as_ref());
+        let is_proven = |it| header.proves_total(manifest, member, (asset, it), total.as_ref());
         ensure!(balance.is_some_and(is_proven), "its balance is not the one that was signed");
         Ok(Signed::Balance)
     }
@@ -96,6 +96,8 @@ pub struct Written {
     owner: Option<PublicKey>,
     #[serde(alias = "account")]
     address: Option<String>,
+    /// None for the coin.
+    unit: Option<Unit>,
     opening: Edge,
     movements: Vec<Movement>,
     closing: Edge,
@@ -120,9 +122,11 @@ struct Movement {
 impl Written {
     /// Returns how much is signed of the end that has less.
     pub fn verify(&self, manifest: &Manifest) -> Result<Signed> {
-        let Self { head, owner, address, opening, movements, closing } = self;
+        let Self { head, owner, address, unit, opening, movements, closing } = self;
         ensure!(*head == manifest.head_id(), "it is of another head than that manifest");
         ensure!(owner.is_none() || address.is_none(), "it names both an owner and an address");
+        let unit = unit.clone().unwrap_or_default();
+        ensure!(manifest.units().contains(&unit), "its asset is not as that manifest has it");
         let snapshots = || movements.iter().map(|it| it.snapshot);
         ensure!(
             snapshots().all(|it| it > opening.snapshot)
@@ -143,6 +147,8 @@ impl Written {
             "its movements do not add up"
         );
         let member = owner.and_then(|owner| member_of(Party::Owner(owner), manifest));
-        Ok(opening.verify(manifest, member)?.min(closing.verify(manifest, member)?))
+        Ok(opening
+            .verify(manifest, member, unit.asset)?
+            .min(closing.verify(manifest, member, unit.asset)?))
     }
 }

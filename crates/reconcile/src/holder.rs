@@ -6,6 +6,8 @@ use anyhow::{Result, bail};
 use headwater_format::{Address, PublicKey};
 use headwater_store::Party;
 
+use crate::lines::Line;
+
 /// One address, an account with its sub-accounts, or an owner. Anyone can make an address from an
 /// owner's key and an account key of their own, and spend from it. So an owner has only its plain
 /// address and the accounts it lists, each with its sub-accounts.
@@ -48,6 +50,11 @@ impl Holder {
 
     pub fn owns(&self, address: &Address) -> bool {
         self.own_entry(address).is_some()
+    }
+
+    /// Whether the line counts as its own. An offer is money that another can spend.
+    pub(crate) fn can_spend(&self, line: &Line) -> bool {
+        self.owns(&line.address) && !line.is_of_offers
     }
 
     /// The one of [`Self::own`] whose balance counts this address.

@@ -1,7 +1,7 @@
 //! A round's movements as a bookkeeper sees them: one line for each payment, and none for change.
 
-use headwater_format::{Address, AppliedRound, Output, TransferId};
-use headwater_store::{Movement, MovementKind, Party, movements};
+use headwater_format::{Address, AppliedRound, Asset, Output, TransferId};
+use headwater_store::{Lens, Movement, MovementKind, Party};
 
 pub struct Line {
     pub kind: &'static str,
@@ -12,35 +12,80 @@ pub struct Line {
     /// What it adds to the balance.
     pub amount: i128,
     pub reference: Vec<u8>,
+    /// It changes what the address has in open offers, and not its balance.
+    pub is_of_offers: bool,
 }
 
-/// For each transfer and address, their amounts add up to the change in that address's balance.
-pub fn lines(round: &AppliedRound, party: Party) -> Vec<Line> {
-    let (all, mut lines) = (movements(round, party).collect::<Vec<_>>(), Vec::new());
+/// For each transfer and address, their amounts add up to the change in that address's balance. An
+/// owner's total counts its open offers too, so only its lines show those.
+pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
+    let lens = Lens { asset: Some(asset), offers: true };
+    let (all, mut lines) = (lens.movements(round, party).collect::<Vec<_>>(), Vec::new());
     for transfer in all.chunk_by(|one, next| one.id == next.id) {
         let mut payers = Vec::new();
         for movement @ Movement { id, address, kind, .. } in transfer {
             let (id, address, change) = (*id, *address, movement.change());
+            let in_offers =
+                if let Party::Owner(_) = party { movement.change_in_offers() } else { 0 };
+            let is_of_offers = in_offers != 0;
             let mut line = |kind, counterparties, amount, reference: &[u8]| {
                 let reference = reference.into();
-                lines.push(Line { kind, id, address, counterparties, amount, reference });
+                lines.push(Line {
+                    kind,
+                    id,
+                    address,
+                    counterparties,
+                    amount,
+                    reference,
+                    is_of_offers,
+                });
             };
             match kind {
                 MovementKind::Deposit { .. } => line("deposit", vec![], change, &[]),
-                MovementKind::Received { reference, from, .. } if !payers.contains(&address) => {
+                MovementKind::Received { reference, from, is_change, .. }
+                    if !payers.contains(&address) && !is_change =>
+                {
                     line("received", from.clone(), change, reference);
                 }
+                MovementKind::Returned { reference, .. } => {
+                    line("returned", vec![], change, reference)
+                }
+                MovementKind::Offered { offer, reference, .. } if is_of_offers => {
+                    line("offered", vec![offer.taker], in_offers, reference);
+                }
+                MovementKind::OfferEnded { offer, .. } if is_of_offers => {
+                    line("offer_ended", vec![offer.taker], in_offers, &[]);
+                }
                 MovementKind::Spent { outputs, .. } if change != 0 => {
-                    payers.push(address);
-                    let (back, away): (Vec<_>, Vec<_>) =
-                        outputs.iter().partition(|it| it.address == address && !it.to_main_ledger);
+                    let is_back = |it: &&Output| {
+                        it.address == address && !it.to_main_ledger && it.offer.is_none()
+                    };
+                    let (back, away): (Vec<_>, Vec<_>) = outputs.iter().partition(is_back);
                     if sum(outputs) == -change {
                         for it in away {
-                            let kind = if it.to_main_ledger { "withdrawal" } else { "paid" };
-                            line(kind, vec![it.address], -sum([it]), &it.reference);
+                            let (kind, other) = match &it.offer {
+                                Some(offer) => ("offered", offer.taker),
+                                None if it.to_main_ledger => ("withdrawal", it.address),
+                                None => ("paid", it.address),
+                            };
+                            line(kind, vec![other], -sum([it]), &it.reference);
                         }
                         continue;
                     }
+                    // An offer has paid for the rest, and what came of that has lines of its own.
+                    if transfer.iter().any(|it| matches!(it.kind, MovementKind::OfferEnded { .. }))
+                    {
+                        let is_change = |it: &&Movement| {
+                            matches!(it.kind, MovementKind::Received { is_change: true, .. })
+                        };
+                        let paid = change
+                            + transfer.iter().filter(is_change).map(Movement::change).sum::<i128>();
+                        if paid != 0 {
+                            line("paid", away.iter().map(|it| it.address).collect(), paid, &[]);
+                        }
+                        continue;
+                    }
+                    payers.push(address);
                     // With several payers, nothing says who paid which output. So none of this is
                     // `received`: the address may have paid it itself.
                     let (bare, noted): (Vec<_>, Vec<_>) =

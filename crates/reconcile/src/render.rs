@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use headwater_files::first_bytes;
-use headwater_format::{Header, TransferId, reference_text};
+use headwater_format::{Header, TransferId, Unit, reference_text};
 use headwater_store::Party;
 use jiff::Timestamp;
 use serde_json::{json, to_writer};
@@ -18,7 +18,7 @@ use crate::lines::Line;
 use crate::statement::Basis;
 use crate::table::{Cell, Table, has_columns};
 
-const COLUMNS: [&str; 14] = [
+const COLUMNS: [&str; 15] = [
     "kind",
     "snapshot",
     "time",
@@ -33,7 +33,10 @@ const COLUMNS: [&str; 14] = [
     "payment_id",
     "others_amount",
     "others_balance",
+    "asset",
 ];
+/// Statements of the coin name no asset.
+const COIN_COLUMNS: usize = 14;
 /// Releases up to 0.7.0 had only these.
 const OLD_COLUMNS: usize = 12;
 
@@ -53,7 +56,8 @@ pub enum Format {
 pub fn is_statement(file: File) -> bool {
     let start = String::from_utf8_lossy(&first_bytes(&file)).into_owned();
     let is_json = start.starts_with(r#"{"head":""#) && start.contains(r#"","basis":""#);
-    is_json || has_columns(&start, file, &[&COLUMNS, &COLUMNS[..OLD_COLUMNS]])
+    is_json
+        || has_columns(&start, file, &[&COLUMNS, &COLUMNS[..COIN_COLUMNS], &COLUMNS[..OLD_COLUMNS]])
 }
 
 /// One or more statements: in one table, or as one line of JSON each.
@@ -61,6 +65,7 @@ pub struct Sheet<W: Write> {
     kind: Kind<W>,
     payment_ids: HashMap<TransferId, Option<String>>,
     unknown_ids: u64,
+    unit: Unit,
 }
 
 enum Kind<W: Write> {
@@ -72,18 +77,20 @@ impl<W: Write + Send> Sheet<W> {
     /// `payment_ids` are a wallet's names for the transfers that it made.
     pub fn new(
         format: Format,
+        unit: Unit,
         payment_ids: HashMap<TransferId, Option<String>>,
         mut out: W,
     ) -> Result<Self> {
         if format == Format::CsvFile {
             write!(out, "\u{feff}")?;
         }
+        let columns = if unit.is_coin() { &COLUMNS[..COIN_COLUMNS] } else { &COLUMNS };
         let kind = match format {
-            Format::Csv | Format::CsvFile => Kind::Table(Table::csv(&COLUMNS, out)?),
-            Format::Xlsx => Kind::Table(Table::xlsx(&COLUMNS, out)?),
+            Format::Csv | Format::CsvFile => Kind::Table(Table::csv(columns, out)?),
+            Format::Xlsx => Kind::Table(Table::xlsx(columns, out)?),
             Format::Json => Kind::Json { out, separator: "" },
         };
-        Ok(Self { kind, payment_ids, unknown_ids: 0 })
+        Ok(Self { kind, payment_ids, unknown_ids: 0, unit })
     }
 
     /// How many lines so far are for a payment whose id the wallet cannot tell.
@@ -100,13 +107,16 @@ impl<W: Write + Send> Sheet<W> {
         edge: Edge,
     ) -> Result<()> {
         match &mut self.kind {
-            Kind::Table(table) => edge_row(table, "opening", party, header, edge),
+            Kind::Table(table) => edge_row(table, &self.unit, "opening", party, header, edge),
             Kind::Json { out, separator } => {
                 *separator = "";
                 let (head, (field, party)) = (header.head, name_of(party));
                 let doubtful = json!(doubtful.as_ref().map(|it| [it.start(), it.end()]));
                 let (basis, opening) = (json!(basis), json!(edge));
                 write!(out, r#"{{"head":"{head}","{field}":"{party}","basis":{basis},"#)?;
+                if !self.unit.is_coin() {
+                    write!(out, r#""unit":{},"#, json!(self.unit))?;
+                }
                 Ok(write!(out, r#""doubtful_times":{doubtful},"opening":{opening},"movements":["#)?)
             }
         }
@@ -131,22 +141,27 @@ impl<W: Write + Send> Sheet<W> {
             Kind::Table(table) => {
                 let counterparties: Vec<_> =
                     line.counterparties.iter().map(ToString::to_string).collect();
-                table.row(&[
-                    Cell::Text(kind),
-                    Cell::Number(header.number.into()),
-                    time_of(header).map_or(Cell::Empty, Cell::Time),
-                    Cell::Text(line.id.to_string()),
-                    Cell::Text(line.address.to_string()),
-                    Cell::Text(counterparties.join(" ")),
-                    Cell::Number(amount.own),
-                    Cell::Number(balance.own),
-                    text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
-                    if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
-                    Cell::Empty,
-                    payment_id.map_or(Cell::Empty, |id| Cell::Id(id.into())),
-                    Cell::Number(amount.others),
-                    Cell::Number(balance.others),
-                ])
+                let money = |amount| Cell::Amount(amount, &self.unit);
+                row(
+                    table,
+                    &self.unit,
+                    vec![
+                        Cell::Text(kind),
+                        Cell::Number(header.number),
+                        time_of(header).map_or(Cell::Empty, Cell::Time),
+                        Cell::Text(line.id.to_string()),
+                        Cell::Text(line.address.to_string()),
+                        Cell::Text(counterparties.join(" ")),
+                        money(amount.own),
+                        money(balance.own),
+                        text.map_or(Cell::Empty, |text| Cell::Untrusted(text.into())),
+                        if hex.is_empty() { Cell::Empty } else { Cell::Text(format!("0x{hex}")) },
+                        Cell::Empty,
+                        payment_id.map_or(Cell::Empty, |id| Cell::Id(id.into())),
+                        money(amount.others),
+                        money(balance.others),
+                    ],
+                )
             }
             Kind::Json { out, separator } => {
                 out.write_all(std::mem::replace(separator, ",").as_bytes())?;
@@ -172,7 +187,7 @@ impl<W: Write + Send> Sheet<W> {
 
     pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
         match &mut self.kind {
-            Kind::Table(table) => edge_row(table, "closing", party, header, edge),
+            Kind::Table(table) => edge_row(table, &self.unit, "closing", party, header, edge),
             Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
         }
     }
@@ -194,29 +209,40 @@ fn name_of(party: Party) -> (&'static str, String) {
     }
 }
 
+fn row(table: &mut Table<impl Write + Send>, unit: &Unit, mut cells: Vec<Cell>) -> Result<()> {
+    cells.extend(unit.unless_coin().map(|unit| Cell::Text(unit.code)));
+    table.row(&cells)
+}
+
 fn edge_row(
     table: &mut Table<impl Write + Send>,
+    unit: &Unit,
     kind: &str,
     party: Party,
     header: &Header,
     edge: Edge,
 ) -> Result<()> {
-    table.row(&[
-        Cell::Text(kind.into()),
-        Cell::Number(edge.snapshot.into()),
-        time_of(header).map_or(Cell::Empty, Cell::Time),
-        Cell::Text(header.hash().to_string()),
-        Cell::Text(name_of(party).1),
-        Cell::Empty,
-        Cell::Empty,
-        Cell::Number(edge.balance),
-        Cell::Empty,
-        Cell::Empty,
-        edge.proof.map_or(Cell::Empty, |proof| Cell::Text(json!(proof).to_string())),
-        Cell::Empty,
-        Cell::Empty,
-        Cell::Number(edge.others_balance),
-    ])
+    let money = |amount| Cell::Amount(amount, unit);
+    row(
+        table,
+        unit,
+        vec![
+            Cell::Text(kind.into()),
+            Cell::Number(edge.snapshot),
+            time_of(header).map_or(Cell::Empty, Cell::Time),
+            Cell::Text(header.hash().to_string()),
+            Cell::Text(name_of(party).1),
+            Cell::Empty,
+            Cell::Empty,
+            money(edge.balance),
+            Cell::Empty,
+            Cell::Empty,
+            edge.proof.map_or(Cell::Empty, |proof| Cell::Text(json!(proof).to_string())),
+            Cell::Empty,
+            Cell::Empty,
+            money(edge.others_balance),
+        ],
+    )
 }
 
 /// None for the empty head, which has no time.

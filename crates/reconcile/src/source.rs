@@ -136,7 +136,14 @@ impl Source {
     ) -> Result<(Vec<RangeInclusive<u64>>, u64)> {
         let from = Some((after + 1).to_string());
         let sub_accounts = !matches!(party, Party::Address(_));
-        let query = PaymentsQuery { from, limit: Some(MAX_LIMIT), wait_ms: None, sub_accounts };
+        let query = PaymentsQuery {
+            from,
+            limit: Some(MAX_LIMIT),
+            sub_accounts,
+            wait_ms: None,
+            all_assets: true,
+            offers: true,
+        };
         let page = match (self, party) {
             (Self::Member(client), Party::Address(it) | Party::Account(it)) => {
                 once_here(|| client.payments(&it, &query)).await?

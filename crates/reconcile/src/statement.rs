@@ -8,8 +8,8 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::Horizon;
-use headwater_format::{Address, HeadId, Header, Manifest};
-use headwater_store::{Party, movements};
+use headwater_format::{HeadId, Header, Manifest, Unit};
+use headwater_store::Party;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::edge::{Edge, member_of};
 use crate::holder::{Holder, Holding};
-use crate::lines::lines;
+use crate::lines::{Line, lines};
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
 use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
@@ -77,6 +77,7 @@ pub struct Given {
 pub struct Statement {
     source: Source,
     manifest: Manifest,
+    unit: Unit,
     doubtful_times: Option<RangeInclusive<u64>>,
     opening: (Header, Option<Backing>),
     closing: (Header, Option<Backing>),
@@ -94,6 +95,9 @@ pub struct Totals {
     #[serde_as(as = "DisplayFromStr")]
     pub others_closing: i128,
     pub movements: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
 }
 
 impl Statement {
@@ -107,7 +111,17 @@ impl Statement {
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
         let (opening, closing) =
             (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
-        Ok(Self { source, manifest, doubtful_times, opening, closing })
+        Ok(Self { source, manifest, unit: Unit::coin(), doubtful_times, opening, closing })
+    }
+
+    /// The head's assets.
+    pub fn units(&self) -> Vec<Unit> {
+        self.manifest.units()
+    }
+
+    /// For one of those, in place of the coin.
+    pub fn in_unit(self, unit: Unit) -> Self {
+        Self { unit, ..self }
     }
 
     pub fn head(&self) -> HeadId {
@@ -150,7 +164,7 @@ impl Statement {
                 "the movements do not add up to the total in snapshot {}",
                 header.number
             );
-            Ok(Edge::new(header, backing.as_ref(), member, balance))
+            Ok(Edge::new(header, backing.as_ref(), member, self.unit.asset, balance))
         };
         sheet.open(
             party,
@@ -161,8 +175,8 @@ impl Statement {
         )?;
         let (mut balance, mut count) = (opening, 0);
         let walking = self.source.walk(&self.manifest, party, first, last.number, |round| {
-            for line in lines(round, party) {
-                let is_own = holder.owns(&line.address);
+            for line in lines(round, party, self.unit.asset) {
+                let is_own = holder.can_spend(&line);
                 balance.add(is_own, line.amount);
                 count += 1;
                 sheet.line(&round.header, &line, is_own, balance)?;
@@ -178,6 +192,7 @@ impl Statement {
             closing: balance.own,
             others_closing: balance.others,
             movements: count,
+            unit: self.unit.unless_coin(),
         })
     }
 
@@ -189,7 +204,7 @@ impl Statement {
         }
         if *self.source.snapshots().await?.start() == 0 {
             let first = Header::first(&self.manifest);
-            let add = |_, address: &Address, change| sum.add(holder.owns(address), change);
+            let add = |_, line: &Line| sum.add(holder.can_spend(line), line.amount);
             self.changes(party, &first, opening.number, add).await?;
             return Ok((sum, Basis::History));
         }
@@ -214,6 +229,7 @@ impl Statement {
 
     /// The member's present balances, each less the movements up to its own snapshot.
     async fn count_back(&self, client: &Client, holder: &Holder) -> Result<Holding> {
+        let client = client.in_asset(self.unit.asset);
         let (mut own, mut read_at) = (0, HashMap::new());
         for address in holder.own() {
             let now = match holder.counts_sub_accounts() {
@@ -230,8 +246,9 @@ impl Statement {
             }
             _ => (own, last),
         };
-        let undo = |number, address: &Address, change| {
-            let at = holder.own_entry(address).and_then(|own| read_at.get(own));
+        let undo = |number, line: &Line| {
+            let (change, listed) = (line.amount, holder.own_entry(&line.address));
+            let at = listed.filter(|_| !line.is_of_offers).and_then(|own| read_at.get(own));
             own -= if at.is_some_and(|at| number <= *at) { change } else { 0 };
             total -= if number <= total_at { change } else { 0 };
         };
@@ -242,7 +259,8 @@ impl Statement {
     /// Headers state each member's total, and that the head starts empty.
     fn stated_in(&self, party: Party, header: &Header) -> Option<i128> {
         let total = member_of(party, &self.manifest);
-        let total = total.and_then(|member| header.member_totals.get(member).copied());
+        let total = total
+            .and_then(|member| header.totals(self.unit.asset).member_totals.get(member).copied());
         total.or((header.number == 0).then_some(0)).map(i128::from)
     }
 
@@ -252,11 +270,12 @@ impl Statement {
         party: Party,
         from: &Header,
         last: u64,
-        mut visit: impl FnMut(u64, &Address, i128),
+        mut visit: impl FnMut(u64, &Line),
     ) -> Result<()> {
         let walking = self.source.walk(&self.manifest, party, from, last, |round| {
-            movements(round, party)
-                .for_each(|it| visit(round.header.number, &it.address, it.change()));
+            lines(round, party, self.unit.asset)
+                .iter()
+                .for_each(|it| visit(round.header.number, it));
             Ok(())
         });
         walking.await

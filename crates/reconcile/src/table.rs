@@ -5,6 +5,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use headwater_files::first_bytes;
+use headwater_format::Unit;
 use jiff::Timestamp;
 use rust_xlsxwriter::{Format, Workbook, Worksheet};
 
@@ -27,9 +28,10 @@ const MONTHS: &str = "january february march april may june july august septembe
     outubro novembro dezembro januari februari maart mrt mei augustus";
 const CURRENCIES: &str = "usd eur gbp chf fr kr zł kč ft lei r rm rp rs";
 
-pub enum Cell {
+pub enum Cell<'a> {
     Empty,
-    Number(i128),
+    Number(u64),
+    Amount(i128, &'a Unit),
     Time(Timestamp),
     Text(String),
     /// Text that a stranger wrote.
@@ -127,13 +129,17 @@ impl Book {
 }
 
 fn write_cell(sheet: &mut Worksheet, row: u32, column: u16, cell: &Cell) -> Result<()> {
-    let shown_as = |pattern| Format::new().set_num_format(pattern);
+    let shown_as = |pattern: &str| Format::new().set_num_format(pattern);
     match cell {
         Cell::Empty => sheet,
-        Cell::Number(number) if number.unsigned_abs() < INEXACT => {
+        Cell::Number(number) => {
             sheet.write_number_with_format(row, column, *number as f64, &shown_as("0"))?
         }
-        Cell::Number(number) => sheet.write_string(row, column, number.to_string())?,
+        Cell::Amount(amount, unit) if amount.unsigned_abs() < INEXACT => {
+            let number: f64 = csv_text(cell).parse()?;
+            sheet.write_number_with_format(row, column, number, &shown_as(&unit.number(0u64)))?
+        }
+        Cell::Amount(..) => sheet.write_string(row, column, csv_text(cell))?,
         Cell::Time(time) => {
             let day = time.as_millisecond() as f64 / DAY_MS + UNIX_EPOCH_DAY;
             sheet.write_number_with_format(
@@ -157,6 +163,9 @@ fn csv_text(cell: &Cell) -> String {
     match cell {
         Cell::Empty => String::new(),
         Cell::Number(number) => number.to_string(),
+        Cell::Amount(amount, unit) => {
+            format!("{}{}", if *amount < 0 { "-" } else { "" }, unit.number(amount.unsigned_abs()))
+        }
         // With a fraction of a second, Excel shows only the minutes and seconds.
         Cell::Time(time) => time.strftime("%Y-%m-%d %H:%M:%S").to_string(),
         Cell::Text(text) => text.clone(),

@@ -34,7 +34,9 @@ pub fn json_transfer(body: &Body, head: HeadId) -> Result<Transfer> {
     body.json().or_else(|problem| {
         let (mut json, mut is_changed) = (body.json::<Value>()?, false);
         let outputs = json.pointer("/body/outputs").and_then(Value::as_array).map_or(0, Vec::len);
-        let outputs = (0..outputs).map(|index| format!("/body/outputs/{index}/address"));
+        let outputs = (0..outputs).flat_map(|index| {
+            ["address", "offer/taker"].map(|field| format!("/body/outputs/{index}/{field}"))
+        });
         let others = OPERATIONS_ADDRESSES.map(|field| format!("/body/operation/{field}"));
         for place in outputs.chain(others) {
             if let Some(text) = json.pointer_mut(&place)

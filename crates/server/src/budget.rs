@@ -131,6 +131,7 @@ impl Budget {
             | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
             Question::Accounts { .. }
             | Question::Entries { .. }
+            | Question::Offers { .. }
             | Question::Records { .. }
             | Question::Account { .. }
             | Question::Holders { .. }

@@ -3,6 +3,7 @@
 mod addresses;
 mod admission;
 mod app;
+mod assets;
 mod backend;
 mod budget;
 mod credit;

@@ -102,6 +102,9 @@ pub fn hide_figures(status: &mut NodeStatus) {
     status.is_limited = true;
     let member = &mut status.member;
     (member.exit_amount, member.withdrawals_in_transit) = (0, 0);
+    for it in &mut member.assets {
+        (it.exit_amount, it.withdrawals_in_transit, it.deposits_waiting) = (0, 0, 0);
+    }
     (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);
     (member.group, member.lanes) = (None, Vec::new());
     if let Some(ledger) = &mut member.ledger {

@@ -99,21 +99,35 @@ function cards(status) {
   };
 }
 
-function payout({ exit_amount, certified, fanout_pages }) {
+/** One figure of each asset besides the coin, with its code and decimals. Zeros are left out. */
+function inOtherAssets(assets, figure) {
+  const held = (assets ?? []).filter((asset) => BigInt(asset[figure]) > 0n);
+  return held.map(({ code, decimals, [figure]: amount }) => {
+    const digits = amount.padStart(decimals + 1, "0");
+    const point = digits.length - decimals;
+    return `${whole(digits.slice(0, point))}${decimals ? "." : ""}${digits.slice(point)} ${code}`;
+  });
+}
+
+function payout({ exit_amount, assets, certified, fanout_pages }) {
+  const others = inOtherAssets(assets, "exit_amount").map((amount) => `and ${amount}\n`);
   const basis = certified === null ? "" : `, by snapshot ${whole(certified)}`;
   const otherOwners = `\nOther owners take ${counted(fanout_pages, "more transaction")} to pay.`;
   return {
     value: whole(exit_amount),
-    note: `To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`,
+    note: `${others.join("")}To this member's funds key${basis}.${fanout_pages > 0 ? otherOwners : ""}`,
   };
 }
 
-function transit({ withdrawals_in_transit }, { deposits_waiting, deposits_uncredited }) {
+function transit({ withdrawals_in_transit, assets }, { deposits_waiting, deposits_uncredited }) {
+  const all = (coins, figure) => [whole(coins), ...inOtherAssets(assets, figure)].join(" and ");
+  const comingIn = all(deposits_waiting, "deposits_waiting");
+  const goingOut = all(withdrawals_in_transit, "withdrawals_in_transit");
   // The status counts absorbed deposits, and does not give their amount.
   const more = deposits_uncredited > 0 ? ` + ${counted(deposits_uncredited, "deposit")}` : "";
   return {
     value: whole(BigInt(deposits_waiting) + BigInt(withdrawals_in_transit)) + more,
-    note: `Coming in: ${whole(deposits_waiting)}${more}\nGoing out: ${whole(withdrawals_in_transit)}`,
+    note: `Coming in: ${comingIn}${more}\nGoing out: ${goingOut}`,
   };
 }
 

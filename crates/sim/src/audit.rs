@@ -136,16 +136,24 @@ impl World {
     /// paid if `with_pages`.
     pub fn audit(&mut self, with_pages: bool) -> Verdict {
         self.recover_deposits()?;
-        let (mut owed, mut unpaged) = (BTreeMap::<Address, u64>::new(), BTreeSet::<Address>::new());
+        let (mut owed, mut unpaged) =
+            (BTreeMap::<(Address, Asset), u64>::new(), BTreeSet::<Address>::new());
         for head in &self.heads {
             let Some(number) = head.books.settled else { broken!(P5, "the head has not settled") };
             let last = head.model.snapshot(number)?;
-            head.cast.addresses.iter().for_each(|address| _ = owed.entry(*address).or_default());
-            for entry in &last.withdrawals {
-                *owed.entry(entry.address).or_default() += entry.amount;
+            for asset in head.cast.assets() {
+                head.cast.addresses.iter().for_each(|it| _ = owed.entry((*it, asset)).or_default());
             }
-            for ((owner, _), total) in last.owner_totals() {
-                *owed.entry(Address::owner_only(owner)).or_default() += total;
+            self.paths.reach_if(!last.offers.is_empty(), "settled with offers open");
+            self.paths.reach_if(
+                last.withdrawals.iter().any(|it| !it.asset.is_coin()),
+                "another asset was withdrawn",
+            );
+            for entry in &last.withdrawals {
+                *owed.entry((entry.address, entry.asset)).or_default() += entry.amount;
+            }
+            for ((owner, asset), total) in last.owner_totals() {
+                *owed.entry((Address::owner_only(owner), asset)).or_default() += total;
             }
             let status = self.ledger.head_status(head.id).expect("a settled head is on the ledger");
             if status.paid_pages < last.header.other_owners.page_count() {
@@ -155,13 +163,13 @@ impl World {
             for (id, depositor) in &head.deposits {
                 let has_landed =
                     matches!(self.ledger.transfer(id), TransferStatus::Included { .. });
-                let value = depositor.terms.value() as u64;
+                let (asset, value) = (depositor.terms.asset(), depositor.terms.value() as u64);
                 let expected = match (last.credited.contains(id), has_landed) {
                     (true, _) => 0,
-                    (false, true) => value,
-                    (false, false) => value + depositor.transfer.body.fee,
+                    (false, false) if asset.is_coin() => value + depositor.transfer.body.fee,
+                    (false, _) => value,
                 };
-                let held = self.ledger.balance(&Address::owner_only(depositor.key.public()));
+                let held = self.ledger.balance_in(&depositor.terms.refund, asset);
                 require!(P6, held == expected, "the maker of {id:?} holds {held}, not {expected}");
                 let was_absorbed = head.books.absorbed.contains(id);
                 self.paths.reach_if(
@@ -170,16 +178,14 @@ impl World {
                 );
             }
         }
-        for (address, owed) in owed.into_iter().filter(|(address, _)| !unpaged.contains(address)) {
-            let held = self.ledger.balance(&address);
-            require!(P2, held == owed, "{address:?} was paid {held} in all, but owed {owed}");
+        for ((address, asset), owed) in owed.into_iter().filter(|(it, _)| !unpaged.contains(&it.0))
+        {
+            let held = self.ledger.balance_in(&address, asset);
+            require!(P2, held == owed, "{address:?} was paid {held} of {asset:?}, but owed {owed}");
         }
-        require!(
-            P2,
-            self.ledger.supply(Asset::COIN).adds_up(),
-            "the ledger has {:?}",
-            self.ledger.supply(Asset::COIN)
-        );
+        for supply in self.ledger.units().iter().map(|unit| self.ledger.supply(unit.asset)) {
+            require!(P2, supply.adds_up(), "the ledger has {supply:?}");
+        }
         Ok(())
     }
 

@@ -1,8 +1,10 @@
 //! Keys and manifests, the same in every run.
 
 use headwater_format::{
-    Address, LedgerId, Manifest, MemberCard, PublicKey, SecretKey, Terms, hash_of,
+    Address, Asset, LedgerId, Manifest, MemberCard, PublicKey, SecretKey, Terms, hash_of,
 };
+
+use crate::dice::Dice;
 
 pub const LEDGER: LedgerId = LedgerId([7; 32]);
 /// Owners who are not members.
@@ -57,6 +59,14 @@ impl Cast {
         let desk_keys = [desk.public(), spare.public()];
         spenders.extend([desk, spare]);
         Self { manifest, firms, addresses, desk_keys, spenders }
+    }
+
+    pub fn assets(&self) -> Vec<Asset> {
+        self.manifest.units().iter().map(|unit| unit.asset).collect()
+    }
+
+    pub(crate) fn any_asset(&self, dice: &mut Dice) -> Asset {
+        if self.manifest.assets.is_empty() { Asset::COIN } else { dice.one_of(&self.assets()) }
     }
 
     pub fn secret(&self, public: PublicKey) -> &SecretKey {

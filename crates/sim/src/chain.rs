@@ -1,8 +1,8 @@
 //! The real main ledger: its blocks, its followers, and the strangers who use it.
 
 use headwater_format::{
-    Address, Body, Certificate, Deposit, DepositId, Entry, HeadId, Operation, Phase, SecretKey,
-    Transfer,
+    Address, Amounts, Asset, Body, Certificate, Deposit, DepositId, Entry, HeadId, Operation,
+    Phase, SecretKey, Transfer,
 };
 use headwater_head::{Event, Message};
 use headwater_ledger::{Erased, Rollback};
@@ -28,7 +28,6 @@ pub enum Fork {
 
 /// Each deposit has a key of its own, whose balance tells in the end what became of it.
 pub struct Depositor {
-    pub key: SecretKey,
     pub transfer: Transfer,
     pub terms: Deposit,
 }
@@ -76,13 +75,17 @@ impl World {
             refund: Address::owner_only(key.public()),
             deadline: self.ledger.tip().height + blocks,
         };
-        let inputs = self.grant(&key, &[terms.value() as u64 + DEPOSIT_FEE]);
+        let needs =
+            Amounts::from_iter([(terms.asset(), terms.value()), (Asset::COIN, DEPOSIT_FEE.into())]);
+        let grant = |(asset, amount)| Entry { amount: amount as u64, address: terms.refund, asset };
+        let grants: Vec<_> = needs.iter().map(grant).collect();
+        let inputs = self.ledger.faucet(&grants).expect("the grants are small");
         let operation = Some(Box::new(Operation::Deposit(terms.clone())));
         let transfer =
             Body { fee: DEPOSIT_FEE, operation, ..Body::new(inputs, Vec::new()) }.sign([&key]);
         let id = transfer.id();
         self.offer(transfer.clone());
-        self.heads[head].deposits.insert(id, Depositor { key, transfer, terms });
+        self.heads[head].deposits.insert(id, Depositor { transfer, terms });
         id
     }
 

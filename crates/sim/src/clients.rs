@@ -149,12 +149,13 @@ impl World {
     pub fn use_head(&mut self, head: usize) {
         let node = self.any_seat(head);
         let address = self.dice.one_of(&self.heads[head].cast.addresses);
+        let asset = self.heads[head].cast.any_asset(&mut self.dice);
         // Some clients have yet to hear that a second process has taken their member's place.
         for fault in self.faults.clone() {
             if let Fault::Twin { node: replaced, .. } = fault
                 && self.nodes[replaced].head == head
             {
-                self.ask(replaced, Request::Balance { address });
+                self.ask(replaced, Request::Balance { address, asset });
             }
         }
         let sent = &self.heads[head].history.submissions;
@@ -162,12 +163,12 @@ impl World {
         let old = self.dice.pick(sent.values().rev().take(how_many));
         let (old_id, old_bytes) = (old.and_then(|old| old.id()), old.map(|old| old.bytes.to_vec()));
         let request = match (self.dice.index(20), old_id) {
-            (0..2, _) => Request::Balance { address },
-            (2, _) => Request::OwnerTotal { owner: address.owner },
-            (3, _) => Request::Entries { address, after: None, limit: PAGE_ENTRIES },
+            (0..2, _) => Request::Balance { address, asset },
+            (2, _) => Request::OwnerTotal { owner: address.owner, asset },
+            (3, _) => Request::Entries { address, asset, after: None, limit: PAGE_ENTRIES },
             (4, _) => {
                 let outsider = self.heads[head].cast.addresses[self.setup.members];
-                Request::Page { owner: outsider.owner }
+                Request::Page { owner: outsider.owner, asset }
             }
             (5..7, Some(id)) => Request::Lookup { id },
             (7, Some(id)) => Request::Receipt { id },
@@ -175,6 +176,10 @@ impl World {
                 self.submit(node, old_bytes.into_iter().collect());
                 return;
             }
+            (10, _) if self.setup.assets > 0 => {
+                Request::Offers { address, after: None, limit: PAGE_ENTRIES, sub_accounts: true }
+            }
+            (11..17, _) if self.setup.assets > 0 => return self.run_errand(head, Errand::Trade),
             _ => {
                 let errand = Errand::draw(&mut self.dice);
                 return self.run_errand(head, errand);
@@ -184,8 +189,11 @@ impl World {
     }
 
     pub(crate) fn deposit_at_random(&mut self, head: usize) {
-        let entry = |_| {
-            Entry::new(self.dice.up_to(100_000), self.dice.one_of(&self.heads[head].cast.addresses))
+        let asset = self.heads[head].cast.any_asset(&mut self.dice);
+        let entry = |_| Entry {
+            amount: self.dice.up_to(100_000),
+            address: self.dice.one_of(&self.heads[head].cast.addresses),
+            asset,
         };
         let entries = (0..2).map(entry).collect();
         let blocks = 1 + self.dice.up_to(40);

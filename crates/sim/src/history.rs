@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use headwater_format::{
-    Answer, Asset, Invalid, Manifest, Refusal, Rejection, Transfer, TransferId, Venue, check_shape,
-    decode,
+    Amounts, Answer, Invalid, Manifest, Refusal, Rejection, Transfer, TransferId, Venue,
+    check_shape, decode,
 };
 use headwater_head::{Failure, ReadValue, Reply, Request, Ticket};
 
@@ -270,10 +270,10 @@ impl Truth<'_> {
                 check_shape(transfer, Venue::Head) == Err(Invalid::Malformed(flaw))
             }
             Rejection::Unbalanced => {
-                let taken: Option<u64> =
-                    body.money_inputs().iter().map(|id| model.amounts.get(id)).sum();
+                let taken: Option<Amounts> =
+                    body.money_inputs().iter().map(|id| model.amounts.get(id).copied()).collect();
                 taken.is_some_and(|taken| {
-                    taken != body.outputs.iter().map(|out| out.amount).sum::<u64>()
+                    taken != body.outputs.iter().map(|it| it.entry().value()).collect()
                 })
             }
             Rejection::Spent { by } => {
@@ -292,17 +292,27 @@ impl Truth<'_> {
 }
 
 fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
+    let at = |address, asset| snapshot.by_address().remove(&(address, asset)).into_iter().flatten();
     match (request, value) {
         (Request::Barrier, ReadValue::Barrier) => true,
-        (Request::Balance { address }, ReadValue::Balance { amount, entries }) => {
-            let held: Vec<u64> = snapshot.at(*address).map(|(_, amount)| amount).collect();
+        (Request::Offers { address, limit, .. }, ReadValue::Offers { offers, .. }) => {
+            let all = snapshot
+                .oldest_first()
+                .filter_map(|(id, it)| Some((*id, *it, *snapshot.offers.get(id)?)));
+            let own = all.filter(|(_, it, offer)| {
+                address.covers(&it.address) || address.covers(&offer.taker)
+            });
+            own.take(*limit).eq(offers.iter().map(|it| (it.id, it.entry, it.offer)))
+        }
+        (Request::Balance { address, asset }, ReadValue::Balance { amount, entries }) => {
+            let held: Vec<u64> = at(*address, *asset).map(|(_, amount)| amount).collect();
             (held.iter().sum(), held.len() as u64) == (*amount, *entries)
         }
-        (Request::OwnerTotal { owner }, ReadValue::OwnerTotal(total)) => {
-            snapshot.owner_total(*owner, Asset::COIN) == *total
+        (Request::OwnerTotal { owner, asset }, ReadValue::OwnerTotal(total)) => {
+            snapshot.owner_total(*owner, *asset) == *total
         }
-        (Request::Entries { address, limit, .. }, ReadValue::Entries { entries, next }) => {
-            let held: BTreeSet<_> = snapshot.at(*address).collect();
+        (Request::Entries { address, asset, limit, .. }, ReadValue::Entries { entries, next }) => {
+            let held: BTreeSet<_> = at(*address, *asset).collect();
             let listed: BTreeSet<_> = entries.iter().copied().collect();
             listed.len() == entries.len()
                 && if next.is_some() {
@@ -311,13 +321,16 @@ fn reads_as(snapshot: &Snapshot, request: &Request, value: &ReadValue) -> bool {
                     listed == held
                 }
         }
-        (Request::Page { owner }, ReadValue::Page(Some(page))) => {
-            let total = snapshot.owner_total(*owner, Asset::COIN);
+        (Request::Page { owner, asset }, ReadValue::Page(Some(page))) => {
+            let total = snapshot.owner_total(*owner, *asset);
             page.belongs_to(&snapshot.header.other_owners)
-                && page.owners.iter().any(|leaf| (leaf.owner, leaf.total) == (*owner, total))
+                && page
+                    .owners
+                    .iter()
+                    .any(|leaf| (leaf.owner, leaf.asset, leaf.total) == (*owner, *asset, total))
         }
-        (Request::Page { owner }, ReadValue::Page(None)) => {
-            snapshot.owner_total(*owner, Asset::COIN) == 0
+        (Request::Page { owner, asset }, ReadValue::Page(None)) => {
+            snapshot.owner_total(*owner, *asset) == 0
         }
         _ => false,
     }
@@ -327,6 +340,7 @@ fn path_of(answer: Answer) -> &'static str {
     match answer {
         Answer::Saved { .. } => "answer: saved",
         Answer::Pending => "answer: pending",
+        Answer::Refused(Refusal::Invalid(Invalid::WrongPrice)) => "answer: refused, wrong price",
         Answer::Unknown => "answer: unknown",
         Answer::Forgotten => "answer: history is gone",
         Answer::Refused(Refusal::NotHereYet) => "answer: history is not here yet",

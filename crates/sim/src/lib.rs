@@ -58,7 +58,9 @@ pub use liar::Plot;
 pub use lie::Lie;
 pub use relays::SliceLie;
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};
-pub use story::{FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, Outcome, simulate};
+pub use story::{
+    FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, FIRST_TRADE_SEED, Outcome, simulate,
+};
 pub use sweep::{Sweep, sweep, sweep_with};
 pub use traffic::{Errand, forged};
 pub use wallets::simulate_wallets;

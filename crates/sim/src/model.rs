@@ -5,8 +5,8 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use headwater_format::{
-    Certificate, EntryId, EventKind, Hash, Header, Manifest, Round, Transfer, TransferId, decode,
-    merkle,
+    Asset, Certificate, EntryId, EventKind, Hash, Header, Manifest, Round, Transfer, TransferId,
+    decode, merkle,
 };
 
 use crate::Verdict;
@@ -92,7 +92,7 @@ pub struct Model {
     /// The last saved snapshot whose lanes held each transfer.
     pub offered_in: BTreeMap<TransferId, u64>,
     /// Of every entry that an executed round ever made.
-    pub amounts: BTreeMap<EntryId, u64>,
+    pub amounts: BTreeMap<EntryId, (Asset, u64)>,
     /// What a client was told can never be saved.
     pub rejected: BTreeSet<TransferId>,
     /// For each entry that a client's transfer would make, that transfer.
@@ -155,15 +155,26 @@ impl Model {
         for event in &round.inputs.events {
             if let EventKind::Absorbed { id, entries, .. } = &event.kind {
                 let made = entries.iter().enumerate();
-                self.amounts.extend(made.map(|(at, it)| (EntryId::of_deposit(*id, at), it.amount)));
+                self.amounts.extend(
+                    made.map(|(at, it)| (EntryId::of_deposit(*id, at), (it.asset, it.amount))),
+                );
             }
         }
         for (position, bytes) in (0..).zip(round.inputs.transfers()) {
             if let (None, Ok(transfer)) =
                 (round.results.skip_reason(position), decode::<Transfer>(bytes))
             {
+                let from = transfer.body.link().map(|link| link.from);
+                let mut offers = transfer.body.outputs.iter().filter(|it| it.offer.is_some());
+                require!(
+                    P1,
+                    offers.all(|it| Some(it.address) == from),
+                    "round {number} has an offer in another's name"
+                );
                 let (id, made) = (transfer.id(), transfer.body.outputs.iter().enumerate());
-                self.amounts.extend(made.map(|(at, it)| (EntryId::of_output(id, at), it.amount)));
+                self.amounts.extend(
+                    made.map(|(at, it)| (EntryId::of_output(id, at), (it.asset, it.amount))),
+                );
             }
         }
         self.executed.insert(hash, Rc::new(next));

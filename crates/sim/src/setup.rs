@@ -50,6 +50,8 @@ pub struct Setup {
     pub groups: usize,
     /// For every member but the first, whose fuel is as planned.
     pub fuel: Fuel,
+    /// How many there are besides the coin. With any, clients also make and take offers.
+    pub assets: usize,
     pub terms: Terms,
     pub ledger: LedgerConfig,
     pub store: StoreConfig,
@@ -73,6 +75,7 @@ impl Default for Setup {
             towers: 0,
             groups: 0,
             fuel: Fuel::AsPlanned,
+            assets: 0,
             terms: Terms {
                 window_blocks: MIN_WINDOW_BLOCKS,
                 stall_limit_blocks: NO_STALL_LIMIT,
@@ -142,6 +145,12 @@ impl Setup {
         let honest = self.members - self.liars;
         let groups = dice.one_of(&[1, 1, 2, 3]).min(honest);
         Self { groups, towers: self.towers.min(honest - groups), ..self }
+    }
+
+    pub(crate) fn with_assets(self, dice: &mut Dice) -> Self {
+        // Each asset's first deposit must fit.
+        let terms = Terms { max_entries: 3 * self.terms.max_entries, ..self.terms };
+        Self { assets: dice.within(1..=2) as usize, terms, ..self }
     }
 
     pub fn block_us(&self) -> u64 {

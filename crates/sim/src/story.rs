@@ -26,6 +26,9 @@ pub const FIRST_SCHEME_SEED: u64 = 2_000_000_000;
 /// From here on, every lane is passed on by peers instead.
 pub const FIRST_RELAY_SEED: u64 = 3_000_000_000;
 
+/// From here on, heads have several assets instead, and their clients trade.
+pub const FIRST_TRADE_SEED: u64 = 3_500_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
@@ -34,6 +37,7 @@ pub fn simulate(seed: u64) -> Outcome {
         .then(|| Scheme::of_seed(seed, &mut dice));
     let setup = match scheme {
         Some(scheme) => scheme.fit(setup, &mut dice),
+        None if seed >= FIRST_TRADE_SEED => setup.with_assets(&mut dice),
         None if seed >= FIRST_RELAY_SEED => setup.with_relays(&mut dice),
         None if seed >= FIRST_GROUP_SEED => setup.with_groups(&mut dice),
         None => setup,

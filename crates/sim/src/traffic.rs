@@ -1,6 +1,7 @@
 //! What clients send: mostly payments, and every kind of mistake.
 
 mod accounts;
+mod offers;
 
 use headwater_format::{Address, Body, Entry, EntryId, Output, Transfer, encode};
 
@@ -44,6 +45,8 @@ pub enum Errand {
     Rekey,
     /// Signed by the key in the address, whatever has become of it.
     FirstKey,
+    /// An offer, or a race of its taker against its maker, for two members. Either may cheat.
+    Trade,
 }
 
 impl Errand {
@@ -79,7 +82,11 @@ impl Wallets<'_> {
         let Some(coin) = self.any_coin() else { return Vec::new() };
         let mut coins = vec![coin];
         if self.snapshot.entries.len() > ROOMY_ENTRIES {
-            coins.extend((0..2).filter_map(|_| self.any_coin()).filter(|other| *other != coin));
+            coins.extend(
+                (0..2)
+                    .filter_map(|_| self.any_coin())
+                    .filter(|other| *other != coin && other.1.asset == coin.1.asset),
+            );
             coins.dedup();
         }
         let (mut body, height) = (self.body(&coins), self.snapshot.header.ledger_height);
@@ -88,6 +95,7 @@ impl Wallets<'_> {
             Errand::ToSubAccount => body.outputs[0].address.number = self.dice.within(1..=3) as u32,
             Errand::Links => return vec![self.links()],
             Errand::RivalLinks => return vec![self.links(), self.links()],
+            Errand::Trade => return self.trade(),
             Errand::Rekey => return self.rekey(),
             Errand::FirstKey => return vec![self.by_first_key()],
             Errand::Unbalanced => body.outputs[0].amount += 1,
@@ -116,7 +124,14 @@ impl Wallets<'_> {
     }
 
     pub fn any_coin(&mut self) -> Option<Coin> {
-        self.dice.pick(&self.snapshot.entries).map(|(id, entry)| (*id, *entry))
+        self.coin_where(|_| true)
+    }
+
+    /// Never an offer.
+    fn coin_where(&mut self, is_wanted: impl Fn(&Entry) -> bool) -> Option<Coin> {
+        let (all, offers) = (self.snapshot.entries.iter(), &self.snapshot.offers);
+        let wanted = all.filter(|(id, entry)| !offers.contains_key(id) && is_wanted(entry));
+        self.dice.pick(wanted).map(|(id, entry)| (*id, *entry))
     }
 
     pub fn pay(&mut self, coins: &[Coin]) -> Transfer {
@@ -127,7 +142,7 @@ impl Wallets<'_> {
     /// Moves the first output of `parent`, or else any entry, whole. Expires after height `last`.
     pub fn pass_on_until(&mut self, parent: Option<&Transfer>, last: u64) -> Option<Transfer> {
         let coin = parent.map(first_output).or_else(|| self.any_coin())?;
-        let body = Body::new(vec![coin.0], vec![Output::new(coin.1.amount, coin.1.address)]);
+        let body = Body::new(vec![coin.0], vec![coin.1.into()]);
         Some(self.sign(Body { valid_until: Some(last), ..body }, &[coin]))
     }
 
@@ -138,6 +153,7 @@ impl Wallets<'_> {
         let payee: Address = self.dice.one_of(&self.cast.addresses);
         let mut outputs = vec![Output::new(paid, payee)];
         outputs.extend((paid < total).then(|| Output::new(total - paid, coins[0].1.address)));
+        outputs.iter_mut().for_each(|output| output.asset = coins[0].1.asset);
         outputs[0].reference = self.dice.any().to_le_bytes().to_vec();
         let mut body = Body::new(coins.iter().map(|(id, _)| *id).collect(), outputs);
         if self.dice.percent(70) {

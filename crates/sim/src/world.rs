@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use headwater_format::{DepositId, Entry, Hash, HeadId, Operation, SecretKey, Transfer};
+use headwater_format::{DepositId, Entry, Hash, HeadAsset, HeadId, Operation, SecretKey, Transfer};
 use headwater_guard::fuel_plan;
 use headwater_head::{LinkId, Message, Ticket};
 use headwater_ledger::Ledger;
@@ -142,10 +142,13 @@ impl World {
 
     pub fn fund(&mut self) {
         for head in 0..self.heads.len() {
-            let addresses = self.heads[head].cast.addresses.clone();
-            let entry = |address| Entry::new(self.dice.within(1_000..=1_000_000), address);
-            let entries = addresses.into_iter().map(entry).collect();
-            self.deposit(head, entries, 200);
+            for asset in self.heads[head].cast.assets() {
+                let addresses = self.heads[head].cast.addresses.clone();
+                let entry =
+                    |address| Entry { amount: self.dice.within(1_000..=1_000_000), address, asset };
+                let entries = addresses.into_iter().map(entry).collect();
+                self.deposit(head, entries, 200);
+            }
         }
     }
 
@@ -153,7 +156,11 @@ impl World {
         let Setup { members, liars, towers, terms, shared_members, .. } = self.setup;
         let first_firm = if shared_members { 0 } else { head * members };
         let firms: Vec<_> = (first_firm..first_firm + members).map(Firm::new).collect();
-        let cast = Cast::new(head, firms, terms);
+        let mut cast = Cast::new(head, firms, terms);
+        let issue = |at| self.ledger.issue(&format!("A{at}"), 2).expect("a valid code");
+        let units = (1..=self.setup.assets).map(issue);
+        cast.manifest =
+            cast.manifest.with_assets(units.map(|unit| HeadAsset { unit, min_deposit: 1 }));
         let seats: Vec<_> = (self.nodes.len()..self.nodes.len() + members).collect();
         let grouped = seats[..members - liars].iter().rev().take(self.setup.groups);
         let grouped: Vec<_> = grouped.copied().collect();

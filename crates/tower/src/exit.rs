@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey};
+use headwater_format::{
+    Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey, Sum,
+};
 use headwater_guard::Guard;
 use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
 use serde::Serialize;
@@ -37,6 +39,8 @@ pub struct Forecast {
     pub snapshot_time_ms: u64,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// What is paid besides the coin.
+    pub assets: Vec<Sum>,
     pub paid_to: Address,
     /// The transactions still needed, each of which costs the dispute fee.
     pub steps: Vec<Step>,
@@ -171,6 +175,7 @@ impl Exit {
             snapshot: header.number,
             snapshot_time_ms: header.time_ms,
             amount: *header.member_totals.get(self.member)?,
+            assets: self.manifest.other_sums(&header.member_amounts(self.member)),
             paid_to: Address::owner_only(self.manifest.members[self.member].keys.funds),
             fees: terms.dispute_fee.max(view.min_fee).saturating_mul(steps.len() as u64),
             fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),

@@ -175,7 +175,8 @@ impl<'a> Feed<'a> {
         let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
         let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
         let sub_accounts = matches!(self.party, Party::Account(_));
-        let query = &PaymentsQuery { from, limit: Some(1), wait_ms, sub_accounts };
+        let query =
+            &PaymentsQuery { from, limit: Some(1), wait_ms, sub_accounts, ..Default::default() };
         let ask =
             |it: Node| async move { Ok(it.client.payments(&address_of(self.party), query).await?) };
         let _ = timeout(wait + LONGEST_HINT, self.service.core.members.ask(ask)).await;

@@ -86,6 +86,10 @@ impl Verifier {
         }
     }
 
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
     pub fn head(&self) -> HeadId {
         self.head
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use headwater_client::{Journal, Signed};
-use headwater_format::{Address, Answer, HeadId, Output};
+use headwater_format::{Address, Answer, Asset, Entry, HeadId, Output};
 use headwater_wallet::engine::{Action, Order, Refusal, Scope};
 use headwater_wallet::explain_refusal;
 
@@ -56,5 +56,13 @@ impl PayerArgs {
 fn describe(output: &Output) -> String {
     let verb = if output.to_main_ledger { "withdraw" } else { "pay" };
     let reference = output.reference.escape_ascii();
-    format!("{verb} {} to {} with reference '{reference}'", output.amount, output.address)
+    format!("{verb} {} with reference '{reference}'", describe_entry(output.entry()))
+}
+
+/// Likewise.
+pub fn describe_entry(Entry { amount, address, asset }: Entry) -> String {
+    match asset {
+        Asset::COIN => format!("{amount} to {address}"),
+        Asset(number) => format!("{amount} of asset {number} to {address}"),
+    }
 }

@@ -1,5 +1,6 @@
 //! What the commands that talk to a member's API have in common.
 
+mod amounts;
 mod journaled;
 mod named;
 mod payer;
@@ -15,8 +16,10 @@ use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Verifier};
 
+pub use amounts::{AssetArg, amount, amount_in, naming};
+pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid};
-pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, amount};
+pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment};
 pub use stall::{naming_stalls, within};
 
 #[derive(clap::Args)]

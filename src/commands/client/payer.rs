@@ -12,7 +12,7 @@ use headwater_client::{Client, Error, Journal, Signed};
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
     self as format, Address, Answer, HeadAddress, HeadId, Manifest, Rejection, SecretKey, Transfer,
-    TransferId,
+    TransferId, Unit,
 };
 use headwater_http::retry::Backoff;
 use headwater_wallet::engine::old::Memo;
@@ -96,12 +96,6 @@ impl Payment {
     pub fn id(&self) -> TransferId {
         self.answer.id.expect("a payment is a transfer")
     }
-}
-
-/// Parses an amount on the command line.
-pub fn amount(text: &str) -> Result<u64, String> {
-    let amount = text.parse().ok().filter(|amount| *amount > 0);
-    amount.ok_or_else(|| format!("an amount is a whole number from 1 to {}", u64::MAX))
 }
 
 /// A script's unset variable would give all its payments one id, and only the first would be made.
@@ -212,6 +206,14 @@ impl PayerArgs {
             self.formers(manifest.head_id())?;
         }
         Ok(manifest)
+    }
+
+    /// The head's assets, from --manifest or else from the member.
+    pub async fn units(&self, node: &NodeArgs) -> Result<Vec<Unit>> {
+        match self.manifest.as_ref().filter(|_| !node.is_given()) {
+            Some(file) => Ok(read_manifest(file)?.units()),
+            None => Ok(self.manifest(&node.client()?).await?.units()),
+        }
     }
 
     /// Fails unless the user has said which head it is. A member could make one up, with keys of its
@@ -348,7 +350,9 @@ impl PayerArgs {
                 (None, None) => {
                     let preparing = prepare((client, &key, from), &order.output, deadline, out);
                     let prepared = within(self.head_patience(), preparing).await;
-                    let (split, transfer) = prepared.context("nothing was paid")?;
+                    let unit = verifier.manifest().unit(order.output.asset);
+                    let (split, transfer) =
+                        prepared.map_err(|it| in_unit(it, &unit)).context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };
                     journal.record(&signed)?;
                     signed
@@ -376,6 +380,15 @@ impl PayerArgs {
     }
 }
 
+/// The library knows amounts only in their smallest parts.
+fn in_unit(error: anyhow::Error, unit: &Unit) -> anyhow::Error {
+    let Some(WalletError::TooLittle { address, has, needs }) = error.downcast_ref() else {
+        return error;
+    };
+    let [has, needs] = [has, needs].map(|it| unit.show(*it));
+    anyhow::anyhow!("{address} has {has}, and needs {needs}: deposit more, or pay less")
+}
+
 /// Reading the payer's entries needs the head too, so a stall is waited out here as well.
 async fn prepare(
     (client, key, from): (&Client, &SecretKey, Address),
@@ -386,7 +399,7 @@ async fn prepare(
     let (mut backoff, mut told) = (Backoff::new(Duration::from_secs(1)), None);
     loop {
         let preparing = async {
-            let wallet = Wallet::open(client.clone(), key.clone(), from).await?;
+            let wallet = Wallet::open(client.in_asset(output.asset), key.clone(), from).await?;
             wallet.prepare_with_split(output.clone(), deadline).await
         };
         match preparing.await {

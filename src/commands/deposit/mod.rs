@@ -7,14 +7,14 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_client::api::DepositStage;
 use headwater_client::{Client, Journal};
 use headwater_format::{
-    Address, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
+    Address, Asset, DepositId, Entry, HeadAddress, HeadView, Manifest, SecretKey, Transfer,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
-use super::client::{NodeArgs, PayerArgs, amount};
+use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming};
 use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{Own, Purse, VALID_BLOCKS, check_same_order, describe, lost_to_like_deposit};
@@ -28,7 +28,9 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 #[command(mut_arg("key", |key| key.required(false).required_unless_present("prepare")))]
 pub struct Args {
     #[arg(value_parser = amount, required_unless_present = "recover")]
-    amount: Option<u64>,
+    amount: Option<String>,
+    #[command(flatten)]
+    asset: AssetArg,
     /// The address in the head to credit [default: the one that pays].
     #[arg(long, value_name = "ADDRESS")]
     to: Option<HeadAddress>,
@@ -79,7 +81,7 @@ struct Order {
 
 impl Order {
     async fn new(args: &Args, key: Option<SecretKey>, from: Address) -> Result<Self> {
-        let amount = args.amount.context("give an amount")?;
+        let amount = args.amount.as_ref().context("give an amount")?;
         let (ledger, client) = (args.payer.ledger.client()?, args.node.client()?);
         let manifest = args.payer.manifest(&client).await?;
         let client = client.for_head(manifest.head_id());
@@ -90,12 +92,13 @@ impl Order {
         }
         let to = args.to.unwrap_or(from.into());
         let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
-        Ok(Self { client, manifest, purse, entry: Entry::new(amount, address), drafted: None })
+        let unit = args.asset.among(&manifest.units())?;
+        let entry = Entry { amount: amount_in(&unit, amount)?, address, asset: unit.asset };
+        Ok(Self { client, manifest, purse, entry, drafted: None })
     }
 
     fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
-        let Entry { amount, address, .. } = self.entry;
-        payer.journal(self.manifest.head_id(), &format!("deposit {amount} to {address}"))
+        payer.journal(self.manifest.head_id(), &format!("deposit {}", describe_entry(self.entry)))
     }
 
     /// What an earlier run signed: by the journal, or else by the ledger.
@@ -145,8 +148,10 @@ impl Order {
             journal.map_or(Ok(()), Journal::discard)?;
             return Err(lost_to_like_deposit(id).context("nothing was deposited"));
         };
+        let unit = self.manifest.unit(self.entry.asset);
         let report =
             json!({ "id": id, "stage": stage, "amount": amount.to_string(), "to": address });
+        let (report, amount) = (naming(&unit, report), unit.show(amount));
         if let DepositStage::Credited | DepositStage::Absorbed = stage {
             let address = address.named(self.manifest.head_id());
             let text = match stage {
@@ -215,8 +220,9 @@ async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer,
         }
         let Order { client, manifest, purse, entry, .. } = order;
         if let Some(lost) = lost.take() {
-            view =
-                purse.view_for_retry(u128::from(entry.amount) + u128::from(lost.body.fee)).await?;
+            view = purse
+                .view_for_retry([entry.value(), (Asset::COIN, lost.body.fee)].into_iter().collect())
+                .await?;
         }
         let tip = view.tip.height;
         let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
@@ -274,6 +280,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     };
     let mut prepared = Prepared::new(order.manifest.head_id(), from, vec![transfer]);
     prepared.former_tags.clone_from(&purse.former_tags);
+    prepared.manifest = (!order.entry.asset.is_coin()).then(|| order.manifest.clone());
     prepared.hand_over(file, out)
 }
 

@@ -5,9 +5,9 @@ use headwater_client::api::{ApiError, DepositStage, ErrorCode, Unspent};
 use headwater_client::wallet::{body_with_change, select_coins, total};
 use headwater_client::{Client, Error, Journal};
 use headwater_format::{
-    Address, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId, HeadView,
-    Invalid, Manifest, Operation, PublicKey, SecretKey, Transfer, Venue, Witness, check_shape,
-    hash_of,
+    Address, Amounts, Asset, Body, Certificate, Deposit, DepositId, Entry, EntryId, HeadId,
+    HeadView, Invalid, Manifest, Operation, PublicKey, SecretKey, Transfer, Unit, Venue, Witness,
+    check_shape, hash_of,
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
@@ -115,12 +115,14 @@ impl Purse {
         id: Option<&str>,
         view: &HeadView,
     ) -> Result<Transfer> {
-        let (head, least) = (manifest.head_id(), manifest.terms.min_deposit);
-        ensure!(entry.amount >= least, "this head takes no deposit below {least}");
+        let (head, unit) = (manifest.head_id(), manifest.unit(entry.asset));
+        let least = manifest.min_deposit(entry.asset).context("this head lacks that asset")?;
+        ensure!(entry.amount >= least, "this head takes no deposit below {}", unit.show(least));
         ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
         ensure!(!view.shows_close(), "the head has closed");
         let deposit = Deposit { head, entries: vec![entry], refund, deadline };
-        let fee = self.fee.unwrap_or(bid(view, entry.amount.min(manifest.terms.dispute_fee)));
+        let fee =
+            self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));
         let mut transfer =
             self.body(Operation::Deposit(deposit), fee, valid_until, view).await?.sign([]);
         // The ledger keeps one copy, and a witness by a key made for the purpose shows whose.
@@ -243,16 +245,18 @@ impl Purse {
 
     /// The view for a new try: at once while untried entries remain, or else after the next block,
     /// which brings the others' change.
-    pub async fn view_for_retry(&mut self, needs: u128) -> Result<HeadView> {
-        if total(&self.coins().await?) >= needs {
-            return self.look().await;
+    pub async fn view_for_retry(&mut self, needs: Amounts) -> Result<HeadView> {
+        for (asset, amount) in needs.iter() {
+            if total(&self.coins(asset).await?) < amount {
+                self.taken.clear();
+                return Ok(self.views.next().await);
+            }
         }
-        self.taken.clear();
-        Ok(self.views.next().await)
+        self.look().await
     }
 
-    async fn coins(&self) -> Result<Vec<Unspent>> {
-        let entries = self.ledger().all_entries(&self.address, Asset::COIN).await?.into_iter();
+    async fn coins(&self, asset: Asset) -> Result<Vec<Unspent>> {
+        let entries = self.ledger().all_entries(&self.address, asset).await?.into_iter();
         let free = entries.filter(|it| !self.taken.contains(&it.id));
         Ok(free.map(|it| Unspent { id: it.id, amount: it.entry.amount }).collect())
     }
@@ -306,19 +310,36 @@ impl Purse {
         valid_until: u64,
         view: &HeadView,
     ) -> Result<Body> {
-        let needs = operation.locked_value().of(Asset::COIN) + u128::from(fee);
-        let coins = self.coins().await?;
-        let (address, has) = (self.address, total(&coins));
-        let coins = select_coins(coins, needs).with_context(|| {
-            format!("{address} has {has} on the main ledger, and needs {needs} with the fee")
-        })?;
-        let body = Body {
+        let (address, mut needed) = (self.address, operation.locked_value());
+        needed.add(Asset::COIN, fee);
+        let mut body = Body {
             fee,
             valid_from: Some(view.last_final.height),
             valid_until: Some(valid_until),
             operation: Some(operation.into()),
-            ..body_with_change(&coins, Vec::new(), needs, address)?
+            ..Body::new(Vec::new(), Vec::new())
         };
+        for (asset, needs) in needed.iter() {
+            let coins = self.coins(asset).await?;
+            let has = total(&coins);
+            let Some(coins) = select_coins(coins, needs) else {
+                ensure!(
+                    !asset.is_coin(),
+                    "{address} has {has} on the main ledger, and needs {needs} with the fee"
+                );
+                let unit = Unit::find(&self.ledger().units().await?, &asset.0.to_string())?;
+                bail!(
+                    "{address} has {} on the main ledger, and needs {}",
+                    unit.show(has),
+                    unit.show(needs)
+                );
+            };
+            let part = body_with_change(&coins, Vec::new(), needs, address)?;
+            body.inputs.extend(part.inputs);
+            body.outputs.extend(
+                part.outputs.into_iter().map(|change| headwater_format::Output { asset, ..change }),
+            );
+        }
         // The shape is the same whichever key signs.
         let sample = body.sign([&SecretKey::generate()]);
         check_shape(&sample, Venue::MainLedger).context("try a smaller amount")?;
@@ -339,7 +360,7 @@ impl Purse {
                 "it is too late for the head: `headwater deposit --recover {deposit}` refunds it"
             )
         })?;
-        let (value, least) = (u64::try_from(terms.value())?, view.min_fee);
+        let (value, least) = (worth_in_fees(terms), view.min_fee);
         ensure!(
             fee.is_some() || least < value,
             "its refund would cost {least}: `headwater deposit --recover {deposit} --fee {least}` pays that"
@@ -452,6 +473,11 @@ pub fn check_same_order(made: &Transfer, entry: Entry) -> Result<()> {
         made.id()
     );
     Ok(())
+}
+
+/// Nothing prices another asset in the coin, so its amount sets no limit to a fee.
+fn worth_in_fees(deposit: &Deposit) -> u64 {
+    u64::try_from(deposit.value()).ok().filter(|_| deposit.asset().is_coin()).unwrap_or(u64::MAX)
 }
 
 /// What the last block needed, if that is below `limit`. A bid that would lose anyway is the least.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use headwater_files::read_key;
+use headwater_format::Sum;
 use headwater_tower::{Exit, Forecast, Step};
 use serde_json::json;
 
@@ -135,6 +136,7 @@ fn plan(forecast: &Forecast, warnings: &[String]) -> String {
     let Forecast { head, member, phase, snapshot, amount, paid_to, fees, fuel, .. } = forecast;
     let Forecast { blocks_until_paid: paid, blocks_until_final: until_final, block_ms, .. } =
         forecast;
+    let amount = Sum::list(amount, &forecast.assets);
     let minutes = until_final.saturating_mul(*block_ms).div_ceil(60_000);
     let warnings: String = warnings.iter().map(|warning| format!("\nwarning: {warning}")).collect();
     format!(
@@ -159,8 +161,11 @@ fn print_payout(paid: &Forecast, best: u64, out: Output) {
     out.result(
         &json!({
             "head": head, "member": member, "snapshot": snapshot, "amount": amount.to_string(),
-            "paid_to": paid_to, "pages_unpaid": pages_unpaid,
+            "assets": paid.assets, "paid_to": paid_to, "pages_unpaid": pages_unpaid,
         }),
-        format_args!("paid {amount} to {paid_to}, by snapshot {snapshot}. The payout is final."),
+        format_args!(
+            "paid {} to {paid_to}, by snapshot {snapshot}. The payout is final.",
+            Sum::list(amount, &paid.assets)
+        ),
     );
 }

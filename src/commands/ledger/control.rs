@@ -2,29 +2,46 @@
 
 use std::path::PathBuf;
 
-use headwater_format::{Asset, Entry, HeadAddress};
+use headwater_format::{Entry, HeadAddress, Unit};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::{Erased, Flood, Info, LedgerAdmin, LedgerClient, Rollback};
 use serde_json::json;
 
 use super::Settings;
+use crate::commands::client::{AssetArg, amount, amount_in, naming};
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub(super) enum Control {
     /// Show the ledger's id, height and settings.
     Info(Target),
+    /// List the ledger's assets.
+    Assets(Target),
+    /// Add an asset to the ledger, for good. The faucet then makes its money.
+    Issue {
+        /// 2 to 12 capital letters and digits, such as EUR or an ISIN.
+        code: String,
+        /// How many digits its amounts have after the point.
+        #[arg(long)]
+        decimals: u8,
+        #[command(flatten)]
+        admin: Admin,
+    },
     /// Show what an address holds on the main ledger.
     Balance {
         address: HeadAddress,
+        #[command(flatten)]
+        asset: AssetArg,
         #[command(flatten)]
         target: Target,
     },
     /// Give an address new money, as one entry for each amount.
     Faucet {
         address: HeadAddress,
-        #[arg(required = true)]
-        amounts: Vec<u64>,
+        #[arg(required = true, value_parser = amount)]
+        amounts: Vec<String>,
+        #[command(flatten)]
+        asset: AssetArg,
         #[command(flatten)]
         admin: Admin,
     },
@@ -105,17 +122,34 @@ impl Control {
     pub(super) async fn run(self, out: Output) -> anyhow::Result<()> {
         match self {
             Self::Info(target) => show(out, &target.client()?.info().await?),
-            Self::Balance { address, target } => {
-                let entries = target.client()?.all_entries(&address.plain(), Asset::COIN).await?;
+            Self::Assets(target) => {
+                let units = target.client()?.units().await?;
+                let lines: Vec<_> = units.iter().map(describe).collect();
+                out.result(&json!({ "assets": units }), lines.join("\n"));
+            }
+            Self::Issue { code, decimals, admin } => {
+                let unit = admin.client()?.issue(&code.to_uppercase(), decimals).await?;
+                out.result(&unit, describe(&unit));
+            }
+            Self::Balance { address, asset, target } => {
+                let ledger = target.client()?;
+                let unit = asset.look_up(ledger.units()).await?;
+                let entries = ledger.all_entries(&address.plain(), unit.asset).await?;
                 let amount: u128 = entries.iter().map(|found| u128::from(found.entry.amount)).sum();
                 out.result(
-                    &json!({ "amount": amount.to_string(), "entries": entries.len() }),
-                    format_args!("amount   {amount}\nentries  {}", entries.len()),
+                    &naming(
+                        &unit,
+                        json!({ "amount": amount.to_string(), "entries": entries.len() }),
+                    ),
+                    format_args!("amount   {}\nentries  {}", unit.show(amount), entries.len()),
                 );
             }
-            Self::Faucet { address, amounts, admin } => {
-                let entries: Vec<_> =
-                    amounts.iter().map(|&amount| Entry::new(amount, address.plain())).collect();
+            Self::Faucet { address, amounts, asset, admin } => {
+                let unit = asset.look_up(admin.target.client()?.units()).await?;
+                let (address, asset) = (address.plain(), unit.asset);
+                let entry =
+                    |text: &String| Ok(Entry { amount: amount_in(&unit, text)?, address, asset });
+                let entries = amounts.iter().map(entry).collect::<anyhow::Result<Vec<_>>>()?;
                 let ids = admin.client()?.faucet(&entries).await?;
                 let lines: Vec<_> = ids.iter().map(|id| format!("made entry {id}")).collect();
                 out.result(&json!({ "entries": ids }), lines.join("\n"));
@@ -135,6 +169,10 @@ impl Control {
         }
         Ok(())
     }
+}
+
+fn describe(Unit { asset, code, decimals }: &Unit) -> String {
+    format!("{code} is asset {}, with {decimals} decimals", asset.0)
 }
 
 fn show(out: Output, info: &Info) {

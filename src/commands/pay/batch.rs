@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use headwater_client::Journal;
 use headwater_files::read_text_up_to;
-use headwater_format::{self as format, Address, TransferId};
+use headwater_format::{self as format, Address, Asset, TransferId, Unit};
 use headwater_wallet::Command;
 use headwater_wallet::engine::{Action, Order, Refusal, Request};
 use serde::Serialize;
@@ -16,7 +16,7 @@ use serde_with::skip_serializing_none;
 use super::review::{Due, review};
 use super::sheet::{self, Reading, Row, total};
 use super::spreadsheet;
-use crate::commands::client::{Member, PayerArgs, saved_by, why_unpaid};
+use crate::commands::client::{Member, PayerArgs, naming, saved_by, why_unpaid};
 use crate::output::Output;
 
 const MAX_FILE_BYTES: u64 = 64 << 20;
@@ -33,8 +33,9 @@ struct Outcome<'a> {
 }
 
 impl Row {
-    fn output(&self, to: Address) -> format::Output {
+    fn output(&self, to: Address, asset: Asset) -> format::Output {
         format::Output {
+            asset,
             reference: self.reference.clone().into(),
             ..format::Output::new(self.amount, to)
         }
@@ -46,13 +47,13 @@ impl Row {
     }
 }
 
-pub fn read(path: &Path, reading: &Reading) -> Result<Vec<Row>> {
-    let rows = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading);
+pub fn read(path: &Path, reading: &Reading, unit: &Unit) -> Result<Vec<Row>> {
+    let rows = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit);
     rows.with_context(|| format!("nothing was paid: {}", path.display()))
 }
 
 /// `due` is None if no member was asked.
-pub fn show(rows: &[Row], due: Option<Due>, out: Output) {
+pub fn show(rows: &[Row], unit: &Unit, due: Option<Due>, out: Output) {
     let row = |Row { id, to, amount, reference, .. }: &Row| json!({ "id": id, "to": to, "amount": amount.to_string(), "reference": reference });
     let (count, total) = (rows.len(), total(rows));
     let report = json!({
@@ -63,12 +64,14 @@ pub fn show(rows: &[Row], due: Option<Due>, out: Output) {
     });
     let verdict = match due {
         Some(Due { amount, available }) => {
+            let [amount, available] = [amount, available].map(|it| unit.show(it));
             format!("It is good: {amount} is still to pay, and the account has {available}")
         }
         None => "To see whether the account can pay them, give --key and --token-file".into(),
     };
+    let total = unit.show(total);
     out.result(
-        &report,
+        &naming(unit, report),
         format_args!(
             "the file has {count} payments, of {total} in all. {verdict}. Nothing was paid"
         ),
@@ -78,6 +81,7 @@ pub fn show(rows: &[Row], due: Option<Due>, out: Output) {
 /// A file's rows, as orders to one account in one head.
 pub struct Batch<'a> {
     rows: &'a [Row],
+    unit: &'a Unit,
     payer: &'a PayerArgs,
     member: &'a Member,
     /// A run for that id alone may have left no memo in history.
@@ -86,7 +90,12 @@ pub struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(rows: &'a [Row], payer: &'a PayerArgs, member: &'a Member) -> Result<Self> {
+    pub fn new(
+        rows: &'a [Row],
+        unit: &'a Unit,
+        payer: &'a PayerArgs,
+        member: &'a Member,
+    ) -> Result<Self> {
         let head = member.verifier.head();
         let (folder, from) = (payer.journal_folder(head)?, payer.address()?);
         let (mut journaled, mut fresh) = (Vec::new(), Vec::new());
@@ -95,14 +104,14 @@ impl<'a> Batch<'a> {
                 .to
                 .in_head(head)
                 .with_context(|| format!("nothing was paid: line {}", row.line))?;
-            let request =
-                payer.request(&row.id, Action::Pay(Order { from, output: row.output(to) }));
+            let request = payer
+                .request(&row.id, Action::Pay(Order { from, output: row.output(to, unit.asset) }));
             match Journal::details_of(&folder, &row.id)? {
                 Some(_) => journaled.push((row, request)),
                 None => fresh.push((row, request)),
             }
         }
-        Ok(Self { rows, payer, member, journaled, fresh })
+        Ok(Self { rows, unit, payer, member, journaled, fresh })
     }
 
     async fn engine(&self, out: Output) -> Result<Command> {
@@ -127,7 +136,7 @@ impl<'a> Batch<'a> {
             .await;
         let due = survey.and_then(|it| {
             let repeats = if reading.allow_repeats { &[] } else { &it.repeats[..] };
-            let due = review(&rows, &it.replies, repeats, it.available)?;
+            let due = review(&rows, &it.replies, repeats, it.available, self.unit)?;
             if it.may_miss_repeats {
                 let unpaid =
                     rows.iter().zip(&it.replies).filter(|it| *it.1 == Err(Refusal::NotFound));
@@ -141,8 +150,8 @@ impl<'a> Batch<'a> {
     }
 
     pub async fn pay(self, out: Output) -> Result<()> {
-        let Self { rows, payer, member, .. } = self;
-        out.progress(format_args!("{} payments, of {} in all", rows.len(), total(rows)));
+        let Self { rows, unit, payer, member, .. } = self;
+        out.progress(format_args!("{} payments, of {} in all", rows.len(), unit.show(total(rows))));
         let mut outcomes = Vec::new();
         for (row, request) in &self.journaled {
             let paid = payer.with_id(&row.id).pay(member, request.action.clone(), out).await;
@@ -156,13 +165,13 @@ impl<'a> Batch<'a> {
             outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
         }
         outcomes.sort_by_key(|outcome| outcome.line);
-        report(rows, &outcomes, out)
+        report(rows, unit, &outcomes, out)
     }
 }
 
 const RUN_AGAIN: &str = "some may be paid: run the same command again, which cannot pay twice";
 
-fn report(rows: &[Row], outcomes: &[Outcome], out: Output) -> Result<()> {
+fn report(rows: &[Row], unit: &Unit, outcomes: &[Outcome], out: Output) -> Result<()> {
     let paid: Vec<_> =
         rows.iter().zip(outcomes).filter(|(_, it)| it.error.is_none()).map(|it| it.0).collect();
     let (count, total) = (paid.len(), total(paid));
@@ -170,8 +179,10 @@ fn report(rows: &[Row], outcomes: &[Outcome], out: Output) -> Result<()> {
         .iter()
         .filter_map(|it| Some(format!("\nline {}: {}", it.line, it.error.as_ref()?)));
     let errors: String = errors.take(MOST_ERRORS_SHOWN).collect();
+    let report = json!({ "paid": count, "total": total.to_string(), "payments": outcomes });
+    let total = unit.show(total);
     out.result(
-        &json!({ "paid": count, "total": total.to_string(), "payments": outcomes }),
+        &naming(unit, report),
         format_args!("{count} of {} payments are paid, by this run or an earlier one, of {total} in all{errors}", rows.len()),
     );
     let left = rows.len() - count;

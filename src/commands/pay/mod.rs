@@ -10,7 +10,7 @@ use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
 use headwater_wallet::engine::Action;
 
-use super::client::{NodeArgs, PayerArgs, amount, naming_stalls};
+use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, naming_stalls};
 use crate::output::Output;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
@@ -22,7 +22,9 @@ pub struct Args {
     #[arg(required_unless_present = "csv")]
     to: Option<HeadAddress>,
     #[arg(value_parser = amount, required_unless_present = "csv")]
-    amount: Option<u64>,
+    amount: Option<String>,
+    #[command(flatten)]
+    asset: AssetArg,
     /// A note for the payee, of up to 36 bytes.
     #[arg(long, value_parser = reference)]
     reference: Option<String>,
@@ -41,22 +43,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    let Args { to, amount, reference, csv, check, reading, payer, node } = args;
+    let Args { to, amount, asset, reference, csv, check, reading, payer, node } = args;
     if let Some(path) = csv {
-        let rows = batch::read(&path, &reading)?;
+        let unit = &super::block_on(asset.look_up(payer.units(&node)))?;
+        let rows = batch::read(&path, &reading, unit)?;
         if check && !(payer.has_key() && node.is_given()) {
             payer.note_formers()?;
-            batch::show(&rows, None, out);
+            batch::show(&rows, unit, None, out);
             return Ok(());
         }
         let client = node.client()?;
         return super::block_on(naming_stalls(&client, out, async {
             payer.require_head()?;
             let member = payer.member(&node, &client).await?;
-            let batch = batch::Batch::new(&rows, &payer, &member)?;
+            let batch = batch::Batch::new(&rows, unit, &payer, &member)?;
             let due = batch.review(&reading, out).await?;
             if check {
-                batch::show(&rows, Some(due), out);
+                batch::show(&rows, unit, Some(due), out);
                 return Ok(());
             }
             batch.pay(out).await
@@ -64,11 +67,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     let (to, amount) = to.zip(amount).context("give an address and an amount")?;
     let reference = reference.unwrap_or_default().into_bytes();
-    let output = |to| format::Output { reference, ..format::Output::new(amount, to) };
     let client = node.client()?;
-    let (payment, journal) = super::block_on(naming_stalls(&client, out, async {
+    let (amount, (payment, journal)) = super::block_on(naming_stalls(&client, out, async {
         let member = payer.member(&node, &client).await?;
-        payer.pay(&member, Action::Pay(payer.order(&member, to, output)?), out).await
+        let unit = asset.among(&member.verifier.manifest().units())?;
+        let (amount, asset) = (amount_in(&unit, &amount)?, unit.asset);
+        let output = |to| format::Output { asset, reference, ..format::Output::new(amount, to) };
+        let action = Action::Pay(payer.order(&member, to, output)?);
+        Ok((unit.show(amount), payer.pay(&member, action, out).await?))
     }))?;
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));

@@ -1,7 +1,7 @@
 //! Whether a file can be paid whole, and is not an earlier one under new ids.
 
 use anyhow::{Result, bail, ensure};
-use headwater_format::TransferId;
+use headwater_format::{TransferId, Unit};
 use headwater_wallet::engine::{Refusal, Reply};
 
 use super::sheet::{Row, total};
@@ -19,6 +19,7 @@ pub fn review(
     replies: &[Reply],
     repeats: &[(usize, TransferId)],
     available: u128,
+    unit: &Unit,
 ) -> Result<Due> {
     let (mut unpaid, mut refused) = (Vec::new(), Vec::new());
     for (row, reply) in rows.iter().zip(replies) {
@@ -45,9 +46,11 @@ pub fn review(
     let (count, amount) = (unpaid.len(), total(unpaid));
     ensure!(
         amount <= available,
-        "{count} payments of {amount} in all are still to pay, and the account has {available}: \
+        "{count} payments of {} in all are still to pay, and the account has {}: \
          pay in {} more, or take rows out",
-        amount - available
+        unit.show(amount),
+        unit.show(available),
+        unit.show(amount - available)
     );
     Ok(Due { amount, available })
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord, Trim};
-use headwater_format::HeadAddress;
+use headwater_format::{HeadAddress, Unit};
 
 use super::{reference, spreadsheet};
 use crate::commands::client;
@@ -14,6 +14,8 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// A title, notes or empty rows may stand above the header.
 const MAX_ROWS_ABOVE_HEADER: usize = 50;
 const COLUMNS: [&str; 4] = ["id", "to", "amount", "reference"];
+/// A file has one asset. These columns may repeat its code.
+const ASSET_COLUMNS: [&str; 2] = ["asset", "currency"];
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Row {
@@ -61,7 +63,7 @@ impl Reading {
     }
 }
 
-pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
+pub fn read(text: &str, reading: &Reading, unit: &Unit) -> Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let lines = || {
         text.split_inclusive('\n')
@@ -88,7 +90,7 @@ pub fn read(text: &str, reading: &Reading) -> Result<Vec<Row>> {
     {
         bail!("line {} looks like a payment, but stands above the header", index + 1);
     }
-    read_table(&text[at..], separator, above, reading)
+    read_table(&text[at..], separator, above, reading, unit)
 }
 
 fn records(text: &str, separator: u8) -> impl Iterator<Item = Option<StringRecord>> {
@@ -98,7 +100,13 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = Option<StringRecor
 }
 
 /// `text` starts with the header, which has `above` lines above it.
-fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Result<Vec<Row>> {
+fn read_table(
+    text: &str,
+    separator: u8,
+    above: usize,
+    reading: &Reading,
+    unit: &Unit,
+) -> Result<Vec<Row>> {
     let mut records = records(text, separator).map(|record| record.context("it is not CSV"));
     let names = records.next().context("it is empty")??;
     let header = Header::of(&names).context("it has no header")?;
@@ -106,15 +114,22 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         let count = names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count();
         ensure!(count <= 1, "line {}: two columns are named {name}", above + 1);
     }
-    // A column such as `currency`, `from` or `paid` changes what its row means.
-    let known = || COLUMNS.into_iter().chain(reading.ignore_columns.iter().map(|it| it.trim()));
+    // A column such as `from` or `paid` changes what its row means.
+    let ignored = || reading.ignore_columns.iter().map(|it| it.trim());
+    let of_asset = || ASSET_COLUMNS.into_iter().filter(|_| !unit.is_coin());
+    let known = || COLUMNS.into_iter().chain(of_asset()).chain(ignored());
+    let names_other_asset = |(name, cell): &(&str, &str)| {
+        let is_it = |it: &str| name.eq_ignore_ascii_case(it);
+        of_asset().any(is_it) && !ignored().any(is_it) && !cell.eq_ignore_ascii_case(&unit.code)
+    };
     let is_unknown =
         |name: &&str| !name.is_empty() && !known().any(|it| name.eq_ignore_ascii_case(it));
     let unknown: Vec<_> = names.iter().filter(is_unknown).collect();
     ensure!(
         unknown.is_empty(),
         "line {}: the columns {unknown:?} would be ignored. Remove them, or if they have no \
-         bearing on the payments, name them in --ignore-columns",
+         bearing on the payments, name them in --ignore-columns. A file in another asset than the \
+         coin needs --asset",
         above + 1
     );
     let (mut rows, mut lines_of_ids) = (Vec::new(), HashMap::new());
@@ -135,7 +150,15 @@ fn read_table(text: &str, separator: u8, above: usize, reading: &Reading) -> Res
         if record.iter().all(str::is_empty) || record == names {
             continue;
         }
-        let row = header.row(line, &record).with_context(|| format!("line {line}"))?;
+        if let Some((name, cell)) = names.iter().zip(&record).find(names_other_asset) {
+            bail!(
+                "line {line}: its {name:?} is {cell:?}, and this run pays {}. Give each asset a file \
+                 of its own, and name it with --asset. If that column has no bearing on the payments, \
+                 name it in --ignore-columns",
+                unit.code
+            );
+        }
+        let row = header.row(line, &record, unit).with_context(|| format!("line {line}"))?;
         if let Some((_, cell)) =
             names.iter().zip(&record).find(|it| it.0.is_empty() && !it.1.is_empty())
         {
@@ -203,7 +226,7 @@ impl Header {
             || (has_room(&mut (0..at).rev()) && starts_amount(&cells[at - 1]) && continues(at))
     }
 
-    fn row(&self, line: usize, cells: &StringRecord) -> Result<Row> {
+    fn row(&self, line: usize, cells: &StringRecord, unit: &Unit) -> Result<Row> {
         // Or 1,500 with no quotes could pass for an amount of 1 and a reference.
         ensure!(
             cells.len() == self.cells,
@@ -233,7 +256,7 @@ impl Header {
             line,
             id: id.into(),
             to: to.parse().with_context(|| format!("the address {to:?}"))?,
-            amount: amount(&cells[self.amount])?,
+            amount: amount(&cells[self.amount], unit)?,
             reference: reference(note).map_err(|why| anyhow!("the reference {note:?}: {why}"))?,
         })
     }
@@ -247,26 +270,47 @@ fn starts_amount(text: &str) -> bool {
         && (letters == 0 || (letters <= 3 && !currency.ends_with(['-', '_', '/', '#'])))
 }
 
+/// Takes a point or a comma before an asset's decimals, unless it could stand between thousands.
+fn amount(text: &str, unit: &Unit) -> Result<u64> {
+    ensure!(
+        !text.contains("E+"),
+        "a spreadsheet may have rounded the amount {text:?}: format that column as a number"
+    );
+    let is_decimal = |&at: &usize| unit.decimals > 0 && !text[..at].contains(&text[at..=at]);
+    let plain = match text.rfind([',', '.']).filter(is_decimal) {
+        None => without_groups(text, false),
+        Some(at) if text[at..].starts_with(',') && text[at + 1..].len() == 3 => None,
+        Some(at) => without_groups(&text[..at], true).map(|whole| whole + "." + &text[at + 1..]),
+    };
+    let plain = plain.with_context(|| {
+        let form = match unit.decimals {
+            0 => "a whole number of the ledger's smallest unit, with digits only".into(),
+            _ => format!("it like {}", unit.number(123_456_789u64)),
+        };
+        format!("the amount {text:?} could be read in two ways: write {form}")
+    })?;
+    let checked = client::amount(&plain).map_err(anyhow::Error::msg);
+    checked
+        .and_then(|it| client::amount_in(unit, &it))
+        .with_context(|| format!("the amount {text:?}"))
+}
+
 /// Takes digits in groups of three only where the mark between them cannot be a decimal one.
-fn amount(text: &str) -> Result<u64> {
+fn without_groups(text: &str, is_whole_part: bool) -> Option<String> {
     let mark = text.chars().find(|it| !it.is_ascii_digit());
     let groups: Vec<_> = text.split(|it| Some(it) == mark).collect();
     let is_grouped = (1..=3).contains(&groups[0].len())
         && !groups[0].starts_with('0')
         && groups[1..].iter().all(|group| group.len() == 3);
-    let digits = match mark {
-        Some(' ' | '\'' | '\u{a0}' | '\u{202f}' | '\u{2019}') if is_grouped => groups.concat(),
-        _ if text.contains("E+") => bail!(
-            "a spreadsheet may have rounded the amount {text:?}: format that column as a number"
-        ),
-        Some(',' | '.') if is_grouped && groups.len() > 2 => groups.concat(),
-        Some(',' | '.') => bail!(
-            "the amount {text:?} could be read in two ways: write a whole number of the ledger's \
-             smallest unit, with digits only"
-        ),
-        _ => text.into(),
-    };
-    client::amount(&digits).map_err(|why| anyhow!("the amount {text:?}: {why}"))
+    match mark {
+        Some(' ' | '\'' | '\u{a0}' | '\u{202f}' | '\u{2019}') if is_grouped => {
+            Some(groups.concat())
+        }
+        Some(',' | '.') => {
+            (is_grouped && (is_whole_part || groups.len() > 2)).then(|| groups.concat())
+        }
+        _ => Some(text.into()),
+    }
 }
 
 #[cfg(test)]
@@ -279,7 +323,7 @@ mod tests {
     fn read_with_address(text: &str) -> Result<Vec<(usize, String, u64, String)>> {
         let address = Address::owner_only(SecretKey::from_seed([1; 32]).public());
         let reading = Reading { ignore_columns: vec!["name".into()], ..Reading::default() };
-        let rows = read(&text.replace('@', &address.to_string()), &reading)?;
+        let rows = read(&text.replace('@', &address.to_string()), &reading, &Unit::coin())?;
         Ok(rows.into_iter().map(|row| (row.line, row.id, row.amount, row.reference)).collect())
     }
 
@@ -300,8 +344,25 @@ mod tests {
             assert_eq!(read_with_address(text).unwrap(), [(line, "a".into(), 1500, "März".into())]);
         }
         for text in ["1,234,567", "1.234.567", "1\u{a0}234\u{a0}567"] {
-            assert_eq!(amount(text).unwrap(), 1_234_567);
+            assert_eq!(amount(text, &Unit::coin()).unwrap(), 1_234_567);
         }
+    }
+
+    #[test]
+    fn decimals_are_read_in_any_countrys_form_that_has_one_meaning() {
+        let unit =
+            |decimals| Unit { asset: headwater_format::Asset(1), code: "EUR".into(), decimals };
+        for text in ["1250.50", "1250,5", "1,250.50", "1.250,50", "1 250,50", "1'250.5"] {
+            assert_eq!(amount(text, &unit(2)).unwrap(), 125_050, "{text}");
+        }
+        for text in
+            ["1250", "1,250", "1.250", "1,250,000", "12,50.00", "0.00", "-1.00", "€1.00", "1.2E+3"]
+        {
+            assert!(amount(text, &unit(2)).is_err() && amount(text, &unit(6)).is_err(), "{text}");
+        }
+        assert!(amount("1,250", &unit(3)).is_err());
+        let error = read_with_address("id,to,amount,Asset\na,@,5,EUR\n").unwrap_err().to_string();
+        assert!(error.contains("--asset"), "{error}");
     }
 
     #[test]

@@ -10,9 +10,10 @@ from .kept import keep
 from .keys import SecretKey
 from .proofs import Certificate, Manifest
 from .receipt import Receipt
-from .replies import Answer, Balance, Payment, Payments, SavedLink, Status, Unspent
+from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Status, Unspent
 from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
-from .transfer import Body, Link, Output, Rekey, Transfer, check_links
+from .transfer import Body, Link, Offer, Output, Price, Rekey, Transfer, check_links
+from .units import Unit
 from .wallet import Wallet
 
 __all__ = [
@@ -31,10 +32,13 @@ __all__ = [
     "Invalid",
     "Link",
     "Manifest",
+    "Offer",
+    "OpenOffer",
     "Order",
     "Output",
     "Payment",
     "Payments",
+    "Price",
     "Receipt",
     "Refused",
     "Rejected",
@@ -51,6 +55,7 @@ __all__ = [
     "TooLittle",
     "Transfer",
     "Undecided",
+    "Unit",
     "Unreachable",
     "Unspent",
     "Wallet",

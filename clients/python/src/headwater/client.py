@@ -16,6 +16,8 @@ from .replies import (
     Balance,
     Entries,
     Links,
+    OpenOffer,
+    OpenOffers,
     OwnerBalance,
     Payments,
     Progress,
@@ -76,10 +78,10 @@ class Client(Connected):
         """As the member tells it. Compare its `head_id` with one that you trust."""
         return call(self._nodes, Manifest, "/v1/manifest")
 
-    def balance(self, address: str, *, sub_accounts: bool = False) -> Balance:
+    def balance(self, address: str, *, asset: int = 0, sub_accounts: bool = False) -> Balance:
         """With `sub_accounts`, theirs counts too."""
         path = f"/v1/addresses/{Address(address)}/balance"
-        return call(self._nodes, Balance, path, _asking(sub_accounts))
+        return call(self._nodes, Balance, path, _asking(asset, sub_accounts=sub_accounts))
 
     def account(self, address: str) -> AccountReceipt:
         """The account's record, with its proof. `verify` gives the record."""
@@ -101,15 +103,32 @@ class Client(Connected):
                 raise Unreachable("the member cannot tell whether the book goes on: ask again")
             after, from_snapshot = page.links[-1].body.id, None
 
-    def owner_balance(self, owner: str) -> OwnerBalance:
+    def owner_balance(self, owner: str, *, asset: int = 0) -> OwnerBalance:
         """All that this public key would be paid if the head ended."""
-        return call(self._nodes, OwnerBalance, f"/v1/owners/{segment(owner)}/balance")
+        return call(
+            self._nodes, OwnerBalance, f"/v1/owners/{segment(owner)}/balance", _asking(asset)
+        )
 
-    def entries(self, address: str) -> Iterator[Unspent]:
+    def offers(self, address: str, *, sub_accounts: bool = False) -> Iterator[OpenOffer]:
+        """The open offers that it has made or can take, in every asset, oldest first."""
+        path, query = (
+            f"/v1/addresses/{Address(address)}/offers",
+            _asking(0, sub_accounts=sub_accounts),
+        )
+        while True:
+            page = call(self._nodes, OpenOffers, path, {**query, "limit": _PAGE_ITEMS})
+            yield from page.offers
+            if page.next is None:
+                return
+            query["after"] = page.next
+
+    def entries(self, address: str, *, asset: int = 0) -> Iterator[Unspent]:
         """Oldest first. Each page that this reads is true of its own snapshot."""
         path, after = f"/v1/addresses/{Address(address)}/entries", None
         while True:
-            page = call(self._nodes, Entries, path, {"after": after, "limit": _PAGE_ITEMS})
+            page = call(
+                self._nodes, Entries, path, {"after": after, "limit": _PAGE_ITEMS, **_asking(asset)}
+            )
             yield from page.entries
             if (after := page.next) is None:
                 return
@@ -187,19 +206,32 @@ class Client(Connected):
         limit: int = _PAGE_ITEMS,
         wait_ms: int = 0,
         sub_accounts: bool = False,
+        asset: int | None = 0,
+        offers: bool = False,
     ) -> Payments:
         """One page of the feed. `cursor` may also be "now", or None for the head's start.
 
-        With `sub_accounts`, the feed covers the account's sub-accounts too.
+        With `sub_accounts`, the feed covers the account's sub-accounts too. It has one `asset`, or
+        all for None, and lists `offers` only if asked.
         """
         path = f"/v1/addresses/{Address(address)}/payments"
-        query = {"from": cursor, "limit": limit, **_asking(sub_accounts)}
+        query = {
+            "from": cursor,
+            "limit": limit,
+            **_asking(asset, sub_accounts=sub_accounts, offers=offers),
+        }
         page = call(self._nodes, Payments, path, query, wait_ms=wait_ms)
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
         return page
 
     def follow(
-        self, address: str, cursor: str | None, *, sub_accounts: bool = False
+        self,
+        address: str,
+        cursor: str | None,
+        *,
+        sub_accounts: bool = False,
+        asset: int | None = 0,
+        offers: bool = False,
     ) -> Iterator[Payments]:
         """Pages of the feed, without end and across outages. It raises if history was pruned.
 
@@ -210,7 +242,14 @@ class Client(Connected):
         poll_ms = _SHORT_POLL_MS if self._nodes.are_several else _LONG_POLL_MS
         while True:
             try:
-                page = self.payments(address, cursor, wait_ms=wait_ms, sub_accounts=sub_accounts)
+                page = self.payments(
+                    address,
+                    cursor,
+                    wait_ms=wait_ms,
+                    sub_accounts=sub_accounts,
+                    asset=asset,
+                    offers=offers,
+                )
             except HeadwaterError as error:
                 if not error.is_transient:
                     raise
@@ -220,5 +259,7 @@ class Client(Connected):
                 yield page
 
 
-def _asking(sub_accounts: bool) -> dict[str, str | int | None]:
-    return {"sub_accounts": "true" if sub_accounts else None}
+def _asking(asset: int | None, **flags: bool) -> dict[str, str | int | None]:
+    """Leaves out the defaults, which a node before 0.8.0 would refuse."""
+    flags["all_assets"] = asset is None
+    return {"asset": asset or None, **{name: "true" for name, is_set in flags.items() if is_set}}

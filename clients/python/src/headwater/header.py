@@ -117,15 +117,25 @@ class Header(SparseModel):
         fields = self.model_dump()
         if self.version == 1:
             return wire.hash_of("header", wire.HEADER_V1, fields)
-        leaves = [self._total_leaf(member) for member in range(len(self.member_totals))]
         absent = {"time_fall": None, "assets": () if self.version == 3 else None}
         hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
         fields["accounts"] = self.accounts_digest
-        return PublicHeader(**fields, totals_root=merkle.root(leaves), hidden=hidden).hash
+        return PublicHeader(**fields, totals_root=self._totals_root(), hidden=hidden).hash
 
-    def _total_leaf(self, member: int) -> str:
-        salt = wire.hash_of("total salt", wire.TOTAL_SALT, [self.inputs, member])
-        return wire.hash_of("total", wire.TOTAL, [salt, self.member_totals[member]])
+    def _totals_root(self) -> str:
+        rows = [
+            (0, self.member_totals),
+            *((it.asset, it.member_totals) for it in self.assets or ()),
+        ]
+        roots = [
+            (asset, merkle.root([self._total_leaf(asset, *it) for it in enumerate(totals)]))
+            for asset, totals in rows
+        ]
+        return wire.hash_of("totals", wire.ASSET_ROOTS, roots) if self.assets else roots[0][1]
+
+    def _total_leaf(self, asset: int, member: int, total: int) -> str:
+        salt = wire.hash_of("total salt", wire.TOTAL_SALT, [self.inputs, member, asset or None])
+        return wire.hash_of("total", wire.TOTAL, [salt, total])
 
 
 def chained_hash(head: str, number: int, previous: str, summary: str) -> str:

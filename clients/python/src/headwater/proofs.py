@@ -1,6 +1,10 @@
 """Manifests and certificates, and their offline checks."""
 
+import re
 from collections.abc import Sequence
+from typing import Self
+
+from pydantic import Field, model_validator
 
 from . import wire
 from .errors import require
@@ -18,7 +22,9 @@ from .model import (
     Signature,
 )
 from .transfer import MAX_WITHDRAWALS
+from .units import Unit
 
+_MAX_ASSETS, _MAX_DECIMALS = 8, 18
 _TERM_RANGES = {
     "window_blocks": (44, 1_000_000),
     "dispute_fee": (1, 2**32 - 1),
@@ -49,12 +55,29 @@ class MemberCard(Model):
     proofs: tuple[Signature, Signature, Signature]
 
 
+class HeadAsset(Unit):
+    min_deposit: Amount
+
+
 class Manifest(Model):
     version: U8
     ledger: Hex32
     nonce: Hex32
     terms: Terms
     members: tuple[MemberCard, ...]
+    assets: tuple[HeadAsset, ...] = Field(default=(), exclude_if=lambda it: not it)
+
+    @model_validator(mode="after")
+    def _hashes_its_assets(self) -> Self:
+        if self.assets and self.version == wire.VERSION:
+            raise ValueError("a manifest of version 1 has no assets")
+        return self
+
+    def unit(self, code: str) -> Unit:
+        """The head's asset with this code. Its `asset` is the number that calls take."""
+        units = {it.code: it for it in (Unit(), *self.assets)}
+        require(code.upper() in units, "Asset", f"this head has only {', '.join(units)}")
+        return units[code.upper()]
 
     @property
     def head_id(self) -> str:
@@ -62,8 +85,10 @@ class Manifest(Model):
 
     def check(self) -> None:
         """Raises `Invalid` unless the main ledger would open this head."""
-        require(self.version == wire.VERSION, "Version", "the manifest's version must be 1")
+        fits = self.version == wire.VERSION + bool(self.assets)
+        require(fits, "Version", "the manifest's version does not fit its fields")
         require(2 <= len(self.members) <= 16, "MemberCount", "a head has 2 to 16 members")
+        self._check_assets()
         for name, (least, most) in _TERM_RANGES.items():
             fits = least <= getattr(self.terms, name) <= most
             require(fits, "Term", f"{name} must be from {least} to {most}")
@@ -77,6 +102,17 @@ class Manifest(Model):
             for key, proof in zip(keys, card.proofs, strict=True):
                 is_proven = is_signed("headwater/possession", digest, key, proof)
                 require(is_proven, "Proof", f"member {member}'s keys did not all sign its card")
+
+    def _check_assets(self) -> None:
+        units = (Unit(), *self.assets)
+        require(len(units) <= _MAX_ASSETS, "AssetCount", f"a head has at most {_MAX_ASSETS} assets")
+        differ = len({it.asset for it in units}) == len({it.code for it in units}) == len(units)
+        for it in self.assets:
+            is_sound = (
+                bool(re.fullmatch("[A-Z][A-Z0-9]{1,11}", it.code)) and it.decimals <= _MAX_DECIMALS
+            )
+            require(differ and is_sound, "Unit", "an asset is malformed, or listed twice")
+            require(it.min_deposit > 0, "Term", "min_deposit must be above 0")
 
 
 class Entry(Model):
@@ -101,6 +137,10 @@ class Certificate(Model):
         require(fits and unpaid == withdrawals.unpaid, "Unpaid", "its withdrawals were changed")
         held = sum(header.member_totals) + header.other_owners.total + withdrawals.total
         require(held == header.deposits.total, "Unbalanced", "its totals do not add up")
+        for row in header.assets or ():
+            held = sum(row.member_totals) + row.other_total + row.withdrawn
+            is_named = any(it.asset == row.asset for it in manifest.assets)
+            require(is_named and held == row.deposited, "Unbalanced", "an asset does not add up")
 
 
 def verify_signed(

@@ -5,7 +5,8 @@ from typing import Literal
 from pydantic import Field
 
 from .model import U32, AddressField, Amount, Hex32, Model, Reference, Total
-from .transfer import Body, Output
+from .transfer import Body, Offer, Output
+from .units import Unit
 
 
 class Answer(Model):
@@ -35,13 +36,13 @@ class ErrorBody(Model):
     error: Problem
 
 
-class Balance(Model):
+class Balance(Unit):
     snapshot: int
     amount: Amount
     entries: int
 
 
-class OwnerBalance(Model):
+class OwnerBalance(Unit):
     snapshot: int
     amount: Amount
 
@@ -57,7 +58,21 @@ class Entries(Model):
     next: str | None
 
 
-class Payment(Model):
+class OpenOffer(Unit):
+    """One that nobody has spent. It may have lapsed."""
+
+    entry: Hex32
+    maker: AddressField
+    amount: Amount
+    offer: Offer
+
+
+class OpenOffers(Model):
+    offers: tuple[OpenOffer, ...]
+    next: str | None
+
+
+class Payment(Unit):
     """One movement. Only `received` and `deposit` are new money."""
 
     cursor: str
@@ -66,13 +81,20 @@ class Payment(Model):
     id: Hex32
     address: AddressField
     amount: Amount
-    kind: Literal["deposit", "received", "change", "spent", "withdrawal"]
+    kind: Literal[
+        "deposit", "received", "change", "spent", "withdrawal", "offered", "offer_ended", "returned"
+    ]
     number: int | None = None
     entry: Hex32 | None = None
     reference: Reference = b""
     payers: tuple[AddressField, ...] = Field(default=(), alias="from")
     inputs: tuple[Hex32, ...] = ()
     outputs: tuple[Output, ...] = ()
+    maker: AddressField | None = None
+    offer: Offer | None = None
+    offer_entry: Hex32 | None = None
+    by: AddressField | None = None
+    returned: Amount | None = None
 
 
 class Payments(Model):
@@ -117,6 +139,12 @@ class LedgerStatus(Model):
     closes_in_blocks: int | None
 
 
+class AssetStatus(Unit):
+    exit_amount: Amount
+    withdrawals_in_transit: Total
+    deposits_waiting: Total
+
+
 class Status(Model):
     head: Hex32
     member: int
@@ -133,4 +161,5 @@ class Status(Model):
     ledger: LedgerStatus | None
     exit_amount: Amount
     withdrawals_in_transit: Total
+    assets: tuple[AssetStatus, ...] = ()
     version: str

@@ -1,5 +1,6 @@
 """Transfers inside a head: building, signing, encoding and the checks that need no state."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from typing import Self
@@ -36,6 +37,32 @@ _DOMAIN = "headwater/transfer"
 _KEY_ENTRY_TAG, _TIP_TAG = 7, 8
 
 
+class Price(Model):
+    model_config = ConfigDict(extra="forbid")
+
+    asset: Asset = 0
+    amount: Amount
+
+
+class Offer(Model):
+    """Sets a link's output aside for `taker`. With a price it is a swap, and else a reservation."""
+
+    model_config = ConfigDict(extra="forbid")
+
+    taker: AddressField
+    price: Price | None = None
+    until: U64 | None = None
+    """The last height at which the taker can spend it. The maker can only do so afterwards."""
+
+    def check(self, output: "Output", link: "Link | None") -> None:
+        _plain_addresses(self.taker)
+        is_placed = link is not None and link.payer == output.address != self.taker
+        complaint = "an offer is a link's output to its own `from`, for another address"
+        require(is_placed and not output.to_main_ledger, "Offer", complaint)
+        has_terms = self.price.amount > 0 if self.price else self.until is not None
+        require(has_terms, "Offer", "an offer needs a price above 0, or an `until`")
+
+
 class Output(Model):
     # A misspelt `to_main_ledger` or `reference` must not be dropped silently.
     model_config = ConfigDict(extra="forbid")
@@ -45,6 +72,7 @@ class Output(Model):
     address: AddressField
     reference: Reference = b""
     to_main_ledger: bool = False
+    offer: Offer | None = Field(default=None, exclude_if=lambda it: it is None)
 
 
 class Rekey(Model):
@@ -90,14 +118,15 @@ class Link(Model):
         inputs: Sequence[str] = (),
         outputs: Sequence[Output] = (),
         *,
+        valid_from: int | None = None,
         valid_until: int | None = None,
     ) -> "Body":
-        """`last` is the book's newest link. All `inputs` must be at `payer`."""
+        """`last` is the book's newest link. All `inputs` must be at `payer`, or offered to it."""
         book, payer = self.book.in_head(head), self.payer.in_head(head)
         return Body(
             inputs=(tip_id(head, book, last), *inputs),
             outputs=tuple(outputs),
-            valid_from=None,
+            valid_from=valid_from,
             valid_until=valid_until,
             operation=Operation(link=self.model_copy(update={"book": book, "payer": payer})),
         )
@@ -158,6 +187,7 @@ class Body(Model):
         require(len(set(inputs)) == len(inputs), "RepeatedInput", "an input is listed twice")
         fits = (0 if self.operation else 1) <= len(outputs) <= MAX_OUTPUTS
         require(fits, "OutputCount", f"give 1 to {MAX_OUTPUTS} outputs")
+        totals = Counter({0: self.fee})
         for output in outputs:
             _plain_addresses(output.address)
             is_payable = not (output.to_main_ledger and output.address.number)
@@ -165,8 +195,14 @@ class Body(Model):
             require(output.amount > 0, "ZeroAmount", "each amount must be above 0")
             fits = len(output.reference) <= MAX_REFERENCE_BYTES
             require(fits, "LongReference", f"a reference has at most {MAX_REFERENCE_BYTES} bytes")
-        total = sum(output.amount for output in outputs) + self.fee
-        require(total <= MAX_AMOUNT, "Overflow", "the amounts add up to more than 2^64 - 1")
+            totals[output.asset] += output.amount
+            if output.offer:
+                output.offer.check(output, self.link)
+        require(
+            max(totals.values()) <= MAX_AMOUNT,
+            "Overflow",
+            "the amounts add up to more than 2^64 - 1",
+        )
         is_empty = self.valid_until is not None and (self.valid_from or 0) > self.valid_until
         require(not is_empty, "EmptyInterval", "valid_from is above valid_until")
         require(self.fee == 0, "NotForHead", "a transfer in a head has no fee")

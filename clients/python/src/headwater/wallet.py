@@ -19,7 +19,7 @@ _HEIGHTS_LAST_MS = 1000
 
 
 class Wallet:
-    """Spends from `address`, by default the key's owner-only one.
+    """Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
 
     It reserves nothing: of two open payments that chose the same entry, one is rejected.
     """
@@ -30,9 +30,11 @@ class Wallet:
         key: SecretKey,
         address: str | None = None,
         *,
+        asset: int = 0,
         valid_blocks: int = VALID_BLOCKS,
     ) -> None:
         self.address = Address.of(key.public) if address is None else Address(address)
+        self.asset = asset
         self._is_key_checked = key.public in (self.address.owner, self.address.account)
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
         self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
@@ -46,6 +48,7 @@ class Wallet:
         require(bool(outputs), "OutputCount", "give at least one output")
         needs = sum(output.amount for output in outputs)
         require(needs > 0, "ZeroAmount", "each amount must be above 0")
+        self._check_asset(outputs)
         outputs = self._in_this_head(outputs)
         self._check_key()
         while True:
@@ -61,9 +64,17 @@ class Wallet:
 
     def cancellation(self, transfer: Transfer) -> Transfer:
         """Returns a prepared payment's inputs to this address. At most one of the two is saved."""
+        self._check_asset(transfer.body.outputs)
         amount = sum(output.amount for output in transfer.body.outputs)
-        back = self._sign(transfer.body.inputs, [Output(amount=amount, address=self.address)])
+        back = self._sign(transfer.body.inputs, [self._back(amount)])
         return back.for_head(transfer.head)
+
+    def _back(self, amount: int) -> Output:
+        return Output(amount=amount, asset=self.asset, address=self.address)
+
+    def _check_asset(self, outputs: Sequence[Output]) -> None:
+        are_its_own = all(output.asset == self.asset for output in outputs)
+        require(are_its_own, "Asset", f"this wallet pays only outputs with asset={self.asset}")
 
     def _check_key(self) -> None:
         """Only the head knows a key that a `Rekey` has set."""
@@ -82,7 +93,7 @@ class Wallet:
         """Saves all but `change` as one entry. None if another payment took one of the coins."""
         # The change goes first, so that the next payment takes that and not this one's entry.
         amounts = (change, sum(coin.amount for coin in coins) - change)
-        outputs = [Output(amount=amount, address=self.address) for amount in amounts if amount]
+        outputs = [self._back(amount) for amount in amounts if amount]
         # It pays only this address, so losing track of it costs nothing.
         merge = self._sign([coin.id for coin in coins], outputs)
         merged = self._client.deliver(merge)
@@ -94,7 +105,7 @@ class Wallet:
 
     def _gather(self, needs: int) -> list[Unspent]:
         coins, has = [], 0
-        for coin in self._client.entries(self.address):
+        for coin in self._client.entries(self.address, asset=self.asset):
             coins.append(coin)
             has += coin.amount
             if has >= needs:

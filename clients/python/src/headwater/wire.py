@@ -50,7 +50,20 @@ _ENTRY: dict[str, Layout] = {"amount": U64, "asset": c.Default(_ASSET, 0), "addr
 ENTRIES = _list(c.Struct(**_ENTRY))
 ENTRY_SOURCE = c.Struct(tag=c.Byte, source=HASH, index=U64)
 _BYTES = c.Prefixed(U32, c.GreedyBytes)
-OUTPUT = c.Struct(**_ENTRY, reference=_BYTES, to_main_ledger=c.Flag)
+_OFFER = c.Struct(
+    taker=ADDRESS, price=_option(c.Struct(asset=c.Default(U32, 0), amount=U64)), until=_option(U64)
+)
+_WITHDRAWAL_FLAG, _OFFER_FLAG = 1, 2
+OUTPUT = c.Struct(
+    **_ENTRY,
+    reference=_BYTES,
+    _flags=c.Rebuild(
+        c.Byte,
+        lambda it: _WITHDRAWAL_FLAG * it.to_main_ledger + _OFFER_FLAG * bool(it.get("offer")),
+    ),
+    to_main_ledger=c.Computed(lambda it: bool(it._flags & _WITHDRAWAL_FLAG)),
+    offer=c.Default(c.If(c.this._flags & _OFFER_FLAG, _OFFER), None),
+)
 _REKEY = c.Struct(account=ADDRESS, key=_option(KEY), book=_option(ADDRESS))
 _LINK = c.Struct("book" / ADDRESS, "from" / ADDRESS, "note" / _BYTES)
 # The other operations are the main ledger's.
@@ -69,6 +82,9 @@ BODY = c.Struct(
 TRANSFER = c.Struct(body=BODY, witnesses=_list(c.Struct(key=KEY, signature=SIGNATURE)))
 
 MEMBER_KEYS = c.Struct(head=KEY, fuel=KEY, funds=KEY)
+_HEAD_ASSET = c.Struct(
+    asset=U32, code=c.PascalString(U32, "utf8"), decimals=c.Byte, min_deposit=U64
+)
 MANIFEST = c.Struct(
     version=c.Byte,
     ledger=HASH,
@@ -82,6 +98,8 @@ MANIFEST = c.Struct(
         checkpoint_transfers=U64,
     ),
     members=_list(c.Struct(keys=MEMBER_KEYS, proofs=c.Array(3, SIGNATURE))),
+    amends=c.If(c.this.version > 1, c.Const(0, c.Byte)),
+    assets=c.Default(c.If(c.this.version > 1, _list(_HEAD_ASSET)), ()),
 )
 _LAST_FIELDS: dict[str, Layout] = {
     "other_owners": c.Struct(total=U64, count=U64, root=HASH),
@@ -124,7 +142,8 @@ SUMMARY = c.Struct(
     accounts=c.If(lambda context: context.accounts is not None, HASH),
 )
 CHAINED = c.Sequence(c.Byte, HASH, U64, HASH, HASH)
-TOTAL_SALT = c.Sequence(HASH, U32)
+TOTAL_SALT = c.Sequence(HASH, U32, c.Optional(U32))
+ASSET_ROOTS = _list(c.Sequence(U32, HASH))
 TOTAL = c.Sequence(HASH, U64)
 HOLD_V1 = c.Struct(head=HASH, number=U64)
 HOLD = c.Struct(head=HASH, number=U64, header=HASH)

@@ -31,12 +31,15 @@ pub enum WalletError {
     TooLittle { address: Box<Address>, has: u128, needs: u128 },
     #[error("the entries for the payment had to be merged or split first, and that failed: {}", explain(*.0))]
     Merge(Answer),
+    #[error("an output is not of this wallet's asset: use a client from `Client::in_asset`")]
+    OtherAsset,
     #[error("no head would take that transfer: {0}")]
     Invalid(#[from] Invalid),
     #[error(transparent)]
     Client(#[from] Error),
 }
 
+/// It pays in its client's asset: see [`Client::in_asset`].
 pub struct Wallet {
     client: Client,
     key: SecretKey,
@@ -78,7 +81,7 @@ impl Wallet {
         outputs: Vec<Output>,
         deadline: Instant,
     ) -> Result<Transfer, WalletError> {
-        let needs = sum(&outputs);
+        let needs = self.needs(&outputs)?;
         if needs == 0 {
             return self.prepare_with_change(outputs, deadline).await;
         }
@@ -89,7 +92,7 @@ impl Wallet {
                 return self.sign(&coins, outputs, &status);
             }
             // The change goes first, so that the next payment takes that and not this one's entry.
-            let change = (rest > 0).then(|| Output::new(rest, self.address)).into_iter().collect();
+            let change = (rest > 0).then(|| self.back(rest)).into_iter().collect();
             match self.merge(&coins, change, &status, deadline).await {
                 Err(WalletError::Merge(Answer::Rejected(Rejection::Spent { .. }))) => {}
                 exact => return self.sign(&[exact?], outputs, &status),
@@ -104,11 +107,20 @@ impl Wallet {
         outputs: Vec<Output>,
         deadline: Instant,
     ) -> Result<Transfer, WalletError> {
-        let (mut coins, status) = self.gather_few(sum(&outputs), deadline).await?;
+        let (mut coins, status) = self.gather_few(self.needs(&outputs)?, deadline).await?;
         if lacks_nonce(&coins, &outputs) {
             coins = vec![self.merge(&coins, Vec::new(), &status, deadline).await?];
         }
         self.sign(&coins, outputs, &status)
+    }
+
+    fn needs(&self, outputs: &[Output]) -> Result<u128, WalletError> {
+        let are_its_own = outputs.iter().all(|it| it.asset == self.client.asset());
+        are_its_own.then(|| sum(outputs)).ok_or(WalletError::OtherAsset)
+    }
+
+    fn back(&self, amount: u64) -> Output {
+        Output { asset: self.client.asset(), ..Output::new(amount, self.address) }
     }
 
     /// Merges entries until one transfer can hold enough of them.
@@ -136,7 +148,7 @@ impl Wallet {
         output: Output,
         deadline: Instant,
     ) -> Result<(Transfer, Transfer), WalletError> {
-        let exact = vec![Output::new(output.amount, self.address)];
+        let exact = vec![Output { asset: output.asset, ..self.back(output.amount) }];
         let split = self.prepare_with_change(exact, deadline).await?;
         let inputs = vec![EntryId::of_output(split.id(), 0)];
         let payment =
@@ -195,7 +207,10 @@ impl Wallet {
         outputs: Vec<Output>,
         status: &Status,
     ) -> Result<Transfer, WalletError> {
-        let transfer = payment_body(coins, outputs, self.address, status)?.sign([&self.key]);
+        let mut body = payment_body(coins, outputs, self.address, status)?;
+        // The change is the only output that may not have it yet.
+        body.outputs.iter_mut().for_each(|it| it.asset = self.client.asset());
+        let transfer = body.sign([&self.key]);
         check_shape(&transfer, Venue::Head)?;
         Ok(transfer)
     }

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{Account, Asset, CheckpointRef, HeadEvent, Header, Parcel};
+use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Room, State};
 use headwater_step::{CheckedChunk, Executed};
 use headwater_store::Database;
@@ -138,7 +138,9 @@ fn page_size(limit: usize) -> usize {
 pub(crate) fn read_cost(request: &Request) -> usize {
     match *request {
         Request::Balance { .. } | Request::OwnerTotal { .. } | Request::AccountBalance { .. } => 1,
-        Request::Accounts { limit, .. } | Request::Entries { limit, .. } => page_size(limit),
+        Request::Accounts { limit, .. }
+        | Request::Entries { limit, .. }
+        | Request::Offers { limit, .. } => page_size(limit),
         Request::Holders { ref entries } => entries.len().max(1),
         Request::Records { ref addresses } => addresses.len().max(1),
         Request::Account { .. } => PROOF_COST,
@@ -149,28 +151,32 @@ pub(crate) fn read_cost(request: &Request) -> usize {
 
 pub(super) fn read(state: &State, request: &Request) -> ReadValue {
     match *request {
-        Request::Balance { address } => {
-            let (amount, entries) = state.balance(&address, Asset::COIN);
+        Request::Balance { address, asset } => {
+            let (amount, entries) = state.balance(&address, asset);
             ReadValue::Balance { amount, entries }
         }
-        Request::OwnerTotal { owner } => {
-            ReadValue::OwnerTotal(state.owner_total(&owner, Asset::COIN))
+        Request::OwnerTotal { owner, asset } => {
+            ReadValue::OwnerTotal(state.owner_total(&owner, asset))
         }
-        Request::Accounts { owner, after, limit, sub_accounts } => {
+        Request::Accounts { owner, asset, after, limit, sub_accounts } => {
             let list = if sub_accounts { State::addresses } else { State::accounts };
-            let (accounts, next) = list(state, &owner, Asset::COIN, after, page_size(limit));
+            let (accounts, next) = list(state, &owner, asset, after, page_size(limit));
             ReadValue::Accounts { accounts, next }
         }
-        Request::Entries { address, after, limit } => {
-            let (entries, next) = state.entries(&address, Asset::COIN, after, page_size(limit));
+        Request::Entries { address, asset, after, limit } => {
+            let (entries, next) = state.entries(&address, asset, after, page_size(limit));
             ReadValue::Entries { entries, next }
+        }
+        Request::Offers { address, after, limit, sub_accounts } => {
+            let (offers, next) = state.offers(&address, sub_accounts, after, page_size(limit));
+            ReadValue::Offers { offers, next }
         }
         Request::Holders { ref entries } => ReadValue::Holders(
             entries.iter().map(|id| Some(state.entry(id)?.entry.address)).collect(),
         ),
-        Request::Page { owner } => ReadValue::Page(state.page_of(&owner, Asset::COIN)),
-        Request::AccountBalance { account } => {
-            let (amount, entries) = state.account_balance(&account, Asset::COIN);
+        Request::Page { owner, asset } => ReadValue::Page(state.page_of(&owner, asset)),
+        Request::AccountBalance { account, asset } => {
+            let (amount, entries) = state.account_balance(&account, asset);
             ReadValue::Balance { amount, entries }
         }
         Request::Records { ref addresses } => {

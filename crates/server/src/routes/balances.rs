@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, OwnerBalance, PageQuery, Unspent,
+    HorizonQuery, OpenOffer, OpenOffers, OwnerBalance, PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Reply, Request};
@@ -13,6 +13,7 @@ use headwater_head::{ReadValue, Reply, Request};
 use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{Routes, Shared};
+use crate::assets::InAsset;
 use crate::extract::{self, Path, Query};
 use crate::limited::cursors::Seal;
 use crate::problem::{Problem, Result};
@@ -23,6 +24,7 @@ pub fn routes() -> Routes {
         .route("/v1/horizon", get(horizon))
         .route("/v1/addresses/{address}/balance", get(balance))
         .route("/v1/addresses/{address}/entries", get(entries))
+        .route("/v1/addresses/{address}/offers", get(offers))
         .route("/v1/owners/{owner}/balance", get(owner_balance))
         .route("/v1/owners/{owner}/accounts", get(accounts))
         .route("/v1/owners/{owner}/page", get(fanout_page))
@@ -46,15 +48,15 @@ async fn horizon(State(app): Shared, Query(query): Query<HorizonQuery>) -> Resul
 async fn balance(
     State(app): Shared,
     PathAddress(address): PathAddress,
-    Query(query): Query<BalanceQuery>,
+    InAsset(unit, query): InAsset<BalanceQuery>,
 ) -> Result<Json<Balance>> {
     let request = match query.sub_accounts && !address.is_sub_account() {
-        true => Request::AccountBalance { account: address },
-        false => Request::Balance { address },
+        true => Request::AccountBalance { account: address, asset: unit.asset },
+        false => Request::Balance { address, asset: unit.asset },
     };
     app.read(request, |snapshot, value| {
         let ReadValue::Balance { amount, entries } = value else { return None };
-        Some(Json(Balance { snapshot, address, amount, entries }))
+        Some(Json(Balance { snapshot, address, amount, unit: unit.unless_coin(), entries }))
     })
     .await
 }
@@ -63,15 +65,36 @@ async fn entries(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
     PathAddress(address): PathAddress,
-    Query(PageQuery { after, limit }): Query<PageQuery>,
+    InAsset(unit, PageQuery { after, limit }): InAsset<PageQuery>,
 ) -> Result<Json<Entries>> {
     let seal = grant.accounts().map(|_| Seal { key: &app.backend.cursor_key, address });
     let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
-    app.read(Request::Entries { address, after, limit }, |snapshot, value| {
+    app.read(Request::Entries { address, asset: unit.asset, after, limit }, |snapshot, value| {
         let ReadValue::Entries { entries, next } = value else { return None };
         let entries = entries.into_iter().map(|(id, amount)| Unspent { id, amount }).collect();
         let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
         Some(Json(Entries { snapshot, entries, next }))
+    })
+    .await
+}
+
+async fn offers(
+    State(app): Shared,
+    Extension(grant): Extension<Arc<Grant>>,
+    PathAddress(address): PathAddress,
+    Query(AccountsQuery { after, limit, sub_accounts }): Query<AccountsQuery>,
+) -> Result<Json<OpenOffers>> {
+    let seal = grant.accounts().map(|_| Seal { key: &app.backend.cursor_key, address });
+    let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
+    let sub_accounts = sub_accounts && !address.is_sub_account();
+    let shown = |headwater_state::OpenOffer { id, entry, offer }| {
+        let unit = app.backend.manifest.unit(entry.asset).unless_coin();
+        OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
+    };
+    app.read(Request::Offers { address, after, limit, sub_accounts }, |snapshot, value| {
+        let ReadValue::Offers { offers, next } = value else { return None };
+        let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
+        Some(Json(OpenOffers { snapshot, offers: offers.into_iter().map(shown).collect(), next }))
     })
     .await
 }
@@ -85,10 +108,11 @@ fn open_cursor(after: Option<u128>, seal: Option<&Seal>) -> Result<Option<u64>> 
 async fn owner_balance(
     State(app): Shared,
     Path(owner): Path<PublicKey>,
+    InAsset(unit, _): InAsset,
 ) -> Result<Json<OwnerBalance>> {
-    app.read(Request::OwnerTotal { owner }, |snapshot, value| {
+    app.read(Request::OwnerTotal { owner, asset: unit.asset }, |snapshot, value| {
         let ReadValue::OwnerTotal(amount) = value else { return None };
-        Some(Json(OwnerBalance { snapshot, owner, amount }))
+        Some(Json(OwnerBalance { snapshot, owner, amount, unit: unit.unless_coin() }))
     })
     .await
 }
@@ -96,18 +120,25 @@ async fn owner_balance(
 async fn accounts(
     State(app): Shared,
     Path(owner): Path<PublicKey>,
-    Query(AccountsQuery { after, limit, sub_accounts }): Query<AccountsQuery>,
+    InAsset(unit, AccountsQuery { after, limit, sub_accounts }): InAsset<AccountsQuery>,
 ) -> Result<Json<Accounts>> {
     let (after, limit) = (open_cursor(after, None)?, extract::limit(limit)?);
-    app.read(Request::Accounts { owner, after, limit, sub_accounts }, |snapshot, value| {
-        let ReadValue::Accounts { accounts, next } = value else { return None };
-        Some(Json(Accounts { snapshot, accounts, next: next.map(Into::into) }))
-    })
+    app.read(
+        Request::Accounts { owner, asset: unit.asset, after, limit, sub_accounts },
+        |snapshot, value| {
+            let ReadValue::Accounts { accounts, next } = value else { return None };
+            Some(Json(Accounts { snapshot, accounts, next: next.map(Into::into) }))
+        },
+    )
     .await
 }
 
-async fn fanout_page(State(app): Shared, Path(owner): Path<PublicKey>) -> Result<Json<FanoutPage>> {
-    app.read(Request::Page { owner }, |snapshot, value| {
+async fn fanout_page(
+    State(app): Shared,
+    Path(owner): Path<PublicKey>,
+    InAsset(unit, _): InAsset,
+) -> Result<Json<FanoutPage>> {
+    app.read(Request::Page { owner, asset: unit.asset }, |snapshot, value| {
         let ReadValue::Page(page) = value else { return None };
         Some(Json(FanoutPage { snapshot, page }))
     })

@@ -30,12 +30,14 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 11] = [
+const WITH_QUERY: [&str; 13] = [
     "/horizon",
     "/transfers",
     "/entries",
     "/accounts",
-    "{address}/balance",
+    "/balance",
+    "/page",
+    "/offers",
     "/links",
     "/snapshots",
     "/history",

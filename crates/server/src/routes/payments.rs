@@ -18,7 +18,8 @@ use self::places::{Count, Place};
 use crate::access::Grant;
 use crate::addresses::PathAddress;
 use crate::app::{App, Routes, Shared};
-use crate::extract::{self, Path, Query};
+use crate::assets::InAsset;
+use crate::extract::{self, Path};
 use crate::history::BARRIER_TIMEOUT;
 use crate::problem::{Problem, Result};
 
@@ -29,24 +30,32 @@ pub fn routes() -> Routes {
     let of_address = async |State(app): Shared,
                             Extension::<Arc<Grant>>(grant),
                             PathAddress(address),
-                            Query::<PaymentsQuery>(mut query)| {
+                            InAsset::<PaymentsQuery>(unit, mut query)| {
         let is_whole = query.sub_accounts && !address.is_sub_account();
         let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
         query.sub_accounts |= address.is_sub_account();
-        feed(&app, party, query, grant.accounts().is_some()).await
+        feed(&app, party, unit.asset, query, grant.accounts().is_some()).await
     };
-    let of_owner = async |State(app): Shared, Path(owner), Query(query)| {
-        feed(&app, Party::Owner(owner), query, false).await
+    let of_owner = async |State(app): Shared, Path(owner), InAsset(unit, query)| {
+        feed(&app, Party::Owner(owner), unit.asset, query, false).await
     };
-    let of_all =
-        async |State(app): Shared, Query(query)| feed(&app, Party::Everyone, query, false).await;
+    let of_all = async |State(app): Shared, InAsset(unit, query)| {
+        feed(&app, Party::Everyone, unit.asset, query, false).await
+    };
     Routes::new()
         .route("/v1/addresses/{address}/payments", get(of_address))
         .route("/v1/owners/{owner}/payments", get(of_owner))
         .route("/v1/payments", get(of_all))
 }
 
-async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -> Result<Response> {
+async fn feed(
+    app: &App,
+    party: Party,
+    asset: Asset,
+    query: PaymentsQuery,
+    is_limited: bool,
+) -> Result<Response> {
+    let lens = Lens { asset: (!query.all_assets).then_some(asset), offers: query.offers };
     let limit = extract::limit(query.limit)?;
     let deadline = Instant::now() + extract::wait(query.wait_ms.unwrap_or(0))?;
     let mut from = match query.from.as_deref() {
@@ -85,7 +94,7 @@ async fn feed(app: &App, party: Party, query: PaymentsQuery, is_limited: bool) -
         });
         let unknown = || Problem::bad_request("this feed never gave that cursor");
         let mut found = found.await?.ok_or_else(unknown)?;
-        found.movements.retain_mut(|movement| Lens::of(Asset::COIN).show(movement));
+        found.movements.retain_mut(|movement| lens.show(movement));
         if !query.sub_accounts {
             hide_sub_accounts(&mut found.movements);
         }

@@ -12,8 +12,7 @@ impl Wallets<'_> {
     }
 
     fn coin_at(&mut self, account: Address) -> Option<Coin> {
-        let own = self.snapshot.entries.iter().filter(|(_, it)| account.covers(&it.address));
-        self.dice.pick(own).map(|(id, entry)| (*id, *entry))
+        self.coin_where(|it| account.covers(&it.address))
     }
 
     /// Each spends what the one before paid, or has no money.

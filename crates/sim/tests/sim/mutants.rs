@@ -5,19 +5,24 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{fs, thread};
 
 use headwater_mutants::with_mutant;
-use headwater_sim::{Verdict, simulate};
+use headwater_sim::{FIRST_TRADE_SEED, Verdict, simulate};
 
 /// The search ends at the first seed that fails, which is usually among the first thousand.
 const MOST_SEEDS: u64 = 20_000;
 
 /// Requires some seed to fail without the rule. `seeds.rs` shows that they pass with it.
 pub fn assert_seeds_catch(rule: &'static str) {
+    assert_seeds_from_catch(0, rule);
+}
+
+/// The same for the worlds that start at the seed `first`.
+pub fn assert_seeds_from_catch(first: u64, rule: &'static str) {
     let (seeds, is_caught) = (AtomicU64::new(0), AtomicBool::new(false));
     let search = || {
         while let seed @ ..MOST_SEEDS = seeds.fetch_add(1, Relaxed)
             && !is_caught.load(Relaxed)
         {
-            let verdict = with_mutant(rule, || simulate(seed).verdict);
+            let verdict = with_mutant(rule, || simulate(first + seed).verdict);
             if !matches!(verdict, Some(Ok(()))) {
                 println!("{rule}: seed {seed}: {verdict:?}");
                 is_caught.store(true, Relaxed);
@@ -75,6 +80,22 @@ caught_by_seeds! {
     trust_fetched_rounds: "trust-fetched-rounds",
     vote_after_close: "vote-after-close",
     vote_before_hearing_peers: "vote-before-hearing-peers",
+}
+
+#[test]
+fn each_rule_of_offers_is_needed() {
+    for rule in [
+        "anyone-takes-an-offer",
+        "offers-at-any-address",
+        "offers-do-not-bind",
+        "offers-need-no-link",
+        "offers-need-no-price",
+        "offers-never-lapse",
+        "one-price-for-two-offers",
+        "price-can-be-withdrawn",
+    ] {
+        assert_seeds_from_catch(FIRST_TRADE_SEED, rule);
+    }
 }
 
 fn read_sources(folder: &Path, sources: &mut String) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread::available_parallelism;
 
-use headwater_sim::{FIRST_GROUP_SEED, Sweep, simulate, sweep};
+use headwater_sim::{FIRST_GROUP_SEED, FIRST_TRADE_SEED, Sweep, simulate, sweep};
 
 const SEEDS_PER_CORE: u64 = 250;
 const LEAST_SEEDS: u64 = 1_000;
@@ -79,6 +79,18 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 #[test]
 fn so_do_the_first_seeds_with_groups() {
     assert_seeds_pass_and_reach(FIRST_GROUP_SEED, 3, &GROUP_PATHS);
+}
+
+#[test]
+fn so_do_the_first_seeds_with_assets_and_offers() {
+    let paths = [
+        "another asset was withdrawn",
+        "answer: refused, wrong price",
+        "deposit absorbed, then refunded by Settle",
+        "lie: two lanes",
+        "settled with offers open",
+    ];
+    assert_seeds_pass_and_reach(FIRST_TRADE_SEED, 3, &paths);
 }
 
 #[test]

@@ -25,6 +25,7 @@ pub struct Survey {
     pub repeats: Vec<(usize, TransferId)>,
     /// The journal has served another head or account, whose payments `repeats` cannot show.
     pub may_miss_repeats: bool,
+    /// Of the first order's asset.
     pub available: u128,
 }
 
@@ -62,7 +63,8 @@ impl Command {
                 free.filter_map(|(index, it)| Some((index, output_of(it)?.clone()))).collect();
             let repeats = core.inspect(move |it| repeats(it.cache(), free, &own_ids)).await;
             let repeats = repeats.context("the wallet stopped")??;
-            let ask = |it: Node| async move { Ok(it.client.balance(&from).await?) };
+            let asset = orders.iter().find_map(output_of).map(|it| it.asset).unwrap_or_default();
+            let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&from).await?) };
             Ok(Survey {
                 replies,
                 repeats,

@@ -108,7 +108,7 @@ impl Verifier {
         let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
         let sub_accounts = matches!(party, Party::Account(_));
-        let query = PaymentsQuery { from, limit, wait_ms: None, sub_accounts };
+        let query = PaymentsQuery { from, limit, sub_accounts, ..Default::default() };
         let page = client.payments(&address_of(party), &query).await?;
         let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
