@@ -41,6 +41,8 @@ impl Certificate {
         self.header.number
     }
 
+    /// Under `manifest`, or an earlier one. Keys that have left the head can still sign under
+    /// theirs, so whoever compares certificates goes by [`Self::rank`].
     pub fn verify(&self, manifest: &Manifest) -> Result<(), BadCertificate> {
         let claims = self.claims(manifest.head_id(), manifest)?;
         if all_valid(&claims) { Ok(()) } else { Err(BadCertificate::Signature) }
@@ -48,6 +50,7 @@ impl Certificate {
 
     /// Checks all but the signatures, and returns those for a batch. `head` is the manifest's id.
     pub fn claims(&self, head: HeadId, manifest: &Manifest) -> Result<Vec<Claim>, BadCertificate> {
+        let manifest = manifest.at(self.header.edition());
         let (header, members) = (&self.header, manifest.members.len());
         // A head's id is the hash of its first manifest, which spares hashing that one again.
         let hash = manifest.amends.as_ref().map_or(Hash(head.0), |_| manifest.hash());

@@ -130,7 +130,7 @@ impl Header {
             transfers_root: Hash::default(),
             ledger_height: 0,
             time_ms: 0,
-            member_totals: vec![0; manifest.members.len()],
+            member_totals: vec![0; manifest.first().members.len()],
             other_owners: OtherOwners::default(),
             deposits: Deposits { count: 0, total: 0, approved: approved_hash(&[]) },
             withdrawals: Withdrawals { count: 0, total: 0, first_unpaid: 0, unpaid },

@@ -35,3 +35,5 @@ pub const MAX_OPEN_ROUNDS: u64 = 64;
 pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 /// The most that one member may put into one round.
 pub const MAX_PARCEL_BYTES: usize = 2 * 1024 * 1024;
+/// Manifests in a head's life. Views and exit kits carry them all.
+pub const MAX_EDITIONS: u32 = 256;

@@ -41,7 +41,7 @@ impl MemberKeys {
         hash_of("member", self)
     }
 
-    fn all(&self) -> [PublicKey; 3] {
+    pub(crate) fn all(&self) -> [PublicKey; 3] {
         [self.head, self.fuel, self.funds]
     }
 }
@@ -118,11 +118,15 @@ pub struct Manifest {
     /// Besides the coin.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assets: Vec<HeadAsset>,
+    /// The head's manifests before this one, from the first, for checking what was signed under
+    /// them. They are in neither its bytes nor its hash, as `amends` pins them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Self>,
 }
 
 impl BorshSerialize for Manifest {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { version, ledger, nonce, terms, members, amends, assets } = self;
+        let Self { version, ledger, nonce, terms, members, amends, assets, earlier: _ } = self;
         BorshSerialize::serialize(&(version, ledger, nonce, terms, members), writer)?;
         // The hash must cover every field, even of a manifest with the wrong version.
         if self.version.max(self.version_needed()) > 1 {
@@ -137,7 +141,7 @@ impl BorshDeserialize for Manifest {
         let (version, ledger, nonce, terms, members) = <_>::deserialize_reader(reader)?;
         let (amends, assets) =
             if version > 1 { <_>::deserialize_reader(reader)? } else { <_>::default() };
-        Ok(Self { version, ledger, nonce, terms, members, amends, assets })
+        Ok(Self { version, ledger, nonce, terms, members, amends, assets, earlier: Vec::new() })
     }
 }
 
@@ -159,30 +163,21 @@ pub enum BadManifest {
     AssetCount,
     #[error(transparent)]
     Unit(#[from] BadUnit),
+    #[error("the manifests that it lists as earlier are not those that it follows")]
+    Earlier,
 }
 
 impl Manifest {
     /// A head's first manifest.
     pub fn new(ledger: LedgerId, nonce: Hash, terms: Terms, members: Vec<MemberCard>) -> Self {
-        Self { version: 1, ledger, nonce, terms, members, amends: None, assets: Vec::new() }
+        let (amends, assets, earlier) = Default::default();
+        Self { version: 1, ledger, nonce, terms, members, amends, assets, earlier }
     }
 
     /// With these after the assets that it has.
     pub fn with_assets(mut self, assets: impl IntoIterator<Item = HeadAsset>) -> Self {
         self.assets.extend(assets);
         Self { version: self.version_needed(), ..self }
-    }
-
-    /// The manifest that would replace this one, with nothing changed yet.
-    pub fn amended(&self) -> Self {
-        let (head, previous, founders) = (self.head_id(), self.hash(), self.founders());
-        let amends = Amends { head, previous, edition: self.edition().saturating_add(1), founders };
-        Self { version: 2, amends: Some(Box::new(amends)), ..self.clone() }
-    }
-
-    /// Whether it is written to replace `previous`.
-    pub fn follows(&self, previous: &Self) -> bool {
-        self.amends == previous.amended().amends && self.ledger == previous.ledger
     }
 
     /// What headers name, and operators compare.
@@ -235,6 +230,18 @@ impl Manifest {
     }
 
     pub fn check(&self) -> Result<(), BadManifest> {
+        let mut pairs = self.editions().zip(self.editions().skip(1));
+        let is_next = |(old, new): (&Self, &Self)| {
+            old.earlier.is_empty() && new.amends.as_deref() == Some(&old.next_amends())
+        };
+        if self.first().amends.is_some() || !pairs.all(is_next) {
+            return Err(BadManifest::Earlier);
+        }
+        self.check_alone()
+    }
+
+    /// Leaves out [`Self::earlier`].
+    pub fn check_alone(&self) -> Result<(), BadManifest> {
         if self.version != self.version_needed() {
             return Err(BadManifest::Version);
         }

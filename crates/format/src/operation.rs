@@ -48,6 +48,10 @@ pub enum Operation {
     /// Only in a head, as is a link. All the others are only on the main ledger.
     Rekey(Rekey),
     Link(Link),
+    /// Announces the manifest that the ledger's header of its head names as next.
+    Amend {
+        manifest: Manifest,
+    },
 }
 
 impl Operation {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::FINALITY_BLOCKS;
 use crate::{
     Amounts, Asset, Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId,
-    PublicKey, Terms,
+    Manifest, PublicKey, Terms,
 };
 
 /// A window ends only after this many counted blocks in a row, in or after its second half. That is
@@ -19,7 +20,7 @@ pub const UNBROKEN_RUN_BLOCKS: u64 = FINALITY_BLOCKS + 3;
 pub const BY_HAND_BLOCK_MS: u64 = 3_600_000;
 
 /// Stands where a view has the count of absorbed deposits.
-const ASSETS_FOLLOW: u64 = u64::MAX;
+const MORE_FOLLOWS: u64 = u64::MAX;
 
 /// What polls and leases go by. Blocks by hand keep no pace, and a window that the operator passes
 /// must wait for every lease. So those leases are short, and each answer renews them.
@@ -80,6 +81,18 @@ pub struct HeadView {
 }
 
 impl HeadView {
+    /// The head's newest manifest, if it is later than `known`.
+    pub fn manifest_after(&self, known: &Manifest) -> Option<&Manifest> {
+        let newest = &self.head.as_ref()?.amended.as_ref()?.manifest;
+        (newest.edition() > known.edition() && newest.includes(known)).then_some(newest)
+    }
+
+    /// What a dispute would go by at this tip.
+    pub fn terms(&self, manifest: &Manifest) -> Terms {
+        let amended = self.head.as_ref().and_then(|head| head.amended.as_ref());
+        amended.map_or(manifest.first().terms, |amended| amended.terms)
+    }
+
     pub fn phase(&self) -> Option<&Phase> {
         self.head.as_ref().map(|head| &head.phase)
     }
@@ -114,16 +127,32 @@ pub struct HeadOnLedger {
     pub balance: Amounts,
     /// Deposits absorbed so far, which is the next deposit number.
     pub absorbed: u64,
+    /// None until an `Amend`.
+    pub amended: Option<Arc<Amended>>,
 }
 
-/// Other assets come last, and only if there are any, so that nodes before 0.8.0 can read the rest.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Amended {
+    /// The newest that was announced, with all before it. The header may be of the one before.
+    pub manifest: Manifest,
+    /// What disputes go by: the terms of the header's manifest, or those that the head closed under.
+    pub terms: Terms,
+}
+
+/// Other assets and manifests come last, and only if there are any, so that nodes before 0.8.0 can read the rest.
 impl BorshSerialize for HeadOnLedger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let coins = u64::try_from(self.balance.of(Asset::COIN)).map_err(io::Error::other)?;
         (&self.certificate, &self.phase, coins).serialize(writer)?;
         match self.balance.without_coin() {
-            others if others.is_empty() => self.absorbed.serialize(writer),
-            others => (ASSETS_FOLLOW, self.absorbed, others).serialize(writer),
+            others if others.is_empty() && self.amended.is_none() => {
+                self.absorbed.serialize(writer)
+            }
+            others => {
+                let amended = self.amended.as_deref();
+                let amended = amended.map(|it| (Vec::from_iter(it.manifest.editions()), it.terms));
+                (MORE_FOLLOWS, self.absorbed, others, amended).serialize(writer)
+            }
         }
     }
 }
@@ -131,12 +160,15 @@ impl BorshSerialize for HeadOnLedger {
 impl BorshDeserialize for HeadOnLedger {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (certificate, phase, coins) = <(_, _, u64)>::deserialize_reader(reader)?;
-        let (absorbed, mut balance) = match u64::deserialize_reader(reader)? {
-            ASSETS_FOLLOW => <_>::deserialize_reader(reader)?,
-            absorbed => (absorbed, Amounts::default()),
+        let (absorbed, mut balance, amended) = match u64::deserialize_reader(reader)? {
+            MORE_FOLLOWS => <_>::deserialize_reader(reader)?,
+            absorbed => (absorbed, Amounts::default(), None),
         };
         balance.add(Asset::COIN, coins);
-        Ok(Self { certificate, phase, balance, absorbed })
+        let amended = amended.and_then(|(editions, terms)| {
+            Some(Arc::new(Amended { manifest: Manifest::of_editions(editions)?, terms }))
+        });
+        Ok(Self { certificate, phase, balance, absorbed, amended })
     }
 }
 
@@ -147,13 +179,26 @@ pub fn can_grow((old_count, old): (u64, &Amounts), (new_count, new): (u64, &Amou
 }
 
 impl HeadOnLedger {
+    /// The manifest that the header names as next, once an `Amend` has shown it.
+    pub fn announced(&self) -> Option<&Manifest> {
+        let (next, newest) = (self.certificate.header.next()?, &self.amended.as_ref()?.manifest);
+        (newest.hash() == next).then_some(newest)
+    }
+
+    pub fn takes_manifest_of(&self, certificate: &Certificate) -> bool {
+        let hash = certificate.header.manifest_hash();
+        hash == self.certificate.header.manifest_hash()
+            || self.announced().is_some_and(|next| next.hash() == hash)
+    }
+
     /// Whether `certificate`'s header could replace the ledger's. A higher number is not enough: it
     /// must follow on from the deposits and withdrawals that the ledger has seen.
     pub fn accepts(&self, certificate: &Certificate) -> bool {
         let (old, new) = (&self.certificate.header, &certificate.header);
         let (credited, mut absorbed) = ((new.deposits.count, &new.deposited()), old.withdrawn());
         absorbed.extend(self.balance.iter());
-        new.number > old.number
+        new.rank() > old.rank()
+            && self.takes_manifest_of(certificate)
             && can_grow((old.deposits.count, &old.deposited()), credited)
             && can_grow(credited, (self.absorbed, &absorbed))
             && certificate.withdrawals_after(old).is_some()

@@ -6,9 +6,9 @@ use headwater_format::limits::{
     MAX_APPROVED, MAX_DEPOSIT_ENTRIES, MAX_MEMBERS, MAX_OUTPUTS, MAX_UNCREDITED, MAX_UNPAID,
 };
 use headwater_format::{
-    Address, BadCertificate, Certificate, Deposit, DepositId, Entry, HeadId, Invalid, Manifest,
-    Operation, OtherOwners, Page, PublicKey, Transfer, TransferId, Venue, all_valid, approved_hash,
-    check_shape, encoded_len,
+    Address, BadCertificate, BadManifest, Certificate, Deposit, DepositId, Entry, HeadId, Invalid,
+    Manifest, Operation, OtherOwners, Page, PublicKey, Transfer, TransferId, Venue, all_valid,
+    approved_hash, check_shape, encoded_len,
 };
 
 use crate::error::require;
@@ -69,14 +69,18 @@ impl Candidate {
         Ok(require(all_valid(&witnesses), Invalid::BadWitness)?)
     }
 
-    /// `manifest` is that of [`Self::head`], if the ledger has it. A head's id hashes its
-    /// manifest, so the result holds on every fork.
+    /// `manifest` is the certificate's, if the ledger has it. A header names that by its hash, so
+    /// the signatures hold on every fork. Whether a fork takes that manifest is for the contract.
     pub(crate) fn verify_operation(
         self,
         manifest: Option<&Manifest>,
     ) -> Result<Verified, OfferError> {
+        if let Some(Operation::Open { manifest, .. } | Operation::Amend { manifest }) =
+            self.operation()
+        {
+            manifest.check_alone().map_err(|bad| Violation::Manifest(bad.to_string()))?;
+        }
         if let Some(Operation::Open { manifest, certificate }) = self.operation() {
-            manifest.check().map_err(|bad| Violation::Manifest(bad.to_string()))?;
             certificate.verify(manifest)?;
         } else if let Some((head, certificate)) = self.head().zip(self.certificate()) {
             let claims = certificate.claims(head, manifest.ok_or(Violation::UnknownHead)?)?;
@@ -107,6 +111,7 @@ impl Candidate {
             | Operation::Close { head, .. }
             | Operation::Settle { head, .. }
             | Operation::Fanout { head, .. } => Some(*head),
+            Operation::Amend { manifest } => Some(manifest.head_id()),
             Operation::Recover { .. } | Operation::Rekey(_) | Operation::Link(_) => None,
         }
     }
@@ -180,6 +185,11 @@ fn check_operation(operation: &Operation) -> Result<(), Violation> {
                 |&index| approved.get(usize::from(index)).is_some_and(|id| seen.insert(id));
             require(absorb.iter().all(is_new), Violation::NotApproved)
         }
+        // JSON could carry them, though neither the transfer's id nor a block's record would.
+        Operation::Open { manifest, .. } | Operation::Amend { manifest } => require(
+            manifest.earlier.is_empty(),
+            Violation::Manifest(BadManifest::Earlier.to_string()),
+        ),
         Operation::Settle { last: Some(certificate), .. } => {
             require(certificate.header.last, Violation::NotLast)
         }

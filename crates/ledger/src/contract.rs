@@ -132,6 +132,7 @@ impl<'a> Planner<'a> {
             Operation::Contest { certificate } => self.contest(Some(certificate))?,
             Operation::Settle { last, .. } => self.settle(last.as_ref())?,
             Operation::Fanout { page, .. } => self.fan_out(page)?,
+            Operation::Amend { manifest } => self.amend(manifest)?,
             Operation::Rekey(_) | Operation::Link(_) => {
                 unreachable!("a candidate's shape is checked")
             }
@@ -143,15 +144,26 @@ impl<'a> Planner<'a> {
         require(!self.state.heads.contains_key(&self.plan.head_id), Violation::AlreadyOpened)?;
         require(manifest.ledger == self.state.ledger, Violation::OtherLedger)?;
         self.require_issued(manifest)?;
-        require(certificate.header == Header::first(manifest), Violation::NotFirstHeader)?;
-        let (manifest, certificate) = (Arc::new(manifest.clone()), Arc::new(certificate.clone()));
+        let is_first = manifest.amends.is_none() && certificate.header == Header::first(manifest);
+        require(is_first, Violation::NotFirstHeader)?;
+        let (manifest, certificate) = (Arc::new(manifest.alone()), Arc::new(certificate.clone()));
         Ok(HeadRecord {
+            terms: manifest.terms,
             manifest,
+            earlier: Vec::new(),
+            announced: None,
             certificate,
             stage: Stage::Open,
             balance: Amounts::default(),
             absorbed: 0,
         })
+    }
+
+    fn amend(&mut self, manifest: &Manifest) -> Checked<HeadRecord> {
+        let mut head = self.head()?;
+        self.plan.events.push(head.announce(manifest)?);
+        self.require_issued(manifest)?;
+        Ok(head)
     }
 
     /// So whoever has a head's manifest can read its amounts without asking the ledger.
@@ -218,14 +230,16 @@ impl<'a> Planner<'a> {
 
     fn close(&mut self, by: &PublicKey, certificate: Option<&Certificate>) -> Checked<HeadRecord> {
         let mut head = self.disputed_head()?;
-        let members = &head.manifest.members;
-        let is_member = members.iter().any(|card| [card.keys.head, card.keys.funds].contains(by));
+        // One that joins can close with the first certificate that it has signed.
+        let shown = certificate.map(|it| head.manifest_of(it)).transpose()?;
+        let lists_closer = |it: &Arc<Manifest>| it.member_closing_with(by).is_some();
+        let is_member = lists_closer(&head.manifest) || shown.is_some_and(lists_closer);
         require(is_member && self.candidate.transfer.is_witnessed_by(by), Violation::NotMember)?;
         if head.stage != Stage::Open {
             return self.contest(certificate);
         }
         self.raise(&mut head, certificate)?;
-        let window = Window::new(&head.manifest.terms);
+        let window = Window::new(&head.terms);
         head.stage = Stage::Closed { height: self.plan.height, window };
         Ok(head)
     }
@@ -298,7 +312,8 @@ impl<'a> Planner<'a> {
     fn raise(&mut self, head: &mut HeadRecord, certificate: Option<&Certificate>) -> Checked<bool> {
         let Some(certificate) = certificate else { return Ok(false) };
         let (old, new) = (&head.certificate.header, &certificate.header);
-        if new.number <= old.number {
+        head.manifest_of(certificate)?;
+        if new.rank() <= old.rank() {
             return Ok(false);
         }
         let credited = self.state.absorbed_total(self.plan.head_id, new.deposits.count);
@@ -314,6 +329,7 @@ impl<'a> Planner<'a> {
         if !due.is_empty() {
             self.plan.events.push(EventKind::WithdrawalsPaid { count: new.withdrawals.count });
         }
+        self.plan.events.extend(head.turn_to(certificate)?);
         head.certificate = Arc::new(certificate.clone());
         Ok(true)
     }
@@ -332,7 +348,7 @@ impl<'a> Planner<'a> {
     fn disputed_head(&self) -> Checked<HeadRecord> {
         let head = self.head()?;
         require(!matches!(head.stage, Stage::Settled { .. }), Violation::AlreadySettled)?;
-        let least = head.manifest.terms.dispute_fee;
+        let least = head.terms.dispute_fee;
         require(self.candidate.fee() >= least, Violation::BelowDisputeFee { least })?;
         Ok(head)
     }

@@ -106,6 +106,12 @@ pub enum Violation {
     UnknownAsset(String),
     #[error("deposit {0} is of an asset that the head's manifest does not name")]
     OtherAsset(DepositId),
+    #[error("the ledger's header of this head does not name that manifest as its next")]
+    NotNext,
+    #[error("the manifest has been announced")]
+    AlreadyAnnounced,
+    #[error("the certificate is under a manifest that has been replaced, or not yet announced")]
+    OtherManifest,
 }
 
 impl From<BadCertificate> for OfferError {

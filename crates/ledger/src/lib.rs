@@ -3,6 +3,7 @@
 //! [`Ledger::offer`] queues a transfer, [`Ledger::mine`] makes a block, [`Ledger::roll_back`]
 //! replaces recent blocks, and [`Ledger::view`] tells a subscriber about its head.
 
+mod amending;
 mod block;
 mod candidate;
 mod chain;

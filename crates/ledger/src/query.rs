@@ -52,7 +52,11 @@ pub struct DepositStatus {
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeadStatus {
+    /// That of the certificate.
     pub manifest: Arc<Manifest>,
+    /// By an `Amend`, to follow it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announced: Option<Arc<Manifest>>,
     pub certificate: Arc<Certificate>,
     /// Of the coin.
     #[serde_as(as = "DisplayFromStr")]
@@ -70,6 +74,12 @@ pub struct HeadStatus {
 }
 
 impl HeadStatus {
+    /// The newest that members may have signed under.
+    pub fn newest_manifest(&self) -> Manifest {
+        let announced = self.announced.as_ref().map(|next| next.alone().after(&self.manifest));
+        announced.unwrap_or_else(|| Manifest::clone(&self.manifest))
+    }
+
     /// Whether a final block has paid withdrawal `number`, as the certificate `own` lists it. None
     /// if no block has.
     pub fn withdrawal_is_final(&self, number: u64, own: Option<&Certificate>) -> Option<bool> {
@@ -172,6 +182,7 @@ impl Ledger {
             phase,
             balance: head.balance.clone(),
             absorbed: head.absorbed,
+            amended: head.amended(),
         })
     }
 
@@ -183,7 +194,8 @@ impl Ledger {
             Stage::Settled { height } => (None, Some(height)),
         };
         Some(HeadStatus {
-            manifest: head.manifest.clone(),
+            manifest: Arc::new(head.manifests(None)),
+            announced: head.announced.clone(),
             certificate: head.certificate.clone(),
             balance: head.balance.of(Asset::COIN) as u64,
             other_balances: head.balance.without_coin(),

@@ -120,10 +120,11 @@ impl Queue {
             for &rank in &rivals {
                 let rival = self.get(rank);
                 require(rival.disputed_head() == Some(head), OfferError::InputInDispute)?;
-                let (number, fee) = (resulting_number(rival, head, state), rival.fee());
-                let challenger = (resulting_number(candidate, head, state), candidate.fee());
-                require(challenger > (number, fee), OfferError::DisputeQueued { number, fee })?;
-                to_outbid.retain(|_| challenger.0 == number);
+                let (snapshot, fee) = (resulting_snapshot(rival, head, state), rival.fee());
+                let challenger = (resulting_snapshot(candidate, head, state), candidate.fee());
+                let queued = OfferError::DisputeQueued { number: snapshot.number, fee };
+                require(challenger > (snapshot, fee), queued)?;
+                to_outbid.retain(|_| challenger.0 == snapshot);
             }
             // These stay, suspended. If they left, a higher number would then cancel them unpaid.
             to_outbid.extend(self.suspended_by(candidate));
@@ -201,9 +202,9 @@ impl Queue {
 }
 
 /// The snapshot that the ledger would hold after this dispute.
-fn resulting_number(dispute: &Candidate, head: HeadId, state: &State) -> u64 {
-    let on_ledger = state.heads.get(&head).map_or(0, |head| head.certificate.number());
-    dispute.certificate().map_or(0, Certificate::number).max(on_ledger)
+fn resulting_snapshot(dispute: &Candidate, head: HeadId, state: &State) -> headwater_format::Rank {
+    let on_ledger = state.heads.get(&head).map(|head| head.certificate.rank());
+    dispute.certificate().map(Certificate::rank).max(on_ledger).unwrap_or_default()
 }
 
 /// The fee with which a transfer holds its room in a full queue, or None if it takes no room.
@@ -223,7 +224,10 @@ fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + 
     let head = candidate.head().unwrap_or_default();
     let effect = candidate.operation().and_then(|operation| match operation {
         Operation::Open { .. } => Some(Place::Open(head)),
-        Operation::Deposit(_) | Operation::Rekey(_) | Operation::Link(_) => None,
+        Operation::Deposit(_)
+        | Operation::Amend { .. }
+        | Operation::Rekey(_)
+        | Operation::Link(_) => None,
         Operation::Sync { absorb, .. } => absorb.is_empty().then_some(Place::Raise(head)),
         Operation::Recover { deposit } => Some(Place::Recover(*deposit)),
         Operation::Close { .. } | Operation::Contest { .. } | Operation::Settle { .. } => {

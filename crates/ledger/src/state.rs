@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header,
-    LedgerId, Manifest, PublicKey, TransferId, Unit,
+    LedgerId, Manifest, PublicKey, Terms, TransferId, Unit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,14 @@ pub(crate) enum Stage {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct HeadRecord {
+    /// That of the header.
     pub manifest: Arc<Manifest>,
+    /// Those before it, from the first.
+    pub earlier: Vec<Arc<Manifest>>,
+    /// By an `Amend`, to follow it.
+    pub announced: Option<Arc<Manifest>>,
+    /// The manifest's, as they were when the head closed.
+    pub terms: Terms,
     /// Its withdrawal count is the cursor: all below it are paid.
     pub certificate: Arc<Certificate>,
     pub stage: Stage,
@@ -135,7 +142,7 @@ impl State {
 
     pub fn note_header(&mut self, head: HeadId, height: u64, header: &Header) {
         let (number, withdrawals) = (header.number, header.withdrawals.count);
-        if number > self.raised_at(head, height).number {
+        if number != self.raised_at(head, height).number {
             self.numbers.insert((head, height), Raised { number, withdrawals });
             self.changes.push(Change::Number(head, height));
         }

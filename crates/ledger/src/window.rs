@@ -72,7 +72,7 @@ pub(crate) fn run_windows(state: &mut State, block: &Block, held: &Held) {
         if let Stage::Closed { height, window } = head.stage
             && height < block.height
         {
-            let window = window.after(block, &head.manifest.terms, state.rules);
+            let window = window.after(block, &head.terms, state.rules);
             if held.has(id) && window.blocks_left() == 0 {
                 continue;
             }

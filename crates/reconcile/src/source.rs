@@ -25,6 +25,7 @@ pub(crate) const CURRENT_PAUSE: Duration = Duration::from_millis(100);
 /// A member waits only a few seconds for its object store, and then says to ask again.
 const STORE_PATIENCE: Duration = Duration::from_secs(20);
 
+#[expect(clippy::large_enum_variant, reason = "a command has one")]
 pub enum Source {
     Member(Client),
     Archive(Archive),

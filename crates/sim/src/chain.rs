@@ -214,6 +214,7 @@ fn name_of(operation: &Operation) -> &'static str {
         Operation::Contest { .. } => "ledger: Contest",
         Operation::Settle { last: None, .. } => "ledger: Settle",
         Operation::Settle { .. } => "ledger: Settle with no window",
+        Operation::Amend { .. } => "ledger: Amend",
         Operation::Fanout { .. } => "ledger: Fanout",
         Operation::Rekey(_) | Operation::Link(_) => panic!("the ledger took what is for heads"),
     }

@@ -122,6 +122,7 @@ fn block_use(block: &Block) -> BlockUse {
             Some(Operation::Close { .. }) => "close",
             Some(Operation::Contest { .. }) => "contest",
             Some(Operation::Settle { .. }) => "settle",
+            Some(Operation::Amend { .. }) => "amend",
             Some(Operation::Fanout { .. }) => "fanout",
             Some(Operation::Rekey(_) | Operation::Link(_)) => "only for a head",
         };

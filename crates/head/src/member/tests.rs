@@ -272,7 +272,13 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let mut view = ledger.view(&member.keeper.ledger.query(&member.keeper.identity));
     let certificate = head.sign(Header::first(&head.manifest), Vec::new());
     let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
-    view.head = Some(HeadOnLedger { certificate, phase, balance: Default::default(), absorbed: 0 });
+    view.head = Some(HeadOnLedger {
+        certificate,
+        phase,
+        balance: Default::default(),
+        absorbed: 0,
+        amended: None,
+    });
     let sighting = Sighting {
         endpoint: 0,
         sent: at(0),

@@ -1,12 +1,13 @@
 //! Heads with seeded keys, for tests. Anyone can derive these keys.
 
+mod amending;
 mod bidder;
 
 use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
     Address, Asset, AssetTotals, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadAsset,
-    HeadId, Header, LedgerId, Manifest, MemberCard, Operation, OtherOwners, Output, OwnerTotal,
-    Page, RoundInputs, SecretKey, Terms, Transfer, approved_hash, hash_of, merkle, unpaid_hash,
+    HeadId, Header, LedgerId, Manifest, Operation, OtherOwners, Output, OwnerTotal, Page,
+    RoundInputs, SecretKey, Terms, Transfer, approved_hash, hash_of, merkle, unpaid_hash,
 };
 
 pub use self::bidder::{Bidder, Move};
@@ -90,13 +91,8 @@ pub struct TestHead {
 impl TestHead {
     /// `seed` fixes the keys and the nonce.
     pub fn new(ledger: LedgerId, seed: u64, member_count: usize, terms: Terms) -> Self {
-        let members: Vec<_> = (0..member_count)
-            .map(|member| {
-                let key = |role| key(&format!("{role} {member}"), seed);
-                TestMember { head: key("head"), fuel: key("fuel"), funds: key("funds") }
-            })
-            .collect();
-        let cards = members.iter().map(|keys| MemberCard::new(&keys.head, &keys.fuel, &keys.funds));
+        let members: Vec<_> = (0..member_count).map(|it| TestMember::new(it, seed)).collect();
+        let cards = members.iter().map(TestMember::card);
         let nonce = hash_of("test nonce", &seed);
         let manifest = Manifest::new(ledger, nonce, terms, cards.collect());
         Self::of(manifest, members)

@@ -1,5 +1,6 @@
 //! The ledger's rules, tested through its public API.
 
+mod amendments;
 mod assets;
 mod congestion;
 mod disputes;

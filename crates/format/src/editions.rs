@@ -1,0 +1,115 @@
+//! A head's manifests, one after another, and what one may change of the one before.
+
+use crate::limits::MAX_EDITIONS;
+use crate::{Amends, Hash, Manifest, MemberKeys};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BadAmendment {
+    #[error("it was not written to replace the manifest before it")]
+    OtherPrevious,
+    #[error("a head has at most {MAX_EDITIONS} manifests in its life")]
+    TooMany,
+    #[error("it changes nothing")]
+    Same,
+    #[error("an asset can be added at the end, but not removed, moved or renamed")]
+    AssetGone,
+    #[error("at least one member must stay, with its head key, to vouch for the change")]
+    NobodyStays,
+    #[error("member {0} has a key that was another member's, had another use, or was replaced")]
+    UsedKey(usize),
+}
+
+impl Manifest {
+    /// The manifest that would replace this one, with nothing changed yet.
+    pub fn amended(&self) -> Self {
+        Self { version: 2, amends: Some(Box::new(self.next_amends())), ..self.clone() }.after(self)
+    }
+
+    pub(crate) fn next_amends(&self) -> Amends {
+        let (head, previous, founders) = (self.head_id(), self.hash(), self.founders());
+        Amends { head, previous, edition: self.edition().saturating_add(1), founders }
+    }
+
+    /// Without [`Self::earlier`], as the main ledger takes it.
+    pub fn alone(&self) -> Self {
+        Self { earlier: Vec::new(), ..self.clone() }
+    }
+
+    /// With `previous`, and all before it, as [`Self::earlier`].
+    pub fn after(self, previous: &Self) -> Self {
+        Self { earlier: previous.editions().map(Self::alone).collect(), ..self }
+    }
+
+    /// The last of `editions`, with the others as [`Self::earlier`].
+    pub fn of_editions(mut editions: Vec<Self>) -> Option<Self> {
+        editions.pop().map(|last| Self { earlier: editions, ..last })
+    }
+
+    /// From the head's first manifest up to this one.
+    pub fn editions(&self) -> impl DoubleEndedIterator<Item = &Self> + Clone {
+        self.earlier.iter().chain([self])
+    }
+
+    pub fn first(&self) -> &Self {
+        self.earlier.first().unwrap_or(self)
+    }
+
+    /// That edition if it is an earlier one, and otherwise this one.
+    pub fn at(&self, edition: u32) -> &Self {
+        self.earlier.get(edition as usize).unwrap_or(self)
+    }
+
+    /// As [`Self::at`], with the editions before it.
+    pub fn through(&self, edition: u32) -> Self {
+        let earlier = self.earlier.iter().take(edition as usize).cloned().collect();
+        Self { earlier, ..self.at(edition).clone() }
+    }
+
+    /// This one or an earlier one.
+    pub fn with_hash(&self, hash: Hash) -> Option<&Self> {
+        self.editions().rev().find(|it| it.hash() == hash)
+    }
+
+    /// Whether `other` is this one or an earlier one.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.at(other.edition()).hash() == other.hash()
+    }
+
+    /// Whether the same keys sign under both, for the same owners.
+    pub fn has_signers_of(&self, other: &Self) -> bool {
+        let [own, others] =
+            [self, other].map(|it| it.members.iter().map(|card| (card.keys.head, card.keys.funds)));
+        own.eq(others)
+    }
+
+    /// The rules between two manifests. Each must pass [`Self::check`] too.
+    pub fn may_replace(&self, previous: &Self) -> Result<(), BadAmendment> {
+        let require = |holds: bool, bad| if holds { Ok(()) } else { Err(bad) };
+        let follows = self.amends.as_deref() == Some(&previous.next_amends())
+            && (self.ledger, self.nonce) == (previous.ledger, previous.nonce);
+        require(follows, BadAmendment::OtherPrevious)?;
+        require(self.edition() < MAX_EDITIONS, BadAmendment::TooMany)?;
+        let [new, old] = [self, previous].map(|it| (&it.terms, &it.members, &it.assets));
+        require(new != old, BadAmendment::Same)?;
+        require(self.units().starts_with(&previous.units()), BadAmendment::AssetGone)?;
+        let stays = self.members.iter().any(|it| previous.member_of(&it.keys.head).is_some());
+        require(stays, BadAmendment::NobodyStays)?;
+        match self.members.iter().position(|card| previous.has_used(&card.keys)) {
+            Some(member) => Err(BadAmendment::UsedKey(member)),
+            None => Ok(()),
+        }
+    }
+
+    /// A key names one member and one use for the head's whole life, and a head key that has gone
+    /// may have been stolen.
+    fn has_used(&self, keys: &MemberKeys) -> bool {
+        self.editions().flat_map(|it| &it.members).any(|card| {
+            let (old, new) = (card.keys.all(), keys.all());
+            let has_moved = |role: usize| {
+                old.contains(&new[role]) && (old[role], card.keys.funds) != (new[role], keys.funds)
+            };
+            (0..new.len()).any(has_moved)
+                || (card.keys.head == keys.head && self.member_of(&keys.head).is_none())
+        })
+    }
+}
