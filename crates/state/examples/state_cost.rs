@@ -22,7 +22,7 @@ const AMOUNT: u64 = 1 << 36;
 /// Inputs and outputs. The number of entries stays level.
 const SHAPES: [(usize, u64); 5] = [(1, 2), (2, 2), (2, 2), (2, 1), (1, 1)];
 const FILL_ROUND_ENTRIES: u64 = 100;
-const PIECES_PER_ROUND: usize = 2;
+const STEPS_PER_ROUND: usize = 2;
 
 #[derive(Parser)]
 struct Options {
@@ -188,7 +188,7 @@ fn main() {
     while state.entry_count() < traffic.options.entries {
         let inputs = traffic.deposit_round(&state);
         timed(&mut fill, || state.replay(inputs));
-        state.thaw();
+        state.image().inspect(|image| image.abandon());
     }
     println!("memory after filling       {:10.1} MiB", (resident_kib() - idle_kib) as f64 / 1024.0);
 
@@ -204,19 +204,19 @@ fn main() {
         times
     });
     for (checked, mut inputs) in rounds {
-        let written = state.pending_checkpoint().filter(|_| state.frozen().is_none());
+        let written = state.pending_checkpoint().filter(|_| state.image().is_none());
         let written = written.map(|number| CheckpointRef { number, digest: Hash::default() });
         inputs.parcels.iter_mut().for_each(|it| it.seal.proposals.checkpoint = written);
         let checked: Vec<_> = checked.iter().collect();
-        let times = if state.frozen().is_some() { &mut frozen } else { &mut plain };
+        let times = if state.image().is_some() { &mut frozen } else { &mut plain };
         let done = timed(times, || state.execute(inputs.parcels, inputs.events, &checked));
         assert_eq!(done.results.skipped, []);
-        for _ in 0..state.frozen().map_or(0, |_| PIECES_PER_ROUND.max(round / 200)) {
-            match timed(&mut piece, || state.next_piece()) {
-                Some(bytes) => reading.push(bytes),
-                None if reading.is_empty() => {}
-                None => image = std::mem::take(&mut reading),
-            }
+        let Some(due) = state.image() else { continue };
+        for _ in 0..STEPS_PER_ROUND.max(round / 200) {
+            timed(&mut piece, || due.step(&mut reading));
+        }
+        if state.image().is_none() {
+            image = std::mem::take(&mut reading);
         }
     }
     if !image.is_empty() {
@@ -229,7 +229,7 @@ fn main() {
     report("decode", making.expect("it started").join().expect("no panic"), round);
     report("execute", plain, round);
     report("execute while frozen", frozen, round);
-    report("checkpoint piece", piece, 1);
+    report("checkpoint step", piece, 1);
     report("restore", restore, 1);
     measure_checks(round);
 }

@@ -14,6 +14,7 @@ use rpds::HashTrieMapSync;
 
 use self::tree::Tree;
 use crate::image::{Pieces, damaged};
+use crate::shared::Slots;
 
 /// In every piece of an image but the last. So many fit in the size of the other pieces.
 const PIECE_RECORDS: u32 = 256;
@@ -62,8 +63,26 @@ impl Records {
 pub struct Accounts {
     records: Records,
     tree: Tree,
-    /// The records of the frozen image, and how many of them have been listed.
-    frozen: Option<(Records, u32)>,
+}
+
+/// The records of a frozen image.
+pub struct FrozenRecords {
+    records: Records,
+    leaves: Slots<RecordLeaf>,
+    listed: u32,
+}
+
+impl FrozenRecords {
+    pub fn count(&self) -> RecordCount {
+        RecordCount(self.records.0.size() as u32)
+    }
+
+    pub fn next_piece(&mut self) -> Option<Vec<u8>> {
+        let end = self.count().0.min(self.listed + PIECE_RECORDS);
+        let leaves = (std::mem::replace(&mut self.listed, end)..end).map(|at| &self.leaves[at]);
+        let piece: Vec<_> = leaves.map(|it| (it, self.records.0[&it.account].0)).collect();
+        (!piece.is_empty()).then(|| encode(&piece))
+    }
 }
 
 /// How many records an image has.
@@ -119,21 +138,8 @@ impl Accounts {
         }
     }
 
-    pub fn freeze(&mut self) -> RecordCount {
-        self.frozen = Some((self.records.clone(), 0));
-        RecordCount(self.tree.len())
-    }
-
-    pub fn thaw(&mut self) {
-        self.frozen = None;
-    }
-
-    pub fn next_piece(&mut self) -> Option<Vec<u8>> {
-        let (records, listed) = self.frozen.as_mut()?;
-        let end = (records.0.size() as u32).min(*listed + PIECE_RECORDS);
-        let leaves = (std::mem::replace(listed, end)..end).map(|at| self.tree.leaf(at));
-        let piece: Vec<_> = leaves.map(|it| (it, records.0[&it.account].0)).collect();
-        (!piece.is_empty()).then(|| encode(&piece))
+    pub fn freeze(&self) -> FrozenRecords {
+        FrozenRecords { records: self.records.clone(), leaves: self.tree.leaves.clone(), listed: 0 }
     }
 
     pub fn load(&mut self, count: RecordCount, pieces: &mut Pieces) -> io::Result<()> {

@@ -2,7 +2,6 @@
 
 mod frozen;
 pub mod item;
-mod kept;
 mod load;
 mod offers;
 mod prefetch;
@@ -18,8 +17,8 @@ use foldhash::quality::SeedableRandomState;
 use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{Address, Asset, Entry, EntryId, HeadEntry, Header, Manifest, PublicKey};
 
-use self::frozen::Frozen;
-pub use self::frozen::OfferCount;
+use self::frozen::FormerLeaves;
+pub use self::frozen::{FrozenBook, OfferCount};
 pub use self::item::Contents;
 use self::offers::Offers;
 pub use self::offers::OpenOffer;
@@ -49,7 +48,8 @@ pub struct Book {
     /// Slots of the other owners whose totals this round has changed, each with a change.
     touched: Vec<(u32, u64)>,
     charges: Charges,
-    frozen: Option<Frozen>,
+    /// Only while it is frozen.
+    former_leaves: Option<FormerLeaves>,
     hasher: KeyHasher,
 }
 
@@ -87,8 +87,8 @@ fn halves(key: &[u8; 32]) -> (u128, u128) {
 }
 
 fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
-    let key = (account.has_key != 0).then_some(PublicKey(account.key));
-    Address { owner: PublicKey(owner.key), account: key, number: account.number }
+    let (owner, number) = (PublicKey(owner.key.get()), account.number.get());
+    Address { owner, account: account.key().map(PublicKey), number }
 }
 
 impl Book {
@@ -100,13 +100,13 @@ impl Book {
             accounts: Table::after(0),
             sub_accounts: SubAccounts::default(),
             owners: Table::after(0),
-            all_owners: List::EMPTY,
+            all_owners: List::default(),
             members: manifest.members.iter().map(|card| card.keys.funds).collect(),
             totals: Totals::default(),
             tree: OwnerTree::default(),
             touched: Vec::new(),
             charges: [0; _],
-            frozen: None,
+            former_leaves: None,
             hasher,
         };
         for card in &manifest.members {
@@ -125,18 +125,22 @@ impl Book {
 
     pub fn charge_of(&self, slot: Slot) -> Charge {
         match slot {
-            Slot::Entry(slot) => self.entries.slots[slot].charge,
+            Slot::Entry(slot) => Charge(self.entries.slots[slot].charge.get()),
             Slot::Offer(sequence) => Charge(self.offers.all[&sequence].1.into()),
         }
     }
 
     /// An unspent entry, and its slot for [`Self::spend`].
     pub fn find(&self, id: &EntryId) -> Option<(Slot, HeadEntry)> {
-        let Some(slot) = self.entries.find(self.hasher.key(&id.0), |entry| entry.id == id.0) else {
+        let Some(slot) = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0))
+        else {
             return self.offers.find(id).map(|(at, it)| (Slot::Offer(at), it.head_entry()));
         };
         let entry = &self.entries.slots[slot];
-        Some((Slot::Entry(slot), self.at(&self.accounts.slots[entry.account], entry.amount).into()))
+        Some((
+            Slot::Entry(slot),
+            self.at(&self.accounts.slots[entry.account.get()], entry.amount.get()).into(),
+        ))
     }
 
     pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: HeadEntry, charge: Charge) {
@@ -164,36 +168,29 @@ impl Book {
     fn add_entry(&mut self, id: &EntryId, entry: &Entry, charge: Charge) {
         let Entry { amount, ref address, asset } = *entry;
         let slot = self.find_account(address, asset).unwrap_or_else(|| self.add_account(entry));
-        let account = &mut self.accounts.slots[slot];
-        let record = EntryRecord::new(id.0, amount, slot, charge);
-        self.entries.insert(&mut account.entries, self.hasher.key(&id.0), record);
-        account.balance = account.balance.wrapping_add(amount);
+        let account = &self.accounts.slots[slot];
+        let fill = |it: &EntryRecord| it.fill(&id.0, amount, slot, charge);
+        self.entries.insert(&account.entries, self.hasher.key(&id.0), fill);
+        account.balance.add(amount);
         self.sub_accounts.count(account, amount, 1);
-        let owner = account.owner;
-        self.add_to_total(owner, amount);
+        self.add_to_total(account.owner.get(), amount);
     }
 
     fn spend_entry(&mut self, slot: u32) {
-        let entry = self.entries.slots[slot];
-        let account = &mut self.accounts.slots[entry.account];
-        self.entries.remove(&mut account.entries, self.hasher.key(&entry.id), slot);
-        account.balance = account.balance.wrapping_sub(entry.amount);
-        self.sub_accounts.count(account, entry.amount, -1);
-        let owner_slot = account.owner;
-        if let Some(frozen) = &mut self.frozen {
-            let (place, item) = account.item(&self.owners.slots[owner_slot]);
-            frozen.keep(entry.item(place));
-            if account.entries.len == 0 {
-                frozen.keep((place, item));
-            }
+        let entry = &self.entries.slots[slot];
+        let (id, amount, account_slot) = (entry.id.get(), entry.amount.get(), entry.account.get());
+        let account = &self.accounts.slots[account_slot];
+        self.entries.remove(&account.entries, self.hasher.key(&id), slot);
+        account.balance.add(amount.wrapping_neg());
+        self.sub_accounts.count(account, amount, -1);
+        let owner_slot = account.owner.get();
+        if account.entries.len.get() == 0 {
+            let owner = &self.owners.slots[owner_slot];
+            let hash = self.hasher.address(&address_of(account, owner), owner.asset.get());
+            self.sub_accounts.remove(&self.accounts.slots, account_slot);
+            self.accounts.remove(&owner.accounts, hash, account_slot);
         }
-        if account.entries.len == 0 {
-            let owner = &mut self.owners.slots[owner_slot];
-            let hash = self.hasher.address(&address_of(account, owner), owner.asset);
-            self.sub_accounts.remove(&self.accounts.slots, entry.account);
-            self.accounts.remove(&mut owner.accounts, hash, entry.account);
-        }
-        self.add_to_total(owner_slot, entry.amount.wrapping_neg());
+        self.add_to_total(owner_slot, amount.wrapping_neg());
     }
 
     /// Ends a round: gives new owners leaves, drops emptied ones, and writes the payouts.
@@ -210,23 +207,25 @@ impl Book {
         self.tree.begin_round(header.number, &touched, &self.owners.slots);
         // Slots differ between members, once one has loaded a version 2 image.
         if !header.is_v1() {
-            touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence);
+            touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence.get());
         }
         for (slot, _) in touched {
-            let OwnerRecord { key, accounts, leaf, total, asset, .. } = self.owners.slots[slot];
-            match (accounts.len == 0 && total == 0, leaf) {
+            let owner = &self.owners.slots[slot];
+            let leaf = owner.leaf.get();
+            match (owner.accounts.len.get() == 0 && owner.total.get() == 0, leaf) {
                 (true, _) => {
                     if leaf != NO_SLOT {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
-                        if let Some(frozen) = &mut self.frozen {
-                            frozen.keep(self.owners.slots[slot].item());
-                            frozen.keep(self.owners.slots[moved].item());
+                        let field = &self.owners.slots[moved].leaf;
+                        if let Some(former) = &self.former_leaves {
+                            former.lock().entry(moved).or_insert(field.get());
                         }
-                        self.owners.slots[moved].leaf = leaf;
+                        field.set(leaf);
                     }
-                    self.owners.remove(&mut self.all_owners, self.hasher.owner(&key, asset), slot);
+                    let hash = self.hasher.owner(&owner.key.get(), owner.asset.get());
+                    self.owners.remove(&self.all_owners, hash, slot);
                 }
-                (_, NO_SLOT) => self.owners.slots[slot].leaf = self.tree.push(slot),
+                (_, NO_SLOT) => owner.leaf.set(self.tree.push(slot)),
                 _ => self.tree.mark_changed(leaf),
             }
         }
@@ -240,29 +239,32 @@ impl Book {
     }
 
     fn at(&self, account: &AccountRecord, amount: u64) -> Entry {
-        let owner = &self.owners.slots[account.owner];
-        Entry { amount, address: address_of(account, owner), asset: Asset(owner.asset) }
+        let owner = &self.owners.slots[account.owner.get()];
+        Entry { amount, address: address_of(account, owner), asset: Asset(owner.asset.get()) }
     }
 
     fn find_account(&self, address: &Address, Asset(asset): Asset) -> Option<u32> {
         self.accounts.find(self.hasher.address(address, asset), |found| {
-            let owner = &self.owners.slots[found.owner];
-            (found.has_key != 0).then_some(&found.key) == address.account.as_ref().map(|it| &it.0)
-                && (found.number, owner.asset) == (address.number, asset)
-                && owner.key == address.owner.0
+            let owner = &self.owners.slots[found.owner.get()];
+            (found.has_key.get() != 0) == address.account.is_some()
+                && address.account.as_ref().is_none_or(|key| found.key.is(&key.0))
+                && (found.number.get(), owner.asset.get()) == (address.number, asset)
+                && owner.key.is(&address.owner.0)
         })
     }
 
     fn find_owner(&self, key: &PublicKey, Asset(asset): Asset) -> Option<u32> {
-        self.owners
-            .find(self.hasher.owner(&key.0, asset), |it| it.key == key.0 && it.asset == asset)
+        self.owners.find(self.hasher.owner(&key.0, asset), |it| {
+            it.key.is(&key.0) && it.asset.get() == asset
+        })
     }
 
     fn add_account(&mut self, entry @ Entry { address, asset, .. }: &Entry) -> u32 {
         let owner = self.owner_of(entry);
-        let record = AccountRecord::new(address.account.map(|key| key.0), address.number, owner);
+        let fill =
+            |it: &AccountRecord| it.fill(address.account.map(|key| key.0), address.number, owner);
         let hash = self.hasher.address(address, asset.0);
-        let slot = self.accounts.insert(&mut self.owners.slots[owner].accounts, hash, record);
+        let slot = self.accounts.insert(&self.owners.slots[owner].accounts, hash, fill);
         self.sub_accounts.add(&self.accounts.slots, slot);
         slot
     }
@@ -274,15 +276,15 @@ impl Book {
     }
 
     fn add_owner(&mut self, key: &PublicKey, asset: Asset) -> u32 {
-        let record = OwnerRecord::new(key.0, asset, &self.members);
-        self.owners.insert(&mut self.all_owners, self.hasher.owner(&key.0, asset.0), record)
+        let fill = |it: &OwnerRecord| it.fill(&key.0, asset, NO_SLOT, &self.members);
+        self.owners.insert(&self.all_owners, self.hasher.owner(&key.0, asset.0), fill)
     }
 
     fn add_to_total(&mut self, slot: u32, amount: u64) {
-        let owner = &mut self.owners.slots[slot];
-        owner.total = owner.total.wrapping_add(amount);
+        let owner = &self.owners.slots[slot];
+        owner.total.add(amount);
         self.totals.add(owner, amount);
-        if owner.member == OTHERS {
+        if owner.member.get() == OTHERS {
             self.touched.push((slot, amount));
         }
     }

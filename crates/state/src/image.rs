@@ -8,13 +8,15 @@
 //! [`Item`]: crate::book::item::Item
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Header, Manifest, decode, encode};
+use parking_lot::Mutex;
 
 use crate::State;
-use crate::accounts::RecordCount;
-use crate::book::{Contents, OfferCount};
+use crate::accounts::{FrozenRecords, RecordCount};
+use crate::book::{Contents, FrozenBook, OfferCount};
 use crate::funding::Funding;
 use crate::schedule::Schedule;
 
@@ -29,10 +31,65 @@ struct Summary<Rest> {
     rest: Rest,
 }
 
-pub struct Frozen {
-    number: u64,
-    first_piece: Option<Vec<u8>>,
+/// A small state's three tables take this many steps to sort, and so little time that they go with
+/// the first piece of items.
+const UNCOUNTED_STEPS: usize = 6;
+
+/// The state after the round in which a checkpoint fell due. Any thread can list it, once, while
+/// rounds go on. A clone is the same image.
+#[derive(Clone)]
+pub struct Image {
+    pub number: u64,
+    /// Listing it takes so many calls of [`Self::step`].
+    pub steps: usize,
+    /// None once it is over. Until then, the memory of what is spent cannot be used again.
+    listing: Arc<Mutex<Option<Listing>>>,
+}
+
+struct Listing {
+    steps_left: usize,
     pieces: usize,
+    first_piece: Option<Vec<u8>>,
+    book: FrozenBook,
+    records: FrozenRecords,
+}
+
+impl Image {
+    /// Does a little of the work. The first steps only sort, and each later one adds a piece of at
+    /// most 110 KiB. False if the image was over already: listed, dropped, or replaced by a later one.
+    pub fn step(&self, pieces: &mut Vec<Vec<u8>>) -> bool {
+        let mut guard = self.listing.lock();
+        let Some(listing) = &mut *guard else { return false };
+        let Listing { first_piece, book, records, .. } = listing;
+        if listing.steps_left > listing.pieces {
+            book.sort_some();
+        } else {
+            let piece = first_piece.take().or_else(|| book.next_items());
+            let piece = piece.or_else(|| records.next_piece()).or_else(|| book.next_offers());
+            pieces.push(piece.expect("an image has as many pieces as it said"));
+        }
+        listing.steps_left -= 1;
+        if listing.steps_left == 0 {
+            *guard = None;
+        }
+        true
+    }
+
+    /// All the pieces that have not been listed yet.
+    pub fn rest(&self) -> Vec<Vec<u8>> {
+        let mut pieces = Vec::new();
+        while self.step(&mut pieces) {}
+        pieces
+    }
+
+    /// Ends it unlisted. Waits for a step that another thread is taking.
+    pub fn abandon(&self) {
+        *self.listing.lock() = None;
+    }
+
+    fn is_over(&self) -> bool {
+        self.listing.try_lock().is_some_and(|listing| listing.is_none())
+    }
 }
 
 pub fn damaged(why: &str) -> io::Error {
@@ -40,33 +97,22 @@ pub fn damaged(why: &str) -> io::Error {
 }
 
 impl State {
-    /// The round whose image [`Self::next_piece`] is giving out.
-    pub fn frozen(&self) -> Option<u64> {
-        self.frozen.as_ref().map(|frozen| frozen.number)
+    /// The image that has yet to be listed, or is being listed.
+    pub fn image(&self) -> Option<&Image> {
+        self.image.as_ref().filter(|image| !image.is_over())
     }
 
-    /// How many pieces that image has in all.
-    pub fn frozen_pieces(&self) -> usize {
-        self.frozen.as_ref().map_or(0, |frozen| frozen.pieces)
-    }
-
-    /// The next piece of the frozen image, of at most 110 KiB. Rounds may run between calls. After
-    /// the last piece this gives None, and thaws.
-    pub fn next_piece(&mut self) -> Option<Vec<u8>> {
-        let first = self.frozen.as_mut()?.first_piece.take();
-        let piece = first.or_else(|| self.book.next_piece()).or_else(|| self.accounts.next_piece());
-        let piece = piece.or_else(|| self.book.next_offers());
-        if piece.is_none() {
+    pub(crate) fn thaw_if_listed(&mut self) {
+        if self.image().is_none() {
             self.thaw();
         }
-        piece
     }
 
-    /// Drops the frozen image. Until then, what is spent is kept until its piece is given out.
-    pub fn thaw(&mut self) {
-        self.frozen = None;
-        self.book.thaw();
-        self.accounts.thaw();
+    pub(crate) fn thaw(&mut self) {
+        if let Some(image) = self.image.take() {
+            image.abandon();
+            self.book.thaw();
+        }
     }
 
     /// The state that an image holds, with nothing frozen.
@@ -123,7 +169,9 @@ impl State {
     }
 
     pub(crate) fn freeze(&mut self) {
-        let ((contents, offers), records) = (self.book.freeze(), self.accounts.freeze());
+        self.thaw();
+        let (book, records) = (self.book.freeze(), self.accounts.freeze());
+        let (contents, offers) = (book.contents, book.offer_count);
         let summary = Summary {
             header: self.header.clone(),
             funding: self.funding.clone(),
@@ -131,10 +179,13 @@ impl State {
             rest: (self.withdrawal_lanes.clone(), contents),
         };
         let first_piece = Some(match self.header.version_number() {
-            3 => encode(&(3u8, summary, self.records_made, records, offers)),
+            3 => encode(&(3u8, summary, self.records_made, records.count(), offers)),
             _ => encode(&(2u8, summary)),
         });
-        let pieces = 1 + contents.pieces() + records.pieces() + offers.pieces();
-        self.frozen = Some(Frozen { number: self.header.number, first_piece, pieces });
+        let pieces = 1 + contents.pieces() + records.count().pieces() + offers.pieces();
+        let steps = pieces + book.sorting_steps().saturating_sub(UNCOUNTED_STEPS);
+        let listing = Listing { steps_left: steps, pieces, first_piece, book, records };
+        let listing = Arc::new(Mutex::new(Some(listing)));
+        self.image = Some(Image { number: self.header.number, steps, listing });
     }
 }

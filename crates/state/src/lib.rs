@@ -17,6 +17,7 @@ mod records;
 mod room;
 mod round;
 mod schedule;
+mod shared;
 mod slab;
 mod table;
 
@@ -31,7 +32,7 @@ pub use crate::book::OpenOffer;
 pub use crate::checked::{Checked, check_transfers, recall_checks};
 pub use crate::excerpt::Excerpt;
 use crate::funding::Funding;
-use crate::image::Frozen;
+pub use crate::image::Image;
 pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
 pub use crate::pages::Pages;
@@ -50,7 +51,7 @@ pub struct State {
     schedule: Schedule,
     max_entries: u64,
     checkpoint_transfers: u64,
-    frozen: Option<Frozen>,
+    image: Option<Image>,
 }
 
 impl State {
@@ -67,7 +68,7 @@ impl State {
             schedule: Schedule::default(),
             max_entries: manifest.terms.max_entries,
             checkpoint_transfers: manifest.terms.checkpoint_transfers,
-            frozen: None,
+            image: None,
         }
     }
 

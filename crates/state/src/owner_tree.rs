@@ -11,6 +11,7 @@ use headwater_format::{Asset, Hash, OwnerTotal, Page, PublicKey, merkle};
 pub use self::earlier::EarlierPages;
 use self::earlier::Undo;
 use crate::records::OwnerRecord;
+use crate::shared::Slots;
 use crate::slab::Slab;
 
 const PAGE_LEVEL: usize = PAGE_OWNERS.ilog2() as usize;
@@ -27,7 +28,11 @@ pub struct OwnerTree {
 }
 
 fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
-    OwnerTotal { owner: PublicKey(owner.key), total: owner.total, asset: Asset(owner.asset) }
+    OwnerTotal {
+        owner: PublicKey(owner.key.get()),
+        total: owner.total.get(),
+        asset: Asset(owner.asset.get()),
+    }
 }
 
 /// The hashes of some rising `nodes` of the level above `children`.
@@ -52,7 +57,7 @@ impl OwnerTree {
     }
 
     /// Moves the last leaf into the gap, and returns the slot of the owner that it belongs to.
-    pub fn swap_remove(&mut self, leaf: u32, owners: &Slab<OwnerRecord>) -> u32 {
+    pub fn swap_remove(&mut self, leaf: u32, owners: &Slots<OwnerRecord>) -> u32 {
         let last = self.leaves.len() - 1;
         let moved = self.leaves[last];
         if let Some(undo) = self.undos.back_mut() {
@@ -66,7 +71,7 @@ impl OwnerTree {
     }
 
     /// Hashes each node above a changed leaf once.
-    pub fn rehash(&mut self, owners: &Slab<OwnerRecord>) {
+    pub fn rehash(&mut self, owners: &Slots<OwnerRecord>) {
         let (changed, mut width) = (&mut self.changed, self.leaves.len());
         if changed.is_empty() {
             return;
@@ -103,7 +108,7 @@ impl OwnerTree {
         (self.leaves.len().into(), root)
     }
 
-    pub fn page(&self, index: u64, owners: &Slab<OwnerRecord>) -> Option<Page> {
+    pub fn page(&self, index: u64, owners: &Slots<OwnerRecord>) -> Option<Page> {
         let first = u32::try_from(index).ok()?.checked_mul(PAGE_OWNERS as u32)?;
         let leaves = (first..self.leaves.len()).take(PAGE_OWNERS);
         let owners: Vec<_> = leaves.map(|leaf| owner_total(&owners[self.leaves[leaf]])).collect();
@@ -115,10 +120,10 @@ impl OwnerTree {
     }
 
     /// None unless the owners' leaves are exactly `0..count`.
-    pub fn restore(owners: &Slab<OwnerRecord>, other_slots: &[u32]) -> Option<Self> {
+    pub fn restore(owners: &Slots<OwnerRecord>, other_slots: &[u32]) -> Option<Self> {
         let mut by_leaf = vec![None; other_slots.len()];
         for &slot in other_slots {
-            *by_leaf.get_mut(owners[slot].leaf as usize)? = Some(slot);
+            *by_leaf.get_mut(owners[slot].leaf.get() as usize)? = Some(slot);
         }
         let mut tree = Self::default();
         for slot in by_leaf {

@@ -53,6 +53,7 @@ impl State {
     }
 
     pub(crate) fn advance_checkpoints(&mut self, inputs: &RoundInputs) {
+        self.thaw_if_listed();
         let chunks = inputs.parcels.iter().flat_map(|parcel| &parcel.chunks);
         let work: u64 = chunks
             .map(|chunk| {

@@ -1,33 +1,40 @@
 //! Records that can be found by key, and listed by parent in the order they were made.
+//!
+//! While a table is frozen, a record that it had then keeps its slot, even once it has gone. So
+//! another thread can read those of its fields that never change, with no lock and no copy.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+mod frozen;
 
+use std::collections::BTreeMap;
+use std::sync::atomic::{Ordering, fence};
+
+pub use self::frozen::FrozenTable;
 use crate::index::Index;
-use crate::records::{Link, List, NO_SLOT, Record};
-use crate::slab::Slab;
+use crate::records::{List, NO_SLOT, Record};
+use crate::shared::Slots;
 
 /// One record in this many has a signpost, from which its list can be walked.
 const SIGNPOST_SPACING: u64 = 32;
-/// How far ahead a restore prefetches the index.
-const RESTORE_LOOKAHEAD: usize = 16;
+/// A restore prefetches the index for so many records at a time.
+const RESTORE_GROUP: usize = 64;
+/// Above every slot. A record that has gone is marked with this and the count of freezes till then.
+const GONE: u32 = 3 << 30;
 
-/// Which slot a record gets depends only on the order of insertions and removals.
+/// Until it first freezes, which slot a record gets depends only on the order of insertions and
+/// removals.
 pub struct Table<T> {
-    pub slots: Slab<T>,
+    pub slots: Slots<T>,
     pub index: Index,
-    live: u32,
-    /// The slot freed last. Free slots are chained through `Link::next`.
-    free: u32,
+    /// The last is used first.
+    free: Vec<u32>,
+    /// Slots that will be free once it thaws.
+    held: Vec<u32>,
+    /// The last sequence number when it froze. Zero unless it is frozen.
+    frozen_through: u64,
+    mark: u32,
     last_sequence: u64,
     /// Slots by parent and sequence number, for a sample of the records.
     signposts: BTreeMap<(u32, u64), u32>,
-}
-
-/// A stretch of a list, from its first slot up to the slot after it.
-pub struct Run {
-    next: u32,
-    end: u32,
 }
 
 /// Chosen by the seeded hash, so that nobody can spend just the entries that have one.
@@ -51,17 +58,18 @@ pub fn page<C, U>(items: impl Iterator<Item = (C, U)>, limit: usize) -> (Vec<U>,
 impl<T: Record> Table<T> {
     /// An empty table, whose sequence numbers go on from `last_sequence`.
     pub fn after(last_sequence: u64) -> Self {
-        Self::of_slots(Slab::default(), 0, NO_SLOT, last_sequence)
+        Self::of_slots(Slots::default(), Vec::new(), last_sequence)
     }
 
     /// Finds nothing until [`Self::build_index`].
-    pub fn of_slots(slots: Slab<T>, live: u32, free: u32, last_sequence: u64) -> Self {
-        let (index, signposts) = (Index::with_capacity(0), BTreeMap::new());
-        Self { slots, index, live, free, last_sequence, signposts }
+    pub fn of_slots(slots: Slots<T>, free: Vec<u32>, last_sequence: u64) -> Self {
+        free.iter().for_each(|&slot| slots[slot].link().previous.set(GONE));
+        let (index, (held, frozen_through, signposts)) = (Index::with_capacity(0), <_>::default());
+        Self { slots, index, free, held, frozen_through, mark: GONE, last_sequence, signposts }
     }
 
     pub fn len(&self) -> u32 {
-        self.live
+        self.slots.len() - (self.free.len() + self.held.len()) as u32
     }
 
     pub fn last_sequence(&self) -> u64 {
@@ -72,133 +80,115 @@ impl<T: Record> Table<T> {
         self.index.find(hash, |slot| is_match(&self.slots[slot]))
     }
 
-    /// The slot that most likely has this hash, found without reading its record.
-    pub fn likely_slot(&self, hash: u64) -> Option<u32> {
-        self.index.find(hash, |_| true)
+    /// The record that most likely has this hash, found without reading it.
+    pub fn likely(&self, hash: u64) -> Option<&T> {
+        self.index.find(hash, |_| true).map(|slot| &self.slots[slot])
     }
 
     /// Adds a record at the end of its parent's list.
-    pub fn insert(&mut self, list: &mut List, hash: u64, record: T) -> u32 {
+    pub fn insert(&mut self, list: &List, hash: u64, fill: impl FnOnce(&T)) -> u32 {
         self.last_sequence += 1;
-        let slot = self.append(list, self.last_sequence, record);
-        self.index_slot(hash, slot);
+        let slot = self.append(list, self.last_sequence, fill);
+        self.index.insert(hash, slot);
+        if has_signpost(hash) {
+            self.signposts.insert((self.slots[slot].parent(), self.last_sequence), slot);
+        }
         slot
     }
 
     /// The same for a record from an image, which is not found until [`Self::build_index`].
-    pub fn append(&mut self, list: &mut List, sequence: u64, mut record: T) -> u32 {
-        *record.link_mut() = Link { sequence, previous: list.last, next: NO_SLOT };
-        let slot = match self.free {
-            NO_SLOT => self.slots.push(record),
-            slot => {
-                self.free = std::mem::replace(&mut self.slots[slot], record).link().next;
-                slot
-            }
-        };
-        match list.last {
-            NO_SLOT => list.first = slot,
-            last => self.slots[last].link_mut().next = slot,
-        }
-        (list.last, list.len) = (slot, list.len + 1);
-        self.live += 1;
+    pub fn append(&mut self, list: &List, sequence: u64, fill: impl FnOnce(&T)) -> u32 {
+        let slot = self.free.pop().unwrap_or_else(|| self.slots.push(T::default()));
+        assert!(slot < GONE, "a table has run out of slots");
+        let (record, last) = (&self.slots[slot], list.last.get());
+        record.link().sequence.set(sequence);
+        // A frozen table must never see the old number without the mark that its record has gone.
+        fence(Ordering::Release);
+        record.link().previous.set(last);
+        record.link().next.set(NO_SLOT);
+        fill(record);
+        self.slots.get(last).map_or(&list.first, |it| &it.link().next).set(slot);
+        list.last.set(slot);
+        list.len.add(1);
         slot
     }
 
-    pub fn remove(&mut self, list: &mut List, hash: u64, slot: u32) {
-        let mut vacant = T::zeroed();
-        vacant.link_mut().next = std::mem::replace(&mut self.free, slot);
-        let record = std::mem::replace(&mut self.slots[slot], vacant);
-        let Link { sequence, previous, next } = *record.link();
-        match previous {
-            NO_SLOT => list.first = next,
-            _ => self.slots[previous].link_mut().next = next,
-        }
-        match next {
-            NO_SLOT => list.last = previous,
-            _ => self.slots[next].link_mut().previous = previous,
-        }
-        list.len -= 1;
-        self.live -= 1;
+    pub fn remove(&mut self, list: &List, hash: u64, slot: u32) {
+        let record = &self.slots[slot];
+        let link = record.link();
+        let (sequence, previous, next) =
+            (link.sequence.get(), link.previous.get(), link.next.get());
+        self.slots.get(previous).map_or(&list.first, |it| &it.link().next).set(next);
+        self.slots.get(next).map_or(&list.last, |it| &it.link().previous).set(previous);
+        list.len.set(list.len.get() - 1);
+        link.previous.set(self.mark);
+        if sequence <= self.frozen_through { &mut self.held } else { &mut self.free }.push(slot);
         self.index.remove(hash, slot);
         if has_signpost(hash) {
             self.signposts.remove(&(record.parent(), sequence));
         }
     }
 
-    /// Those of a list's records whose sequence numbers are in `range`, in order.
-    pub fn between(&self, list: List, range: RangeInclusive<u64>) -> impl Iterator<Item = &T> {
-        let (first, last) = range.into_inner();
-        let record = |slot| (slot != NO_SLOT).then(|| &self.slots[slot]);
-        let signpost =
-            record(list.first).filter(|it| first > 0 && it.link().sequence < first).and_then(
-                |it| self.signposts.range((it.parent(), 0)..=(it.parent(), first)).next_back(),
-            );
-        let start = signpost.map_or(list.first, |(_, &slot)| slot);
-        std::iter::successors(record(start), move |it| record(it.link().next))
-            .skip_while(move |it| it.link().sequence < first)
-            .take_while(move |it| it.link().sequence <= last)
+    /// The slots that the next records would get if none were freed, as is likely while it is frozen.
+    pub fn cold_slots(&self) -> impl Iterator<Item = &T> {
+        let free = if self.frozen_through == 0 { &[] } else { &self.free[..] };
+        free.iter().rev().map(|&slot| &self.slots[slot])
     }
 
-    /// Cuts about `wanted` of a list's records, from sequence number `first` on, into short runs.
-    /// Returns about how many records those have.
-    pub fn cut(&self, list: List, first: u64, wanted: u64, runs: &mut Vec<Run>) -> u64 {
-        let mut next = if first == 0 { list.first } else { NO_SLOT };
-        let mut records = 0;
-        if u64::from(list.len) > SIGNPOST_SPACING {
-            let parent = self.slots[list.first].parent();
-            for (_, &end) in self.signposts.range((parent, first)..=(parent, u64::MAX)) {
-                runs.push(Run { next: std::mem::replace(&mut next, end), end });
-                records += SIGNPOST_SPACING;
-                if records >= wanted {
-                    return records;
-                }
-            }
+    /// `parents` is the number of slots in the table above.
+    pub fn freeze(&mut self, parents: u32) -> FrozenTable<T> {
+        (self.frozen_through, self.mark) = (self.last_sequence, self.mark + 1);
+        FrozenTable::new(self.slots.clone(), self.last_sequence, self.mark, parents)
+    }
+
+    /// Call once the [`FrozenTable`] has been dropped.
+    pub fn thaw(&mut self) {
+        self.frozen_through = 0;
+        // The shorter is copied.
+        if self.free.len() < self.held.len() {
+            std::mem::swap(&mut self.free, &mut self.held);
         }
-        runs.push(Run { next, end: NO_SLOT });
-        (records + SIGNPOST_SPACING).min(list.len.into())
+        self.free.append(&mut self.held);
     }
 
-    /// Brings the runs' records into the cache. Each step along a list waits for a cache miss, so
-    /// all runs take their steps together.
-    pub fn prefetch_runs(&self, mut runs: Vec<Run>) {
-        while !runs.is_empty() {
-            runs.retain(|run| run.next != run.end && run.next != NO_SLOT);
-            self.slots.prefetch(runs.iter().map(|run| run.next));
-            runs.iter_mut().for_each(|run| run.next = self.slots[run.next].link().next);
-        }
+    /// A list's records whose sequence numbers are above a `cursor` from [`page`], in order.
+    pub fn after_cursor(
+        &self,
+        list: Option<&List>,
+        cursor: Option<u64>,
+    ) -> impl Iterator<Item = &T> + use<'_, T> {
+        let (first, cursor) = (list.map_or(NO_SLOT, |it| it.first.get()), cursor.unwrap_or(0));
+        let is_behind = move |it: &&T| it.link().sequence.get() <= cursor;
+        let signpost = self.slots.get(first).filter(is_behind).and_then(|it| {
+            self.signposts.range((it.parent(), 0)..=(it.parent(), cursor)).next_back()
+        });
+        let start = self.slots.get(signpost.map_or(first, |(_, &slot)| slot));
+        std::iter::successors(start, |it| self.slots.get(it.link().next.get()))
+            .skip_while(is_behind)
     }
 
-    /// A list's records whose sequence numbers are above a `cursor` from [`page`].
-    pub fn after_cursor(&self, list: List, cursor: Option<u64>) -> impl Iterator<Item = &T> {
-        self.between(list, cursor.unwrap_or(0).saturating_add(1)..=u64::MAX)
+    /// The records with their slots, in the order of those.
+    pub fn all(&self) -> impl Iterator<Item = (u32, &T)> {
+        let all = (0..self.slots.len()).map(|slot| (slot, &self.slots[slot]));
+        all.filter(|(_, it)| !(GONE..NO_SLOT).contains(&it.link().previous.get()))
     }
 
     /// Calls `hash` once for each record.
     pub fn build_index(&mut self, mut hash: impl FnMut(&T) -> u64) {
-        self.index = Index::with_capacity(self.live as usize);
-        let mut waiting = VecDeque::new();
-        for slot in 0..self.slots.len() {
-            let record = &self.slots[slot];
-            if record.link().sequence == 0 {
-                continue;
-            }
+        let mut index = Index::with_capacity(self.len() as usize);
+        let (mut waiting, mut signposts) = (Vec::new(), Vec::new());
+        for (slot, record) in self.all() {
             let hash = hash(record);
-            self.index.prefetch(hash);
-            waiting.push_back((hash, slot));
-            if waiting.len() > RESTORE_LOOKAHEAD
-                && let Some((hash, slot)) = waiting.pop_front()
-            {
-                self.index_slot(hash, slot);
+            if has_signpost(hash) {
+                signposts.push(((record.parent(), record.link().sequence.get()), slot));
+            }
+            waiting.push((hash, slot));
+            if waiting.len() == RESTORE_GROUP {
+                waiting.iter().for_each(|&(hash, _)| index.prefetch(hash));
+                waiting.drain(..).for_each(|(hash, slot)| index.insert(hash, slot));
             }
         }
-        waiting.into_iter().for_each(|(hash, slot)| self.index_slot(hash, slot));
-    }
-
-    fn index_slot(&mut self, hash: u64, slot: u32) {
-        self.index.insert(hash, slot);
-        if has_signpost(hash) {
-            let record = &self.slots[slot];
-            self.signposts.insert((record.parent(), record.link().sequence), slot);
-        }
+        waiting.into_iter().for_each(|(hash, slot)| index.insert(hash, slot));
+        (self.index, self.signposts) = (index, signposts.into_iter().collect());
     }
 }

@@ -5,17 +5,18 @@
 mod tests;
 
 use headwater_format::CheckpointRef;
+use headwater_state::Image;
 
 use super::turns::DiskTurns;
 use crate::jobs::Task;
-use crate::jobs::state::{Image, NextPieces, SharedState, View};
+use crate::jobs::state::{NextPieces, View};
 use crate::outbox::Outbox;
 use crate::timing::WRITE_GAP_US;
 
 /// The share of the work between two checkpoints in which one is written. A restart may have to
 /// replay that much more, and what is spent meanwhile stays in memory.
 const WRITING_SHARE: f64 = 1.0 / 3.0;
-const MAX_PIECES_PER_JOB: usize = 32;
+const MAX_STEPS_PER_JOB: usize = 32;
 /// A checkpoint this old is proposed at once, as the log must keep all the work since the last.
 const OLDEST_UNPROPOSED_AGE: f64 = 2.0;
 
@@ -68,13 +69,12 @@ impl CheckpointWriter {
     }
 
     /// Takes up the state's frozen image. A member that catches up may drop one for the next.
-    pub fn follow(&mut self, state: &SharedState, view: &mut View) {
+    pub fn follow(&mut self, view: &mut View) {
         let Some(Image { number, .. }) = view.image else { return };
         if self.find(number).is_some() {
-            // If a job has the state, a later poll does this.
-            if let Some(mut state) = state.try_write().filter(|it| it.frozen() <= Some(number)) {
-                state.thaw();
-                view.image = None;
+            // A job that lists it would keep this thread waiting, so then a later poll does this.
+            if let Some(image) = view.image.take_if(|_| !self.is_job_running) {
+                image.abandon();
             }
             self.writing = None;
         } else if self.writing.as_ref().is_none_or(|it| it.number != number) {
@@ -84,34 +84,30 @@ impl CheckpointWriter {
 
     pub fn write_more(
         &mut self,
-        state: &SharedState,
-        Image { number, pieces }: Image,
+        image: &Image,
         age: f64,
         is_log_over_limit: bool,
         turns: DiskTurns,
         out: &mut Outbox,
     ) {
-        let writing = self.writing.as_mut().filter(|it| it.taken < pieces && !self.is_job_running);
+        let steps = image.steps;
+        let writing = self.writing.as_mut().filter(|it| it.taken < steps && !self.is_job_running);
         let Some(Writing { taken, first_age, .. }) = writing else { return };
         // It keeps the log from being cut, or the next checkpoint from falling due.
         let is_pressing = is_log_over_limit || age >= 1.0;
-        let due = ((age - *first_age) / WRITING_SHARE * pieces as f64) as usize;
+        let due = ((age - *first_age) / WRITING_SHARE * steps as f64) as usize;
         let owed = if is_pressing { usize::MAX } else { due.saturating_sub(*taken) };
-        // One that is only behind skips its turns, but still gives way to rounds. Near the peak they
-        // have no time to spare: see `journal/checkpoints-give-way.md`.
-        if owed < MAX_PIECES_PER_JOB && !turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out) {
+        if owed < MAX_STEPS_PER_JOB && !turns.reached_or_wake(self.wrote_us, WRITE_GAP_US, out) {
             return;
         }
-        let (count, is_first) =
-            (owed.clamp(1, MAX_PIECES_PER_JOB).min(pieces - *taken), *taken == 0);
+        let (count, is_first) = (owed.clamp(1, MAX_STEPS_PER_JOB).min(steps - *taken), *taken == 0);
         *taken += count;
         // One that a single job can write costs too little to be worth a longer log.
-        if is_first && pieces > MAX_PIECES_PER_JOB {
-            self.rests_until_us = Some(out.now_us() + (pieces as u64 - 1) * WRITE_GAP_US);
+        if is_first && steps > MAX_STEPS_PER_JOB {
+            self.rests_until_us = Some(out.now_us() + (steps as u64 - 1) * WRITE_GAP_US);
         }
-        let (state, is_last) = (state.clone(), *taken == pieces);
         (self.wrote_us, self.is_job_running) = (out.now_us(), true);
-        let next = NextPieces { state, number, count, is_first, is_last, is_pressing };
+        let next = NextPieces { image: image.clone(), steps: *taken - count..*taken };
         out.run(Task::WriteCheckpoint(next));
     }
 

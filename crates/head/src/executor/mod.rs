@@ -345,11 +345,11 @@ impl Executor {
         out: &mut Outbox,
     ) {
         if let Slot::Ready(loaded) = &mut self.slot {
-            let Loaded { state, view, .. } = &mut **loaded;
-            self.checkpoints.follow(state, view);
+            let view = &mut loaded.view;
+            self.checkpoints.follow(view);
             let age = view.checkpoint_age;
-            if let Some(image) = view.image.filter(|image| may_write(image.number, out)) {
-                self.checkpoints.write_more(state, image, age, is_log_over_limit, turns, out);
+            if let Some(image) = view.image.as_ref().filter(|image| may_write(image.number, out)) {
+                self.checkpoints.write_more(image, age, is_log_over_limit, turns, out);
             }
             self.checkpoints.rest(age, is_log_over_limit, out);
         }

@@ -1,16 +1,18 @@
 //! The work on the state: running a round, reading, and listing a checkpoint.
 //!
 //! A job holds the state's lock for all of its work on it, so each sees one whole, numbered round.
+//! Listing a checkpoint takes no lock.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
 use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
-use headwater_state::{Checked, Room, State};
+use headwater_state::{Checked, Image, Room, State};
 use headwater_step::{CheckedChunk, Executed};
 use headwater_store::Database;
-use parking_lot::{RwLock, RwLockWriteGuard};
+use parking_lot::RwLock;
 
 use super::checkpoint::Pieces;
 use crate::request::{ReadValue, Request};
@@ -33,13 +35,6 @@ pub(crate) struct View {
     pub image: Option<Image>,
 }
 
-/// The frozen state that is to be written to a checkpoint.
-#[derive(Clone, Copy)]
-pub(crate) struct Image {
-    pub number: u64,
-    pub pieces: usize,
-}
-
 impl View {
     pub fn of(state: &State) -> Self {
         let room = |member| {
@@ -55,7 +50,7 @@ impl View {
             rooms: (0..state.header().member_totals.len()).map(room).collect(),
             pending_checkpoint: state.pending_checkpoint(),
             checkpoint_age: state.checkpoint_age(),
-            image: state.frozen().map(|number| Image { number, pieces: state.frozen_pieces() }),
+            image: state.image().cloned(),
         }
     }
 }
@@ -96,33 +91,24 @@ impl FullRound {
     }
 }
 
-/// An order to list the next pieces of the frozen image, and to store them.
+/// An order to take the next steps of listing an image, and to store the pieces that they give.
 pub(crate) struct NextPieces {
-    pub state: SharedState,
-    pub number: u64,
-    pub count: usize,
-    pub is_first: bool,
-    pub is_last: bool,
-    /// Rounds wait until all are listed. Otherwise they wait for one piece at most.
-    pub is_pressing: bool,
+    pub image: Image,
+    pub steps: Range<usize>,
 }
 
 impl NextPieces {
     /// None if the state has dropped that image for a later one.
     pub fn list(self) -> Option<Pieces> {
-        let Self { number, is_first, is_last, .. } = self;
-        let (mut state, mut pieces) = (self.state.write(), Vec::new());
-        while pieces.len() < self.count {
-            if !self.is_pressing {
-                RwLockWriteGuard::bump(&mut state);
-            }
-            state.frozen().filter(|&frozen| frozen == number)?;
-            pieces.push(state.next_piece().expect("the image has as many as it said"));
-        }
-        if is_last {
-            state.thaw();
-        }
-        Some(Pieces { number, is_first, pieces, is_last })
+        let (Self { image, mut steps }, mut pieces) = (self, Vec::new());
+        let (number, is_first, is_last) =
+            (image.number, steps.start == 0, steps.end == image.steps);
+        steps.all(|_| image.step(&mut pieces)).then_some(Pieces {
+            number,
+            is_first,
+            pieces,
+            is_last,
+        })
     }
 
     pub(super) fn write(self, db: &Database) -> io::Result<Option<CheckpointRef>> {

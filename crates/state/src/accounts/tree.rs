@@ -2,6 +2,7 @@
 
 use headwater_format::{Account, AccountFork, Address, Hash, RecordLeaf, fork_hash, goes_right};
 
+use crate::shared::Slots;
 use crate::slab::Slab;
 
 const ROOT: u32 = 0;
@@ -9,8 +10,10 @@ const ROOT: u32 = 0;
 pub struct Tree {
     /// A node comes after its parent, and right after its left sibling.
     nodes: Slab<Node>,
-    /// Oldest first, each with its node.
-    leaves: Slab<(RecordLeaf, u32)>,
+    /// Oldest first.
+    pub leaves: Slots<RecordLeaf>,
+    /// Each leaf's node.
+    places: Slab<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -36,7 +39,7 @@ impl Default for Tree {
     fn default() -> Self {
         let mut nodes = Slab::default();
         nodes.push(Node::default());
-        Self { nodes, leaves: Slab::default() }
+        Self { nodes, leaves: Slots::default(), places: Slab::default() }
     }
 }
 
@@ -46,7 +49,7 @@ impl Tree {
     }
 
     pub fn leaf(&self, number: u32) -> &RecordLeaf {
-        &self.leaves[number].0
+        &self.leaves[number]
     }
 
     /// Its account must have no leaf yet. Returns its number.
@@ -60,18 +63,19 @@ impl Tree {
             self.place(older, left + u32::from(goes_right(&salt, &self.leaf(older).account)));
             (depth, at) = (depth + 1, left + u32::from(goes_right(&salt, &leaf.account)));
         }
-        let number = self.leaves.push((leaf, at));
+        let number = self.leaves.push(leaf);
+        self.places.push(at);
         self.place(number, at);
         number
     }
 
     fn place(&mut self, number: u32, at: u32) {
-        (self.nodes[at].shape, self.leaves[number].1) = (Shape::Leaf(number), at);
+        (self.nodes[at].shape, self.places[number]) = (Shape::Leaf(number), at);
         self.mark_changed(number);
     }
 
     pub fn mark_changed(&mut self, number: u32) {
-        let mut at = self.leaves[number].1;
+        let mut at = self.places[number];
         while !std::mem::replace(&mut self.nodes[at].is_stale, true) {
             at = self.nodes[at].parent;
         }

@@ -1,21 +1,19 @@
-//! Lists the book as it was when a checkpoint fell due, while rounds go on changing it.
-//!
-//! What was made since has a higher sequence number, and is passed over. What has gone since is
-//! kept aside, unless it has been listed already.
+//! Lists the book as it was when a checkpoint fell due, with no lock, while rounds go on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::encode;
+use parking_lot::Mutex;
 
 use super::Book;
 use super::item::{Contents, Item, PIECE_ITEMS, Place};
-use super::kept::Kept;
 use super::offers::OfferList;
-use crate::records::{AccountRecord, OwnerRecord};
+use crate::records::{AccountRecord, Charge, EntryRecord, NO_SLOT, OwnerRecord, Record};
+use crate::table::FrozenTable;
 
 const MOST_ITEM_BYTES: usize = 53;
-/// The count is only an estimate, and falling short costs most.
-const PREFETCH_ITEMS: u64 = PIECE_ITEMS * 9 / 8;
-
 /// In every piece of offers but the last. So many fit in the size of the other pieces.
 const PIECE_OFFERS: usize = 256;
 
@@ -31,142 +29,129 @@ impl OfferCount {
     }
 }
 
-pub struct Frozen {
+/// By slot, the leaves that owners had before they moved. Nothing else in an item ever changes.
+pub type FormerLeaves = Arc<Mutex<BTreeMap<u32, u32>>>;
+
+pub struct FrozenBook {
+    pub contents: Contents,
+    pub offer_count: OfferCount,
+    owners: Level<OwnerRecord>,
+    accounts: Level<AccountRecord>,
+    entries: Level<EntryRecord>,
+    former_leaves: FormerLeaves,
+    /// Of the last item that was listed.
+    place: Place,
     offers: OfferList,
     /// The sequence number from which they are still to be listed.
     next_offer: u64,
-    newest: Place,
-    /// Of the last item that was listed.
-    cursor: Place,
-    /// The items after the cursor that have gone or changed, as they were.
-    kept: Kept,
 }
 
-impl Frozen {
-    /// Call before the item goes or changes.
-    pub fn keep(&mut self, (place, item): (Place, Item)) {
-        if place > self.cursor && place.is_as_old_as(self.newest) {
-            self.kept.push((place, item));
-        }
-    }
+struct Level<T> {
+    table: FrozenTable<T>,
+    /// Those of the present parent's records that are still to be listed.
+    stack: Vec<(u64, u32)>,
 }
 
-struct Piece<'a> {
-    frozen: &'a mut Frozen,
-    bytes: Vec<u8>,
-    items: u64,
-}
-
-/// Each method gives None once the piece is full.
-impl Piece<'_> {
-    fn put(&mut self, (place, item): (Place, Item)) -> Option<()> {
-        while self.frozen.kept.first_place().is_some_and(|kept| kept <= place) {
-            self.put_next_kept()?;
-        }
-        self.write(place, item)
+impl<T: Record> Level<T> {
+    fn new(table: FrozenTable<T>) -> Self {
+        Self { table, stack: Vec::new() }
     }
 
-    fn put_next_kept(&mut self) -> Option<()> {
-        let (place, item) = self.frozen.kept.pop_first()?;
-        self.write(place, item)
+    fn ahead(&self, places: usize) -> u32 {
+        self.stack.iter().nth_back(places).map_or(NO_SLOT, |&(_, slot)| slot)
     }
 
-    /// Only the first version of an item counts.
-    fn write(&mut self, place: Place, item: Item) -> Option<()> {
-        if place <= self.frozen.cursor {
-            return Some(());
-        }
-        item.write(place, std::mem::replace(&mut self.frozen.cursor, place), &mut self.bytes);
-        self.items += 1;
-        (self.items < PIECE_ITEMS).then_some(())
+    fn pop(&mut self) -> Option<(u64, u32, &T)> {
+        self.table.slots.get(self.ahead(16)).inspect(|it| it.prefetch());
+        self.stack.pop().map(|(sequence, slot)| (sequence, slot, &self.table.slots[slot]))
     }
 }
 
 impl Book {
-    pub fn freeze(&mut self) -> (Contents, OfferCount) {
+    /// Any earlier one must have been dropped.
+    pub fn freeze(&mut self) -> FrozenBook {
         let newest = Place {
             owner: self.owners.last_sequence(),
             account: self.accounts.last_sequence(),
             entry: self.entries.last_sequence(),
         };
-        let (offers, (next_offer, cursor, kept)) = (self.offers.all.clone(), Default::default());
-        let count =
-            OfferCount { open: offers.size() as u64, last_sequence: self.offers.last_sequence };
-        self.frozen = Some(Frozen { offers, next_offer, newest, cursor, kept });
         let counts = [self.owners.len(), self.accounts.len(), self.entries.len()];
-        (Contents { items: counts.into_iter().map(u64::from).sum(), newest }, count)
+        let (offers, last_sequence) = (self.offers.all.clone(), self.offers.last_sequence);
+        FrozenBook {
+            contents: Contents { items: counts.into_iter().map(u64::from).sum(), newest },
+            offer_count: OfferCount { open: offers.size() as u64, last_sequence },
+            owners: Level::new(self.owners.freeze(1)),
+            accounts: Level::new(self.accounts.freeze(self.owners.slots.len())),
+            entries: Level::new(self.entries.freeze(self.accounts.slots.len())),
+            former_leaves: self.former_leaves.insert(FormerLeaves::default()).clone(),
+            place: Place::default(),
+            offers,
+            next_offer: 0,
+        }
     }
 
-    pub fn next_offers(&mut self) -> Option<Vec<u8>> {
-        let Frozen { offers, next_offer, .. } = self.frozen.as_mut()?;
-        let piece: Vec<_> = offers.range(*next_offer..).take(PIECE_OFFERS).collect();
-        *next_offer = piece.last()?.0 + 1;
-        Some(encode(&piece))
-    }
-
+    /// Call once the [`FrozenBook`] has been dropped.
     pub fn thaw(&mut self) {
-        self.frozen = None;
-    }
-
-    pub fn next_piece(&mut self) -> Option<Vec<u8>> {
-        let mut frozen = self.frozen.take()?;
-        self.prefetch_piece(&frozen);
-        let bytes = Vec::with_capacity(PIECE_ITEMS as usize * MOST_ITEM_BYTES);
-        frozen.kept.sort();
-        let mut piece = Piece { frozen: &mut frozen, bytes, items: 0 };
-        if self.list_present(&mut piece).is_some() {
-            while piece.put_next_kept().is_some() {}
-        }
-        let bytes = piece.bytes;
-        self.frozen = Some(frozen);
-        (!bytes.is_empty()).then_some(bytes)
-    }
-
-    /// The owners from the cursor's on, each with its accounts from the cursor's on.
-    fn present<'a>(
-        &'a self,
-        &Frozen { cursor, newest, .. }: &Frozen,
-    ) -> impl Iterator<Item = (&'a OwnerRecord, impl Iterator<Item = &'a AccountRecord> + use<'a>)>
-    + use<'a> {
-        self.owners.between(self.all_owners, cursor.owner..=newest.owner).map(move |owner| {
-            let first = if owner.link.sequence == cursor.owner { cursor.account } else { 0 };
-            (owner, self.accounts.between(owner.accounts, first..=newest.account))
-        })
-    }
-
-    fn prefetch_piece(&self, frozen: &Frozen) {
-        let (mut runs, mut wanted) = (Vec::new(), PREFETCH_ITEMS);
-        for account in self.present(frozen).flat_map(|(_, accounts)| accounts) {
-            let first = frozen.cursor.entry_in(account);
-            let entries = self.entries.cut(account.entries, first, wanted, &mut runs);
-            wanted = wanted.saturating_sub(1 + entries);
-            if wanted == 0 {
-                break;
-            }
-        }
-        self.entries.prefetch_runs(runs);
-    }
-
-    fn list_present(&self, piece: &mut Piece) -> Option<()> {
-        let Frozen { cursor, newest, .. } = *piece.frozen;
-        for (owner, accounts) in self.present(piece.frozen) {
-            piece.put(owner.item())?;
-            for account in accounts {
-                let (place, item) = account.item(owner);
-                piece.put((place, item))?;
-                let sequences = cursor.entry_in(account)..=newest.entry;
-                for entry in self.entries.between(account.entries, sequences) {
-                    piece.put(entry.item(place))?;
-                }
-            }
-        }
-        Some(())
+        self.former_leaves = None;
+        self.owners.thaw();
+        self.accounts.thaw();
+        self.entries.thaw();
     }
 }
 
-impl Place {
-    /// Where to go on among this account's entries.
-    fn entry_in(self, account: &AccountRecord) -> u64 {
-        if account.link.sequence == self.account { self.entry } else { 0 }
+impl FrozenBook {
+    pub fn sorting_steps(&self) -> usize {
+        let Self { owners, accounts, entries, .. } = self;
+        owners.table.sorting_steps()
+            + accounts.table.sorting_steps()
+            + entries.table.sorting_steps()
+    }
+
+    /// False if there was nothing left to do.
+    pub fn sort_some(&mut self) -> bool {
+        let Self { owners, accounts, entries, .. } = self;
+        owners.table.sort_some() || accounts.table.sort_some() || entries.table.sort_some()
+    }
+
+    pub fn next_items(&mut self) -> Option<Vec<u8>> {
+        if self.place == Place::default() {
+            while self.sort_some() {}
+            self.owners.table.list(0, &mut self.owners.stack);
+        }
+        let mut bytes = Vec::with_capacity(PIECE_ITEMS as usize * MOST_ITEM_BYTES);
+        for _ in 0..PIECE_ITEMS {
+            let last = self.place;
+            let Some(item) = self.next_item() else { break };
+            item.write(self.place, last, &mut bytes);
+        }
+        (!bytes.is_empty()).then_some(bytes)
+    }
+
+    fn next_item(&mut self) -> Option<Item> {
+        let Self { owners, accounts, entries, place, .. } = self;
+        if let Some((sequence, _, entry)) = entries.pop() {
+            place.entry = sequence;
+            let charge = Charge(entry.charge.get());
+            return Some(Item::Entry { id: entry.id.get(), amount: entry.amount.get(), charge });
+        }
+        entries.table.prefetch([3, 6, 9].map(|places| accounts.ahead(places)));
+        if let Some((sequence, slot, account)) = accounts.pop() {
+            (place.account, place.entry) = (sequence, 0);
+            entries.table.list(slot, &mut entries.stack);
+            return Some(Item::Account { key: account.key(), number: account.number.get() });
+        }
+        let (sequence, slot, owner) = owners.pop()?;
+        *place = Place { owner: sequence, ..Place::default() };
+        accounts.table.list(slot, &mut accounts.stack);
+        // Held while the record is read, as a round notes the former leaf before it writes the new.
+        let former = self.former_leaves.lock();
+        let leaf = former.get(&slot).copied().unwrap_or_else(|| owner.leaf.get());
+        Some(Item::Owner { key: owner.key.get(), leaf, asset: owner.asset.get() })
+    }
+
+    pub fn next_offers(&mut self) -> Option<Vec<u8>> {
+        let piece: Vec<_> = self.offers.range(self.next_offer..).take(PIECE_OFFERS).collect();
+        self.next_offer = piece.last()?.0 + 1;
+        Some(encode(&piece))
     }
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_MEMBERS;
 use integer_encoding::VarInt;
 
-use crate::records::{AccountRecord, Charge, EntryRecord, OwnerRecord};
+use crate::records::Charge;
 
 /// In every piece but the last.
 pub const PIECE_ITEMS: u64 = 2048;
@@ -55,27 +55,6 @@ impl Place {
     /// Whether the item had been made when the tables had reached `newest`.
     pub fn is_as_old_as(self, newest: Self) -> bool {
         self.owner <= newest.owner && self.account <= newest.account && self.entry <= newest.entry
-    }
-}
-
-impl OwnerRecord {
-    pub(super) fn item(&self) -> (Place, Item) {
-        let place = Place { owner: self.link.sequence, ..Place::default() };
-        (place, Item::Owner { key: self.key, leaf: self.leaf, asset: self.asset })
-    }
-}
-
-impl AccountRecord {
-    pub(super) fn item(&self, owner: &OwnerRecord) -> (Place, Item) {
-        let place = Place { owner: owner.link.sequence, account: self.link.sequence, entry: 0 };
-        (place, Item::Account { key: self.key(), number: self.number })
-    }
-}
-
-impl EntryRecord {
-    pub(super) fn item(&self, account: Place) -> (Place, Item) {
-        let item = Item::Entry { id: self.id, amount: self.amount, charge: self.charge };
-        (Place { entry: self.link.sequence, ..account }, item)
     }
 }
 

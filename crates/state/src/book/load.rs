@@ -18,7 +18,7 @@ impl Book {
         self.owners = Table::after(newest.owner);
         self.accounts = Table::after(newest.account);
         self.entries = Table::after(newest.entry);
-        self.all_owners = List::EMPTY;
+        self.all_owners = List::default();
         let (mut place, mut count) = (Place::default(), 0);
         while count < items {
             let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
@@ -53,26 +53,24 @@ impl Book {
     fn append(&mut self, place: Place, item: Item) {
         match item {
             Item::Owner { key, leaf, asset } => {
-                let record =
-                    OwnerRecord { leaf, ..OwnerRecord::new(key, Asset(asset), &self.members) };
-                self.owners.append(&mut self.all_owners, place.owner, record);
+                let fill = |it: &OwnerRecord| it.fill(&key, Asset(asset), leaf, &self.members);
+                self.owners.append(&self.all_owners, place.owner, fill);
             }
             Item::Account { key, number } => {
                 let owner = self.owners.len() - 1;
-                let list = &mut self.owners.slots[owner].accounts;
-                let record = AccountRecord::new(key, number, owner);
-                let slot = self.accounts.append(list, place.account, record);
+                let fill = |it: &AccountRecord| it.fill(key, number, owner);
+                let slot =
+                    self.accounts.append(&self.owners.slots[owner].accounts, place.account, fill);
                 self.sub_accounts.add(&self.accounts.slots, slot);
             }
             Item::Entry { id, amount, charge } => {
                 let slot = self.accounts.len() - 1;
-                let account = &mut self.accounts.slots[slot];
-                let record = EntryRecord::new(id, amount, slot, charge);
-                self.entries.append(&mut account.entries, place.entry, record);
-                account.balance = account.balance.wrapping_add(amount);
+                let account = &self.accounts.slots[slot];
+                let fill = |it: &EntryRecord| it.fill(&id, amount, slot, charge);
+                self.entries.append(&account.entries, place.entry, fill);
+                account.balance.add(amount);
                 self.sub_accounts.count(account, amount, 1);
-                let owner = &mut self.owners.slots[account.owner];
-                owner.total = owner.total.wrapping_add(amount);
+                self.owners.slots[account.owner.get()].total.add(amount);
             }
         }
     }
@@ -80,30 +78,29 @@ impl Book {
     /// Rebuilds all that an image leaves out, and checks that it gives the payouts of `header`.
     pub fn finish_loading(&mut self, header: &Header) -> io::Result<()> {
         let (hasher, mut held) = (&self.hasher, 0);
-        self.owners.build_index(|owner| hasher.owner(&owner.key, owner.asset));
+        self.owners.build_index(|owner| hasher.owner(&owner.key.get(), owner.asset.get()));
         self.accounts.build_index(|account| {
-            let owner = &self.owners.slots[account.owner];
-            hasher.address(&address_of(account, owner), owner.asset)
+            let owner = &self.owners.slots[account.owner.get()];
+            hasher.address(&address_of(account, owner), owner.asset.get())
         });
         self.entries.build_index(|entry| {
-            held += u128::from(entry.amount);
-            self.charges[entry.charge.0 as usize] += 1;
-            hasher.key(&entry.id)
+            held += u128::from(entry.amount.get());
+            self.charges[entry.charge.get() as usize] += 1;
+            hasher.key(&entry.id.get())
         });
         for (OpenOffer { entry, .. }, _) in self.offers.all.values() {
             let maker = self.find_owner(&entry.address.owner, entry.asset);
-            let maker =
-                &mut self.owners.slots[maker.ok_or_else(|| damaged("it lacks an owner"))?];
-            maker.total = maker.total.wrapping_add(entry.amount);
+            let maker = maker.ok_or_else(|| damaged("it lacks an owner"))?;
+            self.owners.slots[maker].total.add(entry.amount);
             held += u128::from(entry.amount);
         }
         let (owners, mut others) = (&self.owners.slots, Vec::new());
-        for slot in (0..owners.len()).filter(|&slot| owners[slot].link.sequence != 0) {
-            if owners[slot].asset != 0 && header.version_number() < 3 {
+        for (slot, owner) in self.owners.all() {
+            if owner.asset.get() != 0 && header.version_number() < 3 {
                 return Err(damaged("it has an asset that its header cannot have"));
             }
-            self.totals.add(&owners[slot], owners[slot].total);
-            others.extend((owners[slot].member == OTHERS).then_some(slot));
+            self.totals.add(owner, owner.total.get());
+            others.extend((owner.member.get() == OTHERS).then_some(slot));
         }
         self.tree =
             OwnerTree::restore(owners, &others).ok_or_else(|| damaged("it lacks a leaf"))?;

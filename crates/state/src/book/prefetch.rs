@@ -9,6 +9,7 @@ use prefetch_index::prefetch_index;
 
 use super::Book;
 use crate::checked::Sound;
+use crate::records::Record;
 use crate::slab::gather;
 
 impl Book {
@@ -16,11 +17,9 @@ impl Book {
     pub fn prefetch_inputs<'a>(&self, ids: impl Iterator<Item = &'a EntryId>) {
         let hashes = gather(ids.map(|id| self.hasher.key(&id.0)));
         hashes.iter().for_each(|&hash| self.entries.index.prefetch(hash));
-        let slots = gather(hashes.iter().filter_map(|&hash| self.entries.likely_slot(hash)));
-        self.entries.slots.prefetch(slots.iter().copied());
-        let accounts = slots.iter().map(|&slot| self.entries.slots[slot].account);
-        self.accounts.slots.prefetch(accounts.clone());
-        self.owners.slots.prefetch(accounts.map(|slot| self.accounts.slots[slot].owner));
+        let inputs = load(hashes.iter().filter_map(|&hash| self.entries.likely(hash)));
+        let accounts = load(inputs.iter().map(|it| &self.accounts.slots[it.parent()]));
+        load(accounts.iter().map(|it| &self.owners.slots[it.parent()]));
     }
 
     pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a Sound> + Clone) {
@@ -40,18 +39,22 @@ impl Book {
         inputs.iter().chain(&made).for_each(|&hash| self.entries.index.prefetch(hash));
         payees.iter().for_each(|&hash| self.accounts.index.prefetch(hash));
 
-        let inputs = gather(inputs.iter().filter_map(|&hash| self.entries.likely_slot(hash)));
-        let payees = gather(payees.iter().filter_map(|&hash| self.accounts.likely_slot(hash)));
-        self.entries.slots.prefetch(inputs.iter().copied());
-        self.accounts.slots.prefetch(payees.iter().copied());
+        let inputs = load(inputs.iter().filter_map(|&hash| self.entries.likely(hash)));
+        let payees = load(payees.iter().filter_map(|&hash| self.accounts.likely(hash)));
+        load(self.entries.cold_slots().take(made.len()));
 
-        let inputs = inputs.iter().map(|&slot| &self.entries.slots[slot]);
-        let payees = payees.iter().map(|&slot| &self.accounts.slots[slot]);
-        let neighbours = inputs.clone().flat_map(|entry| [entry.link.previous, entry.link.next]);
-        self.entries.slots.prefetch(neighbours.chain(payees.clone().map(|it| it.entries.last)));
-        self.accounts.slots.prefetch(inputs.map(|entry| entry.account));
-        self.owners.slots.prefetch(payees.map(|account| account.owner));
+        let neighbours = inputs.iter().flat_map(|it| [&it.link.previous, &it.link.next]);
+        let neighbours = neighbours.chain(payees.iter().map(|it| &it.entries.last));
+        load(neighbours.filter_map(|slot| self.entries.slots.get(slot.get())));
+        load(inputs.iter().map(|it| &self.accounts.slots[it.parent()]));
+        load(payees.iter().map(|it| &self.owners.slots[it.parent()]));
     }
+}
+
+fn load<'a, T: Record>(records: impl Iterator<Item = &'a T>) -> Vec<&'a T> {
+    let records = gather(records);
+    records.iter().for_each(|it| it.prefetch());
+    records
 }
 
 /// Nearly every list of a transfer has one or two items.

@@ -5,17 +5,17 @@ use headwater_format::{Address, Asset, Entry, EntryId, Page, PublicKey};
 
 use super::{Book, OpenOffer};
 use crate::EarlierPages;
-use crate::records::{AccountRecord, List, NO_SLOT, OwnerRecord};
+use crate::records::{AccountRecord, NO_SLOT, OwnerRecord};
 use crate::table::page;
 
 impl Book {
     pub fn balance(&self, address: &Address, asset: Asset) -> (u64, u64) {
         self.account(address, asset)
-            .map_or((0, 0), |found| (found.balance, found.entries.len.into()))
+            .map_or((0, 0), |found| (found.balance.get(), found.entries.len.get().into()))
     }
 
     pub fn owner_total(&self, key: &PublicKey, asset: Asset) -> u64 {
-        self.owner(key, asset).map_or(0, |owner| owner.total)
+        self.owner(key, asset).map_or(0, |owner| owner.total.get())
     }
 
     pub fn entries(
@@ -25,9 +25,12 @@ impl Book {
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<(EntryId, u64)>, Option<u64>) {
-        let list = self.account(address, asset).map_or(List::EMPTY, |account| account.entries);
+        let list = self.account(address, asset).map(|account| &account.entries);
         let entries = self.entries.after_cursor(list, after);
-        page(entries.map(|it| (it.link.sequence, (EntryId(it.id), it.amount))), limit)
+        page(
+            entries.map(|it| (it.link.sequence.get(), (EntryId(it.id.get()), it.amount.get()))),
+            limit,
+        )
     }
 
     pub fn account_balance(&self, account: &Address, asset: Asset) -> (u64, u64) {
@@ -58,9 +61,8 @@ impl Book {
         let slots = &self.accounts.slots;
         let plain_from = |record| self.sub_accounts.plain_from(slots, record);
         let first = self.addresses_after(key, asset, after).next().and_then(plain_from);
-        let plain = std::iter::successors(first, |it| {
-            (it.link.next != NO_SLOT).then(|| &slots[it.link.next]).and_then(plain_from)
-        });
+        let plain =
+            std::iter::successors(first, |it| slots.get(it.link.next.get()).and_then(plain_from));
         page(plain.map(|it| self.listed(it)), limit)
     }
 
@@ -70,12 +72,11 @@ impl Book {
         asset: Asset,
         after: Option<u64>,
     ) -> impl Iterator<Item = &AccountRecord> {
-        self.accounts
-            .after_cursor(self.owner(key, asset).map_or(List::EMPTY, |it| it.accounts), after)
+        self.accounts.after_cursor(self.owner(key, asset).map(|it| &it.accounts), after)
     }
 
     fn listed(&self, account: &AccountRecord) -> (u64, Entry) {
-        (account.link.sequence, self.at(account, account.balance))
+        (account.link.sequence.get(), self.at(account, account.balance.get()))
     }
 
     pub fn offers(
@@ -96,8 +97,8 @@ impl Book {
     }
 
     pub fn page_of(&self, key: &PublicKey, asset: Asset) -> Option<Page> {
-        let owner = self.owner(key, asset).filter(|owner| owner.leaf != NO_SLOT)?;
-        self.page(u64::from(owner.leaf) / PAGE_OWNERS as u64)
+        let owner = self.owner(key, asset).filter(|owner| owner.leaf.get() != NO_SLOT)?;
+        self.page(u64::from(owner.leaf.get()) / PAGE_OWNERS as u64)
     }
 
     fn account(&self, address: &Address, asset: Asset) -> Option<&AccountRecord> {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::records::{AccountRecord, NO_SLOT};
-use crate::slab::Slab;
+use crate::shared::Slots;
 
 /// An owner's slot, and the key in the address.
 type AccountName = (u32, Option<[u8; 32]>);
@@ -20,33 +20,34 @@ pub struct SubAccounts {
 }
 
 fn name_of(record: &AccountRecord) -> AccountName {
-    (record.owner, record.key())
+    (record.owner.get(), record.key())
 }
 
-fn is_sub_account(slots: &Slab<AccountRecord>, slot: u32) -> bool {
-    slot != NO_SLOT && slots[slot].number != 0
+fn is_sub_account(slots: &Slots<AccountRecord>, slot: u32) -> bool {
+    slot != NO_SLOT && slots[slot].number.get() != 0
 }
 
 impl SubAccounts {
     /// Call once the record is in its list.
-    pub fn add(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
+    pub fn add(&mut self, slots: &Slots<AccountRecord>, slot: u32) {
         let record = &slots[slot];
-        if record.number == 0 && is_sub_account(slots, record.link.previous) {
-            self.run_ends.insert((record.owner, record.link.sequence), slot);
+        if record.number.get() == 0 && is_sub_account(slots, record.link.previous.get()) {
+            self.run_ends.insert((record.owner.get(), record.link.sequence.get()), slot);
         }
     }
 
     /// Call while the record is still in its list.
-    pub fn remove(&mut self, slots: &Slab<AccountRecord>, slot: u32) {
+    pub fn remove(&mut self, slots: &Slots<AccountRecord>, slot: u32) {
         let record = &slots[slot];
-        let follows_one = !self.totals.is_empty() && is_sub_account(slots, record.link.previous);
-        if record.number == 0 && !follows_one {
+        let follows_one =
+            !self.totals.is_empty() && is_sub_account(slots, record.link.previous.get());
+        if record.number.get() == 0 && !follows_one {
             return;
         }
-        self.run_ends.remove(&(record.owner, record.link.sequence));
-        let next = record.link.next;
+        self.run_ends.remove(&(record.owner.get(), record.link.sequence.get()));
+        let next = record.link.next.get();
         if next != NO_SLOT && !is_sub_account(slots, next) {
-            let place = (record.owner, slots[next].link.sequence);
+            let place = (record.owner.get(), slots[next].link.sequence.get());
             match follows_one {
                 true => self.run_ends.insert(place, next),
                 false => self.run_ends.remove(&place),
@@ -57,7 +58,7 @@ impl SubAccounts {
     /// Call for each entry that comes to this record's address, with 1, or that leaves it, with -1.
     #[inline]
     pub fn count(&mut self, record: &AccountRecord, amount: u64, sign: i64) {
-        if record.number != 0 {
+        if record.number.get() != 0 {
             let (sum, entries) = self.totals.entry(name_of(record)).or_default();
             *sum = sum.wrapping_add(amount.wrapping_mul(sign.cast_unsigned()));
             *entries = entries.wrapping_add_signed(sign);
@@ -74,13 +75,14 @@ impl SubAccounts {
     /// This record if it is a plain address, or else its owner's next that is.
     pub fn plain_from<'a>(
         &self,
-        slots: &'a Slab<AccountRecord>,
+        slots: &'a Slots<AccountRecord>,
         record: &'a AccountRecord,
     ) -> Option<&'a AccountRecord> {
-        if record.number == 0 {
+        if record.number.get() == 0 {
             return Some(record);
         }
-        let later = (record.owner, record.link.sequence)..=(record.owner, u64::MAX);
+        let later =
+            (record.owner.get(), record.link.sequence.get())..=(record.owner.get(), u64::MAX);
         self.run_ends.range(later).next().map(|(_, &slot)| &slots[slot])
     }
 }

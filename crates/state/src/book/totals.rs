@@ -15,12 +15,13 @@ impl Default for Totals {
 
 impl Totals {
     pub fn add(&mut self, owner: &OwnerRecord, amount: u64) {
-        let row =
-            self.0.iter().position(|(asset, _)| asset.0 == owner.asset).unwrap_or_else(|| {
-                self.0.push((Asset(owner.asset), [0; _]));
+        let row = self.0.iter().position(|(asset, _)| asset.0 == owner.asset.get()).unwrap_or_else(
+            || {
+                self.0.push((Asset(owner.asset.get()), [0; _]));
                 self.0.len() - 1
-            });
-        let total = &mut self.0[row].1[owner.member as usize];
+            },
+        );
+        let total = &mut self.0[row].1[owner.member.get() as usize];
         *total = total.wrapping_add(amount);
     }
 

@@ -9,17 +9,14 @@ use headwater_format::Asset;
 
 use super::Book;
 use crate::image::{Pieces, damaged};
-use crate::records::{AccountRecord, Charge, EntryRecord, List, NO_SLOT, OwnerRecord, Record};
-use crate::slab::Slab;
+use crate::records::{AccountRecord, Charge, EntryRecord, NO_SLOT, OwnerRecord, Record};
+use crate::shared::Slots;
 use crate::table::Table;
-
-#[cfg(target_endian = "big")]
-compile_error!("version 1 images are little-endian records");
 
 const PIECE_RECORDS: u32 = 2048;
 
-/// All before the asset.
-const OWNER_BYTES: usize = std::mem::offset_of!(OwnerRecord, asset);
+/// Its first slot, its last, and its length.
+type List = [u32; 3];
 
 #[derive(BorshDeserialize)]
 pub struct Shapes {
@@ -33,8 +30,20 @@ pub struct Shapes {
 struct Shape {
     slots: u32,
     live: u32,
+    /// The slot freed last. Free slots are chained through `next`.
     free: u32,
     last_sequence: u64,
+}
+
+#[derive(BorshDeserialize)]
+struct Stored<Rest> {
+    key: [u8; 32],
+    amount: u64,
+    /// Zero marks a free slot.
+    sequence: u64,
+    previous: u32,
+    next: u32,
+    rest: Rest,
 }
 
 impl Shape {
@@ -43,37 +52,47 @@ impl Shape {
         ends.iter().all(|&slot| slot == NO_SLOT || slot < self.slots)
     }
 
-    fn holds(&self, list: List) -> bool {
-        self.contains([list.first, list.last])
+    fn holds(&self, [first, last, _]: List) -> bool {
+        self.contains([first, last])
     }
 
-    fn read<T: Record>(
+    /// `fill` says whether the record is sound.
+    fn read<T: Record, Rest: BorshDeserialize>(
         self,
-        (pieces, record_bytes): (&mut Pieces, usize),
-        is_sound: impl Fn(&T) -> bool,
+        pieces: &mut Pieces,
+        fill: impl Fn(&T, &Stored<Rest>) -> bool,
     ) -> io::Result<Table<T>> {
-        let (mut slots, mut live) = (Slab::default(), 0);
+        let (mut slots, mut live) = (Slots::default(), 0);
+        let wrong_size = || damaged("a piece has the wrong size");
         while slots.len() < self.slots {
-            let piece = pieces.next().ok_or_else(|| damaged("it is cut short"))??;
-            let records = PIECE_RECORDS.min(self.slots - slots.len()) as usize;
-            if piece.len() != records * record_bytes {
-                return Err(damaged("a piece has the wrong size"));
-            }
-            for bytes in piece.chunks_exact(record_bytes) {
-                let mut record = T::zeroed();
-                bytemuck::bytes_of_mut(&mut record)[..record_bytes].copy_from_slice(bytes);
-                let (link, is_live) = (record.link(), record.link().sequence != 0);
-                if !self.contains([link.previous, link.next]) || (is_live && !is_sound(&record)) {
+            let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
+            for _ in 0..PIECE_RECORDS.min(self.slots - slots.len()) {
+                let stored = Stored::deserialize(&mut bytes).map_err(|_| wrong_size())?;
+                let (record, is_live) = (T::default(), stored.sequence != 0);
+                if !self.contains([stored.previous, stored.next])
+                    || (is_live && !fill(&record, &stored))
+                {
                     return Err(damaged("a link leads nowhere"));
                 }
+                record.link().sequence.set(stored.sequence);
+                record.link().previous.set(stored.previous);
+                record.link().next.set(stored.next);
                 live += u32::from(is_live);
                 slots.push(record);
             }
+            if !bytes.is_empty() {
+                return Err(wrong_size());
+            }
         }
-        if live != self.live || !self.contains([self.free; 2]) {
+        let next = |&slot: &u32| slots.get(slot).map(|it: &T| it.link().next.get());
+        let chain = std::iter::successors(Some(self.free), next).take(self.slots as usize + 1);
+        let is_free = |&slot: &u32| slots.get(slot).is_some_and(|it| it.link().sequence.get() == 0);
+        let mut free: Vec<_> = chain.take_while(is_free).collect();
+        if live != self.live || free.len() != (self.slots - live) as usize {
             return Err(damaged("its counts are wrong"));
         }
-        Ok(Table::of_slots(slots, live, self.free, self.last_sequence))
+        free.reverse();
+        Ok(Table::of_slots(slots, free, self.last_sequence))
     }
 }
 
@@ -83,19 +102,25 @@ impl Book {
         if !owners.holds(all_owners) {
             return Err(damaged("it lacks an owner"));
         }
-        self.all_owners = all_owners;
-        self.owners =
-            owners.read((pieces, OWNER_BYTES), |it: &OwnerRecord| accounts.holds(it.accounts))?;
-        for slot in 0..owners.slots {
-            let owner = &mut self.owners.slots[slot];
-            owner.member = OwnerRecord::new(owner.key, Asset::COIN, &self.members).member;
-        }
-        self.accounts =
-            accounts.read((pieces, size_of::<AccountRecord>()), |it: &AccountRecord| {
-                it.owner < owners.slots && it.number == 0 && entries.holds(it.entries)
-            })?;
-        self.entries = entries.read((pieces, size_of::<EntryRecord>()), |it: &EntryRecord| {
-            it.account < accounts.slots && it.charge == Charge::NONE
+        self.all_owners.set(all_owners);
+        self.owners = owners.read(pieces, |it: &OwnerRecord, stored| {
+            let (list, leaf) = stored.rest;
+            it.fill(&stored.key, Asset::COIN, leaf, &self.members);
+            it.total.set(stored.amount);
+            it.accounts.set(list);
+            accounts.holds(list)
+        })?;
+        self.accounts = accounts.read(pieces, |it: &AccountRecord, stored| {
+            let (list, owner, has_key, number): (_, _, u32, _) = stored.rest;
+            it.fill((has_key != 0).then_some(stored.key), number, owner);
+            it.balance.set(stored.amount);
+            it.entries.set(list);
+            owner < owners.slots && number == 0 && entries.holds(list)
+        })?;
+        self.entries = entries.read(pieces, |it: &EntryRecord, stored| {
+            let (account, charge) = stored.rest;
+            it.fill(&stored.key, stored.amount, account, Charge(charge));
+            account < accounts.slots && Charge(charge) == Charge::NONE
         })?;
         Ok(())
     }

@@ -7,7 +7,7 @@ use headwater_format::{Hash, OwnerTotal, Page, merkle};
 
 use super::{OwnerTree, PAGE_LEVEL, owner_total};
 use crate::records::{NO_SLOT, OwnerRecord};
-use crate::slab::Slab;
+use crate::shared::Slots;
 
 /// What one round overwrote.
 pub(super) struct Undo {
@@ -20,7 +20,7 @@ pub(super) struct Undo {
 /// The other owners' pages of an earlier round.
 pub struct EarlierPages<'a> {
     tree: &'a OwnerTree,
-    owners: &'a Slab<OwnerRecord>,
+    owners: &'a Slots<OwnerRecord>,
     leaf_count: u32,
     overwritten: BTreeMap<u32, OwnerTotal>,
     page_roots: Vec<Hash>,
@@ -28,13 +28,14 @@ pub struct EarlierPages<'a> {
 
 impl OwnerTree {
     /// Call before the round moves any leaf. `changes` has what it added to each owner's total.
-    pub fn begin_round(&mut self, round: u64, changes: &[(u32, u64)], owners: &Slab<OwnerRecord>) {
+    pub fn begin_round(&mut self, round: u64, changes: &[(u32, u64)], owners: &Slots<OwnerRecord>) {
         self.forget_below(round.saturating_sub(MAX_OPEN_ROUNDS));
         let changes = changes.iter().map(|&(slot, change)| (&owners[slot], change));
-        let leaves = changes.filter(|(owner, _)| owner.leaf != NO_SLOT).map(|(owner, change)| {
-            let total = owner.total.wrapping_sub(change);
-            (owner.leaf, OwnerTotal { total, ..owner_total(owner) })
-        });
+        let leaves =
+            changes.filter(|(owner, _)| owner.leaf.get() != NO_SLOT).map(|(owner, change)| {
+                let total = owner.total.get().wrapping_sub(change);
+                (owner.leaf.get(), OwnerTotal { total, ..owner_total(owner) })
+            });
         let undo = Undo { round, leaf_count: self.leaves.len(), leaves: leaves.collect() };
         self.undos.push_back(undo);
     }
@@ -46,7 +47,7 @@ impl OwnerTree {
     pub fn earlier_pages<'a>(
         &'a self,
         round: u64,
-        owners: &'a Slab<OwnerRecord>,
+        owners: &'a Slots<OwnerRecord>,
     ) -> Option<EarlierPages<'a>> {
         let next = self.undos.iter().position(|undo| undo.round - 1 == round)?;
         let leaf_count = self.undos[next].leaf_count;

@@ -202,15 +202,16 @@ fn an_image_has_the_records_of_its_round_whatever_runs_while_it_is_written() {
     let [mut still, mut busy] = [1, 2].map(|seed| State::new(&manifest, seed));
     replay_lane(&mut still, &first);
     replay_lane(&mut busy, &first);
-    let (count, mut pieces, mut rounds) = (busy.frozen_pieces(), Vec::new(), Vec::new());
+    let (frozen, mut pieces, mut rounds) = (busy.image().unwrap().clone(), Vec::new(), Vec::new());
     for step in 0.. {
         let changed = (step..1_200).step_by(9).map(|it| bind(it, binding(head, it, NONE).id()));
         let lane: Vec<_> = changed.chain([bind(5_000 + step, NONE)]).collect();
         rounds.push(replay_lane(&mut busy, &lane));
-        let Some(piece) = busy.next_piece() else { break };
-        pieces.push(piece);
+        if !frozen.step(&mut pieces) {
+            break;
+        }
     }
-    assert_eq!((pieces.len(), count), (7, 7));
+    assert_eq!((pieces.len(), frozen.steps), (7, 7));
     assert_eq!(pieces, image(&mut still));
     let mut restored = restore(&manifest, 3, &pieces).unwrap();
     for round in rounds {

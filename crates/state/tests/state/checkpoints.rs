@@ -26,22 +26,22 @@ fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
         let result = prompt.replay(inputs.clone());
         assert_eq!(slow.replay(inputs.clone()), result);
         assert_eq!(restarted.replay(inputs), result);
-        if prompt.frozen().is_some() {
-            assert_eq!(slow.frozen(), Some(result.header.number));
-            let pieces = prompt.frozen_pieces();
+        if frozen(&prompt).is_some() {
+            assert_eq!(frozen(&slow), Some(result.header.number));
+            let steps = prompt.image().unwrap().steps;
             (expected, read_so_far) = (image(&mut prompt), Vec::new());
-            assert_eq!(expected.len(), pieces);
+            assert!(expected.len() <= steps);
             assert!(image(&mut restarted) == expected);
             restarted = restore(&manifest, rng.random(), &expected).unwrap();
-            assert_eq!((restarted.header(), restarted.frozen()), (&result.header, None));
+            assert_eq!((restarted.header(), frozen(&restarted)), (&result.header, None));
             assert_same_money(&restarted, &traffic.model, &manifest);
         }
         assert_eq!(restarted.pending_checkpoint(), prompt.pending_checkpoint());
-        read_so_far.extend(
-            (0..rng.random_range(0..=expected.len() / 2)).filter_map(|_| slow.next_piece()),
-        );
+        for _ in 0..rng.random_range(0..=expected.len() / 2) {
+            slow.image().map(|image| image.step(&mut read_so_far));
+        }
         assert!(expected.starts_with(&read_so_far));
-        if slow.frozen().is_none() {
+        if frozen(&slow).is_none() {
             assert_eq!(read_so_far.len(), expected.len());
             most_pieces = most_pieces.max(expected.len());
         }
@@ -61,6 +61,57 @@ proptest! {
 #[test]
 fn images_of_many_pieces_agree() {
     assert!(three_members_agree(7, 5_000, 500) >= 10);
+}
+
+/// Each round spends some entries of every age, pays new owners and empties old ones. So slots are
+/// freed and used again before, between and during the steps that sort.
+#[test]
+fn an_image_that_another_thread_lists_during_rounds_is_that_of_its_own_round() {
+    let manifest = manifest(1 << 20, 1);
+    let mut states = [1, 2].map(|seed| State::new(&manifest, seed));
+    let address = |number| Address::owner_only(made_up_key(number));
+    let entries: Vec<_> = (0..20_000).map(|it| Entry::new(1, address(it % 17_000))).collect();
+    let [ids, _] = states.each_mut().map(|state| credit(state, entries.clone()));
+    let mut coins: Vec<_> = ids.into_iter().zip(entries.iter().map(|it| it.address)).collect();
+    let (mut rng, mut compared) = (StdRng::seed_from_u64(1), 0);
+    let mut run_round = |states: &mut [State; 2]| {
+        let pay = |_| {
+            let to = address(rng.random_range(0..40_000));
+            let (id, from) = coins.swap_remove(rng.random_range(0..coins.len()));
+            let body = Body::new(vec![id], vec![Output::new(1, to)]);
+            coins.push((EntryId::of_output(body.id(), 0), to));
+            unsigned(body, [from.owner])
+        };
+        let lane: Vec<_> = (0..200).map(pay).collect();
+        let [one, other] = states.each_mut().map(|state| replay_lane(state, &lane));
+        assert!(one == other && one.results.skipped.is_empty());
+    };
+    while compared < 3 {
+        run_round(&mut states);
+        let Some(busy) = states[1].image().cloned() else { continue };
+        let (expected, mut pieces) = (image(&mut states[0]), Vec::new());
+        assert!(busy.steps > expected.len(), "no step only sorts");
+        for _ in 0..busy.steps {
+            std::thread::scope(|scope| {
+                scope.spawn(|| assert!(busy.step(&mut pieces)));
+                run_round(&mut states);
+            });
+        }
+        assert!(pieces == expected && frozen(&states[1]).is_none());
+        let written = Some(CheckpointRef { number: busy.number, digest: Hash::default() });
+        states.iter_mut().for_each(|state| _ = propose(state, [written; MEMBERS]));
+        compared += 1;
+    }
+}
+
+#[test]
+fn an_image_that_a_later_one_has_replaced_gives_no_more_pieces() {
+    let mut state = State::new(&manifest(100, 1), 0);
+    replay_lane(&mut state, &[vec![0]]);
+    let first = state.image().unwrap().clone();
+    propose(&mut state, [Some(CheckpointRef { number: 1, digest: Hash::default() }); MEMBERS]);
+    replay_lane(&mut state, &[vec![0]]);
+    assert_eq!((frozen(&state), first.rest().len()), (Some(3), 0));
 }
 
 #[test]
@@ -164,7 +215,7 @@ fn propose(state: &mut State, checkpoints: [Option<CheckpointRef>; MEMBERS]) -> 
 fn a_checkpoint_enters_the_header_when_all_propose_the_pending_one_alike() {
     let mut state = State::new(&manifest(100, 1), 0);
     replay_lane(&mut state, &[vec![0]]);
-    assert_eq!((state.pending_checkpoint(), state.frozen()), (Some(1), Some(1)));
+    assert_eq!((state.pending_checkpoint(), frozen(&state)), (Some(1), Some(1)));
     let [right, other_digest, other_number] = [(1, 1), (1, 2), (2, 1)]
         .map(|(number, byte)| Some(CheckpointRef { number, digest: Hash([byte; 32]) }));
     for proposals in [[right, right, None], [right, other_digest, right], [other_number; 3]] {

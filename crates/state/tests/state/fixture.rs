@@ -87,8 +87,12 @@ pub fn replay_lane(state: &mut State, transfers: &[Vec<u8>]) -> Round {
     state.replay(inputs)
 }
 
+pub fn frozen(state: &State) -> Option<u64> {
+    state.image().map(|image| image.number)
+}
+
 pub fn image(state: &mut State) -> Vec<Vec<u8>> {
-    std::iter::from_fn(|| state.next_piece()).collect()
+    state.image().map(|image| image.rest()).unwrap_or_default()
 }
 
 pub fn restore(manifest: &Manifest, seed: u64, pieces: &[Vec<u8>]) -> std::io::Result<State> {

@@ -29,7 +29,7 @@ fn members_that_replayed_and_that_loaded_an_old_image_agree_before_and_after_the
             assert_eq!(state.replay(inputs.clone()).results, results);
         }
     }
-    let progress = |state: &State| (state.header().hash(), state.frozen());
+    let progress = |state: &State| (state.header().hash(), frozen(state));
     assert_eq!(members.each_ref().map(progress), [(hash, None); 2]);
 
     // The pending checkpoint gives way to a new one at once.

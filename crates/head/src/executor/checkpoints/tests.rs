@@ -1,8 +1,5 @@
-use std::sync::Arc;
-
 use headwater_format::*;
 use headwater_state::State;
-use parking_lot::RwLock;
 
 use super::*;
 use crate::config::Now;
@@ -14,6 +11,8 @@ use crate::timing::WRITE_GAP_US;
 const ENTRIES: usize = 200_000;
 /// Of the image of that many.
 const PIECES: usize = 99;
+/// With those that only sort.
+const STEPS: usize = PIECES + 24;
 /// What each write takes, and the time between rounds.
 const STEP_US: u64 = 1_000;
 
@@ -44,29 +43,27 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
     run_round(&mut state, ENTRIES / 2, vec![HeadEvent { height: 1, kind }]);
 
     let (mut writer, mut out) = (CheckpointWriter::default(), Outbox::new(Now::default()));
-    let state = Arc::new(RwLock::new(state));
     let (mut writes, mut written, mut finished) = (0, 0, None);
     for mono_us in (0..).step_by(STEP_US as usize) {
         if work_per_step > 0 {
-            run_round(&mut state.write(), work_per_step, Vec::new());
+            run_round(&mut state, work_per_step, Vec::new());
         }
         writer.on_written(None, 0);
         out.begin_poll(Now { mono_us, ..Now::default() });
-        let mut view = View::of(&state.read());
+        let mut view = View::of(&state);
         let age = view.checkpoint_age;
-        writer.follow(&state, &mut view);
-        if let Some(image) = view.image {
-            writer.write_more(&state, image, age, is_log_over_limit, DiskTurns::ALONE, &mut out);
+        writer.follow(&mut view);
+        if let Some(image) = &view.image {
+            writer.write_more(image, age, is_log_over_limit, DiskTurns::ALONE, &mut out);
         }
         writer.rest(age, is_log_over_limit, &mut out);
         for effect in out.take_effects() {
             let Effect::Run(Job(Task::WriteCheckpoint(job), _)) = effect else { continue };
-            assert_eq!(job.is_pressing, is_log_over_limit || age >= 1.0, "at age {age}");
-            let (job, state) = (job.list().unwrap(), state.read());
+            let job = job.list().unwrap();
             assert_eq!(job.is_first, writes == 0);
             (writes, written) = (writes + 1, written + job.pieces.len());
             if job.is_last {
-                assert_eq!((written, state.frozen()), (PIECES, None));
+                assert_eq!((written, state.image().is_none()), (PIECES, true));
                 finished = Some((mono_us, age));
                 writer.on_written(Some(CheckpointRef { number: 1, digest: Hash::default() }), 0);
             }
@@ -79,9 +76,9 @@ fn write_checkpoint(work_per_step: usize, is_log_over_limit: bool) -> (usize, Mo
 }
 
 #[test]
-fn with_time_to_spare_each_turn_writes_one_piece() {
-    let end = (PIECES as u64 * WRITE_GAP_US, 0.0);
-    assert_eq!(write_checkpoint(0, false), (PIECES, end, end));
+fn with_time_to_spare_each_turn_takes_one_step() {
+    let end = (STEPS as u64 * WRITE_GAP_US, 0.0);
+    assert_eq!(write_checkpoint(0, false), (STEPS, end, end));
 }
 
 #[test]
@@ -92,9 +89,8 @@ fn writing_keeps_up_with_any_traffic() {
     }
 }
 
-/// [`write_checkpoint`] checks each job. These are all full, and the last comes too late.
 #[test]
-fn rounds_go_before_a_checkpoint_that_is_behind_until_it_is_in_the_way() {
+fn a_checkpoint_that_is_behind_takes_full_jobs_and_skips_its_turns() {
     let (writes, (_, age), _) = write_checkpoint(23_000, false);
     assert!(writes == 4 && age >= 1.0, "{writes} {age}");
 }
@@ -109,7 +105,7 @@ fn a_checkpoint_that_holds_up_the_log_waits_only_for_the_disk() {
 
 #[test]
 fn a_hurried_checkpoint_is_proposed_late_but_before_it_is_old() {
-    let gentle_us = (PIECES as u64 - 1) * WRITE_GAP_US;
+    let gentle_us = (STEPS as u64 - 1) * WRITE_GAP_US;
     let (_, (finished_us, _), (proposed_us, _)) = write_checkpoint(80, false);
     assert!(finished_us < gentle_us / 2 && proposed_us >= gentle_us, "{finished_us} {proposed_us}");
 

@@ -26,7 +26,7 @@ fn with_checkpoint(disk: &FakeDisk, manifest: &Manifest) -> io::Result<Database>
     };
     let (mut state, work) = (State::new(manifest, 0), [&b"work"[..]]);
     state.execute(vec![parcel(&work), parcel(&[])], Vec::new(), &[&check_transfers(work)[0]]);
-    let pieces: Vec<_> = std::iter::from_fn(|| state.next_piece()).collect();
+    let pieces = state.image().unwrap().rest();
     let (mut log, db, _) =
         headwater_store::open(Arc::new(disk.clone()), manifest.head_id(), StoreConfig::default())?;
     db.begin_checkpoint(1, &[])?;
