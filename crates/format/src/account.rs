@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_with::{hex::Hex, serde_as};
 
-use crate::{Address, Body, EntryId, HeadId, Operation, Output, PublicKey, TransferId};
+use crate::{
+    Address, Body, BodyView, EntryId, HeadId, LinkView, Operation, Output, OutputView, PublicKey,
+    TransferId,
+};
 
 /// An account's record in one head. Its sub-accounts share it.
 #[derive(
@@ -87,6 +90,7 @@ impl Link {
     }
 }
 
+/// Those that [`BodyView`] has too are described there.
 impl Body {
     pub fn link(&self) -> Option<&Link> {
         match self.operation.as_deref() {
@@ -102,8 +106,31 @@ impl Body {
         }
     }
 
-    /// The inputs after a link's tip or a `Rekey`'s key entry, which have no value.
     pub fn money_inputs(&self) -> &[EntryId] {
+        self.view().money_inputs()
+    }
+
+    pub fn follows(&self, head: HeadId, last: TransferId) -> bool {
+        self.view().follows(head, last)
+    }
+
+    pub fn chained_account(&self) -> Option<Address> {
+        self.view().chained_account()
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = Address> + use<> {
+        self.view().accounts()
+    }
+
+    pub fn needs_version_3(&self) -> bool {
+        self.view().needs_version_3()
+    }
+}
+
+impl<'a> BodyView<'a> {
+    /// The inputs after a link's tip or a `Rekey`'s key entry, which have no value.
+    #[inline]
+    pub fn money_inputs(&self) -> &'a [EntryId] {
         self.inputs.get(usize::from(self.chained_account().is_some())..).unwrap_or_default()
     }
 
@@ -114,11 +141,13 @@ impl Body {
     }
 
     /// The account whose key entry or tip is the first input.
+    #[inline]
     pub fn chained_account(&self) -> Option<Address> {
         self.rekey().map(|rekey| rekey.account).or_else(|| self.link().map(|link| link.book))
     }
 
     /// The accounts whose records it changes, each once.
+    #[inline]
     pub fn accounts(&self) -> impl Iterator<Item = Address> + use<> {
         let (first, from) = (self.chained_account(), self.link().map(|link| link.from.account()));
         first.into_iter().chain(from.filter(|_| from != first))
@@ -126,18 +155,14 @@ impl Body {
 
     /// What the transfer with this `id` makes of the record of one of its [`Self::accounts`].
     pub fn record_after(&self, id: TransferId, account: &Address, before: Account) -> Account {
-        match self.operation.as_deref() {
-            Some(&Operation::Rekey(Rekey { key, book, .. })) => {
-                // The key entry's check has ruled out the highest count.
-                let rekeys = before.rekeys.saturating_add(1);
-                Account { key, rekeys, book: book.or(before.book), ..before }
-            }
-            Some(&Operation::Link(Link { book, .. })) => {
-                let last = if *account == book { id } else { before.last };
-                Account { book: Some(book), last, ..before }
-            }
-            _ => before,
+        if let Some(Rekey { key, book, .. }) = self.rekey() {
+            // The key entry's check has ruled out the highest count.
+            let rekeys = before.rekeys.saturating_add(1);
+            return Account { key, rekeys, book: book.or(before.book), ..before };
         }
+        let Some(LinkView { book, .. }) = self.link() else { return before };
+        let last = if *account == book { id } else { before.last };
+        Account { book: Some(book), last, ..before }
     }
 
     /// What later transfers can spend once the transfer with this `id` is applied, but for the next
@@ -153,7 +178,7 @@ impl Body {
 
     /// Whether it has bytes that rounds before version 3 cannot read.
     pub fn needs_version_3(&self) -> bool {
-        let is_new = |output: &Output| output.address.is_sub_account() || !output.asset.is_coin();
+        let is_new = |it: OutputView| it.address.is_sub_account() || !it.asset.is_coin();
         self.chained_account().is_some() || self.outputs.iter().any(is_new)
     }
 }

@@ -10,8 +10,8 @@ use serde_with::{DeserializeFromStr, DisplayFromStr, SerializeDisplay, serde_as}
 use crate::{Asset, PublicKey, encode};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("hw");
-const PLAIN_KIND: u8 = 0;
-const SUB_ACCOUNT_KIND: u8 = 2;
+pub(crate) const PLAIN_KIND: u8 = 0;
+pub(crate) const SUB_ACCOUNT_KIND: u8 = 2;
 
 /// Either key can spend. When a head ends, the owner is paid.
 #[derive(

@@ -14,6 +14,8 @@ macro_rules! hex_array {
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         #[derive(serde_with::SerializeDisplay, serde_with::DeserializeFromStr)]
+        #[derive(bytemuck::Pod, bytemuck::Zeroable)]
+        #[repr(transparent)]
         pub struct $name(pub [u8; $len]);
 
         impl Default for $name {

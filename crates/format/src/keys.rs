@@ -75,9 +75,9 @@ impl std::fmt::Debug for SecretKey {
 impl PublicKey {
     /// Anyone can sign for a key of small order, so such a key may own nothing.
     pub fn has_small_order(&self) -> bool {
-        let mut y = self.0;
-        y[31] &= 0x7f;
-        SMALL_ORDER_Y.contains(&y)
+        let is_same = |y: &[u8; 32]| y[..31] == self.0[..31] && y[31] == self.0[31] & 0x7f;
+        // The first byte tells nearly every key apart.
+        SMALL_ORDER_Y.iter().any(|y| y[0] == self.0[0] && is_same(y))
     }
 }
 

@@ -3,28 +3,17 @@
 //! A proof is checked against a signed leaf count, which fixes the tree's shape, so an inner node
 //! cannot pass for a leaf.
 
-use commonware_cryptography::{Hasher, Sha256};
-use commonware_parallel::Sequential;
-
-use crate::{Hash, hash_bytes};
+use crate::{Hash, hash_bytes, hash_many};
 
 const NODE_DOMAIN: &str = "node";
-const PREFIX_BYTES: usize = 1 + NODE_DOMAIN.len();
 
 pub fn parent(left: &Hash, right: &Hash) -> Hash {
     hash_bytes(NODE_DOMAIN, &[&left.0, &right.0])
 }
 
-/// The [`parent`] of each pair. With AVX-512, sixteen are hashed at once.
+/// The [`parent`] of each pair, hashed many at once.
 pub fn parents(pairs: impl Iterator<Item = [Hash; 2]>) -> Vec<Hash> {
-    let message = |[left, right]: [Hash; 2]| {
-        let mut bytes = [NODE_DOMAIN.len() as u8; PREFIX_BYTES + 64];
-        bytes[1..PREFIX_BYTES].copy_from_slice(NODE_DOMAIN.as_bytes());
-        bytes[PREFIX_BYTES..].copy_from_slice([left.0, right.0].as_flattened());
-        bytes
-    };
-    let messages: Vec<_> = pairs.map(message).collect();
-    Sha256::hash_many(&messages, &Sequential).into_iter().map(|digest| Hash(digest.0)).collect()
+    hash_many(NODE_DOMAIN, &pairs.map(bytemuck::cast).collect::<Vec<[u8; 64]>>())
 }
 
 /// The root of no leaves is all zeros.

@@ -5,7 +5,7 @@ use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Address, Asset, Body, Entry, Invalid, Link, Output};
+use crate::{Address, Asset, BodyView, Entry, Invalid, LinkView, OutputView};
 
 /// Terms on an entry at its maker's address. Only a link can make it, or spend it.
 #[derive(
@@ -48,7 +48,7 @@ impl From<Entry> for HeadEntry {
 
 impl Offer {
     /// Whether `output` may carry it, in a transfer that is this link, or none.
-    pub(crate) fn fits(&self, output: &Output, link: Option<&Link>) -> bool {
+    pub(crate) fn fits(&self, output: &OutputView, link: Option<LinkView>) -> bool {
         (link.is_some_and(|link| link.from == output.address) || mutant("offers-at-any-address"))
             && !output.to_main_ledger
             && self.taker != output.address
@@ -56,7 +56,7 @@ impl Offer {
     }
 
     /// Whether `body` may spend `entry`, which carries this offer.
-    pub fn allows(&self, entry: &Entry, body: &Body) -> Result<(), Invalid> {
+    pub fn allows(&self, entry: &Entry, body: &BodyView) -> Result<(), Invalid> {
         let is_takers = match body.link().map(|link| link.from) {
             None if mutant("offers-need-no-link") => return Ok(()),
             None => return Err(Invalid::OfferNeedsLink),
@@ -74,7 +74,7 @@ impl Offer {
         }
         let is_paid = self.price.is_none_or(|Price { asset, amount }| {
             let due = [Entry { amount, asset, ..*entry }, *entry];
-            let first = body.outputs.first();
+            let first = body.outputs.iter().next();
             let first = first.filter(|it| !it.to_main_ledger || mutant("price-can-be-withdrawn"));
             first.is_some_and(|it| due.contains(&it.entry())) || mutant("offers-need-no-price")
         });

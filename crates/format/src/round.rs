@@ -71,6 +71,11 @@ impl Chunk {
         })
     }
 
+    /// As [`Self::transfers`]. Each keeps the whole chunk in memory.
+    pub fn shared_transfers(&self) -> impl Iterator<Item = Bytes> {
+        self.transfers().map(|transfer| self.bytes.slice_ref(transfer))
+    }
+
     pub fn count(&self) -> usize {
         self.count
     }
@@ -245,9 +250,12 @@ impl RoundInputs {
 
     /// Every transfer's bytes in execution order. A *position* is an index into this.
     pub fn transfers(&self) -> impl Iterator<Item = &[u8]> {
-        lane_order(self.number, self.parcels.len())
-            .flat_map(|member| &self.parcels[member].chunks)
-            .flat_map(Chunk::transfers)
+        self.chunks().flat_map(Chunk::transfers)
+    }
+
+    /// In execution order.
+    pub fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        lane_order(self.number, self.parcels.len()).flat_map(|member| &self.parcels[member].chunks)
     }
 }
 

@@ -9,13 +9,13 @@ use serde_with::{DisplayFromStr, hex::Hex, serde_as};
 use crate::{
     Address, Asset, Claim, DepositId, Domain, Entry, EntryId, Hash, HeadEntry, HeadId, LedgerId,
     Offer, Operation, PublicKey, SecretKey, Signature, TransferId, Undecodable, VERSION, decode,
-    encoded_len, hash_bytes, hash_of,
+    encoded_len, hash_bytes, hash_many, hash_of,
 };
 
 const ID_DOMAIN: &str = "transfer";
 /// The bits of an output's last byte.
-const WITHDRAWAL_FLAG: u8 = 1;
-const OFFER_FLAG: u8 = 2;
+pub(crate) const WITHDRAWAL_FLAG: u8 = 1;
+pub(crate) const OFFER_FLAG: u8 = 2;
 
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,11 +44,11 @@ impl Output {
     }
 
     pub fn head_entry(&self) -> HeadEntry {
-        HeadEntry { entry: self.entry(), offer: self.offer.clone() }
+        self.view().head_entry()
     }
 
     pub fn entry(&self) -> Entry {
-        Entry { amount: self.amount, address: self.address, asset: self.asset }
+        self.view().entry()
     }
 }
 
@@ -128,6 +128,8 @@ impl Body {
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[serde(deny_unknown_fields)]
+#[derive(bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 pub struct Witness {
     pub key: PublicKey,
     pub signature: Signature,
@@ -160,23 +162,39 @@ impl Transfer {
 
     /// The signatures that must all be valid, given this transfer's `id`.
     pub fn claims(&self, id: TransferId) -> impl Iterator<Item = Claim> + '_ {
-        self.witnesses.iter().map(move |witness| Claim {
-            domain: Domain::Transfer,
-            hash: Hash(id.0),
-            key: witness.key,
-            signature: witness.signature,
-        })
+        self.view().claims(id)
     }
 
     pub fn is_witnessed_by(&self, key: &PublicKey) -> bool {
-        self.witnesses.iter().any(|witness| witness.key == *key)
+        self.view().is_witnessed_by(key)
+    }
+}
+
+impl TransferId {
+    /// The ids of these encoded bodies, hashed many at once.
+    pub fn of_bodies(bodies: &[&[u8]]) -> impl Iterator<Item = Self> + use<> {
+        hash_many(ID_DOMAIN, bodies).into_iter().map(|hash| Self(hash.0))
     }
 }
 
 /// Each way of making an entry has its own tag, so nothing signed for one ledger spends on another.
 impl EntryId {
     fn derive(tag: u8, source: &[u8; 32], index: u64) -> Self {
-        Self(hash_bytes("entry", &[&[tag], source, &index.to_le_bytes()]).0)
+        Self(hash_bytes("entry", &[&Self::origin(tag, source, index)]).0)
+    }
+
+    fn origin(tag: u8, source: &[u8; 32], index: u64) -> [u8; 41] {
+        let mut bytes = [tag; 41];
+        bytes[1..33].copy_from_slice(source);
+        bytes[33..].copy_from_slice(&index.to_le_bytes());
+        bytes
+    }
+
+    /// As [`Self::of_output`] for each, hashed many at once.
+    pub fn of_outputs(outputs: impl Iterator<Item = (TransferId, usize)>) -> Vec<Self> {
+        let origins: Vec<_> =
+            outputs.map(|(transfer, index)| Self::origin(0, &transfer.0, index as u64)).collect();
+        hash_many("entry", &origins).into_iter().map(|hash| Self(hash.0)).collect()
     }
 
     /// `index` counts all of the transfer's outputs, withdrawals too.

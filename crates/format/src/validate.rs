@@ -3,8 +3,6 @@
 //! [`validate`] is all of them. A head calls its three steps apart, because the first two need no
 //! state and so run in batches, ahead of the round.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_mutants::mutant;
 
@@ -12,8 +10,8 @@ use crate::limits::{
     MAX_INPUTS, MAX_NOTE_BYTES, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID,
 };
 use crate::{
-    Account, Address, Asset, Body, Entry, EntryId, HeadEntry, HeadId, Operation, Transfer,
-    TransferId, VERSION, all_valid, encoded_len,
+    Account, Address, Asset, BodyView, Entry, EntryId, HeadEntry, HeadId, Operation, Transfer,
+    TransferId, TransferView, VERSION, all_valid, encoded_len,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -130,18 +128,23 @@ pub fn validate(
 
 /// The rules that need no state.
 pub fn check_shape(transfer: &Transfer, venue: Venue) -> Result<(), Invalid> {
+    check_shape_of(&transfer.view(), encoded_len(transfer), venue)
+}
+
+/// [`check_shape`] of a transfer whose encoding has so many `bytes`.
+pub fn check_shape_of(transfer: &TransferView, bytes: usize, venue: Venue) -> Result<(), Invalid> {
     let body = &transfer.body;
     require(body.version == VERSION, Flaw::Version)?;
     require((1..=MAX_INPUTS).contains(&body.inputs.len()), Flaw::InputCount)?;
     let repeats = |(index, input)| body.inputs[..index].contains(input);
     require(!body.inputs.iter().enumerate().any(repeats), Flaw::RepeatedInput)?;
     require(body.outputs.len() <= MAX_OUTPUTS, Flaw::OutputCount)?;
-    for output in &body.outputs {
+    for output in body.outputs.iter() {
         require(output.amount > 0, Flaw::ZeroAmount)?;
         require(!output.address.has_small_order_key(), Flaw::SmallOrderKey)?;
         require(output.reference.len() <= MAX_REFERENCE_BYTES, Flaw::LongReference)?;
     }
-    require(assets(body).all(|it| value_needed(body, it) <= u64::MAX.into()), Flaw::Overflow)?;
+    require(value_needed(body).fits_64_bits(), Flaw::Overflow)?;
     let interval = body.valid_from.unwrap_or(0)..=body.valid_until.unwrap_or(u64::MAX);
     require(!interval.is_empty(), Flaw::EmptyInterval)?;
     match venue {
@@ -151,41 +154,39 @@ pub fn check_shape(transfer: &Transfer, venue: Venue) -> Result<(), Invalid> {
     // Witnesses are not part of the id, so a fault in them must never count as a flaw. The one
     // beyond the inputs' is for the member who closes a head.
     require((1..=body.inputs.len() + 1).contains(&transfer.witnesses.len()), Invalid::BadWitness)?;
-    require(encoded_len(transfer) <= MAX_TRANSFER_BYTES, Invalid::TooLarge)
+    require(bytes <= MAX_TRANSFER_BYTES, Invalid::TooLarge)
 }
 
-fn is_for_main_ledger(body: &Body) -> bool {
-    let is_refundable = match body.operation.as_deref() {
+fn is_for_main_ledger(body: &BodyView) -> bool {
+    let is_refundable = match body.rare_operation().as_deref() {
         Some(Operation::Deposit(deposit)) => !deposit.refund.is_sub_account(),
         _ => true,
     };
     is_refundable
         && body.chained_account().is_none()
         && body.outputs.iter().all(|it| !it.to_main_ledger && !it.address.is_sub_account())
-        && body.outputs.iter().all(|it| it.offer.is_none())
+        && body.outputs.iter().all(|it| it.offer().is_none())
 }
 
-fn check_shape_in_head(body: &Body) -> Result<(), Invalid> {
+fn check_shape_in_head(body: &BodyView) -> Result<(), Invalid> {
     require(body.fee == 0, Flaw::NotForHead)?;
-    match body.operation.as_deref() {
-        None => require(!body.outputs.is_empty(), Flaw::OutputCount)?,
-        Some(Operation::Rekey(rekey)) => {
-            let named = || rekey.book.iter().chain([&rekey.account]);
-            let is_bare = body.inputs.len() == 1 && body.outputs.is_empty();
-            require(is_bare && !named().any(Address::is_sub_account), Flaw::Rekey)?;
-            let is_weak = rekey.key.is_some_and(|key| key.has_small_order());
-            require(!is_weak && !named().any(Address::has_small_order_key), Flaw::SmallOrderKey)?;
-        }
-        Some(Operation::Link(link)) => {
-            require(!link.book.is_sub_account() && link.note.len() <= MAX_NOTE_BYTES, Flaw::Link)?;
-            let is_weak = link.book.has_small_order_key() || link.from.has_small_order_key();
-            require(!is_weak, Flaw::SmallOrderKey)?;
-        }
-        Some(_) => return Err(Flaw::NotForHead.into()),
+    if body.is_plain() {
+        require(!body.outputs.is_empty(), Flaw::OutputCount)?;
+    } else if let Some(link) = body.link() {
+        require(!link.book.is_sub_account() && link.note.len() <= MAX_NOTE_BYTES, Flaw::Link)?;
+        let is_weak = link.book.has_small_order_key() || link.from.has_small_order_key();
+        require(!is_weak, Flaw::SmallOrderKey)?;
+    } else {
+        let rekey = body.rekey().ok_or(Flaw::NotForHead)?;
+        let named = || rekey.book.iter().chain([&rekey.account]);
+        let is_bare = body.inputs.len() == 1 && body.outputs.is_empty();
+        require(is_bare && !named().any(Address::is_sub_account), Flaw::Rekey)?;
+        let is_weak = rekey.key.is_some_and(|key| key.has_small_order());
+        require(!is_weak && !named().any(Address::has_small_order_key), Flaw::SmallOrderKey)?;
     }
-    for output in &body.outputs {
-        if let Some(offer) = &output.offer {
-            require(offer.fits(output, body.link()), Flaw::Offer)?;
+    for output in body.outputs.iter() {
+        if let Some(offer) = output.offer() {
+            require(offer.fits(&output, body.link()), Flaw::Offer)?;
             require(!offer.taker.has_small_order_key(), Flaw::SmallOrderKey)?;
         }
     }
@@ -208,13 +209,14 @@ pub fn check_spend(
 ///
 /// Any error but `InputMissing` shows that every input is unspent, and so that the transfer was
 /// never applied. Final answers to clients rest on that order, and none rests on a key or a binding.
-pub fn check_spend_in_head<E: Into<HeadEntry>>(
-    transfer: &Transfer,
+pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
+    transfer: impl Into<TransferView<'a>>,
     head: HeadId,
     height: u64,
     mut find: impl FnMut(&EntryId) -> Option<E>,
     record: impl Fn(&Address) -> Account,
 ) -> Result<(), Invalid> {
+    let transfer = transfer.into();
     let (body, link) = (&transfer.body, transfer.body.link());
     let is_witnessed = |address: &Address| {
         transfer.is_witnessed_by(&address.owner)
@@ -231,13 +233,12 @@ pub fn check_spend_in_head<E: Into<HeadEntry>>(
         require(is_next && rekeys < u32::MAX, Invalid::InputMissing)?;
         witnessed = transfer.is_witnessed_by(&rekey.account.owner);
     }
-    let (mut coins, mut others, mut is_at_from) = (0u128, BTreeMap::<_, u128>::new(), true);
+    let (mut given, mut is_at_from) = (Sums::default(), true);
     let mut offer_verdict = None;
     for input in body.money_inputs() {
         let HeadEntry { entry, offer } = find(input).ok_or(Invalid::InputMissing)?.into();
         let Entry { amount, address, asset } = entry;
-        *if asset.is_coin() { &mut coins } else { others.entry(asset).or_default() } +=
-            u128::from(amount);
+        given.add(asset, amount);
         match link {
             Some(link) => is_at_from &= address == link.from || offer.is_some(),
             None => witnessed &= is_witnessed(&address),
@@ -250,10 +251,7 @@ pub fn check_spend_in_head<E: Into<HeadEntry>>(
             });
         }
     }
-    let given =
-        |it: Asset| if it.is_coin() { coins } else { others.get(&it).copied().unwrap_or(0) };
-    let mut all = assets(body).chain(others.keys().copied());
-    require(all.all(|asset| given(asset) == value_needed(body, asset)), Invalid::Unbalanced)?;
+    require(given == value_needed(body), Invalid::Unbalanced)?;
     require(body.valid_until.is_none_or(|last| height <= last), Invalid::Expired)?;
     require(is_at_from, Invalid::NotAtFrom)?;
     require(witnessed, Invalid::BadWitness)?;
@@ -270,27 +268,43 @@ pub fn check_spend_in_head<E: Into<HeadEntry>>(
     require(body.valid_from.is_none_or(|first| height >= first), Invalid::NotYetValid)
 }
 
-/// What the inputs must cover besides the fee.
-fn made(body: &Body) -> impl Iterator<Item = (Asset, u64)> {
-    let locked = match body.operation.as_deref() {
-        Some(Operation::Deposit(deposit)) => &deposit.entries[..],
-        _ => &[],
-    };
-    let outputs = body.outputs.iter().map(|output| (output.asset, output.amount));
-    outputs.chain(locked.iter().map(|entry| (entry.asset, entry.amount)))
+/// What the inputs must add up to.
+#[inline]
+fn value_needed(body: &BodyView) -> Sums {
+    let mut needed = Sums { coins: body.fee.into(), others: Vec::new() };
+    body.outputs.iter().for_each(|output| needed.add(output.asset, output.amount));
+    if !body.is_plain()
+        && let Some(Operation::Deposit(deposit)) = body.rare_operation().as_deref()
+    {
+        deposit.entries.iter().for_each(|entry| needed.add(entry.asset, entry.amount));
+    }
+    needed
 }
 
-/// The coin, and then each other asset that the transfer makes entries of, once.
-fn assets(body: &Body) -> impl Iterator<Item = Asset> {
-    let mut others: Vec<_> = made(body).map(|it| it.0).filter(|it| !it.is_coin()).collect();
-    others.sort_unstable();
-    others.dedup();
-    [Asset::COIN].into_iter().chain(others)
+/// One side of a transfer, by asset. Unlike [`crate::Amounts`], it allocates nothing for the coin.
+#[derive(Default, PartialEq)]
+struct Sums {
+    coins: u128,
+    /// In order, and none is zero.
+    others: Vec<(Asset, u128)>,
 }
 
-fn value_needed(body: &Body, asset: Asset) -> u128 {
-    let amounts = made(body).chain([(Asset::COIN, body.fee)]).filter(|it| it.0 == asset);
-    amounts.map(|(_, amount)| u128::from(amount)).sum()
+impl Sums {
+    #[inline]
+    fn add(&mut self, asset: Asset, amount: u64) {
+        if asset.is_coin() || amount == 0 {
+            self.coins += u128::from(amount);
+            return;
+        }
+        match self.others.binary_search_by_key(&asset, |it| it.0) {
+            Ok(at) => self.others[at].1 += u128::from(amount),
+            Err(at) => self.others.insert(at, (asset, amount.into())),
+        }
+    }
+
+    fn fits_64_bits(&self) -> bool {
+        self.others.iter().map(|it| it.1).chain([self.coins]).all(|sum| sum <= u64::MAX.into())
+    }
 }
 
 fn require(holds: bool, otherwise: impl Into<Invalid>) -> Result<(), Invalid> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use headwater_format::{Body, Transfer, decode};
+use headwater_format::{BodyView, Transfer, TransferView};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
@@ -84,11 +84,11 @@ impl<'a> Evidence<'a> {
     }
 }
 
-fn body_of(bytes: &[u8]) -> Option<Body> {
-    decode::<Transfer>(bytes).ok().map(|transfer| transfer.body)
+fn body_of(bytes: &[u8]) -> Option<BodyView<'_>> {
+    TransferView::parse(bytes).map(|transfer| transfer.body)
 }
 
-fn is_left_out(body: &Body, state: &State, unmade: &Unmade) -> bool {
+fn is_left_out(body: &BodyView, state: &State, unmade: &Unmade) -> bool {
     state.has_unspent_input(body) || body.inputs.iter().any(|input| unmade.contains(input))
 }
 
@@ -100,8 +100,8 @@ pub(crate) fn unmade_by<'a>(
 ) -> Unmade {
     let (mut spenders, mut left_out) = (HashMap::<_, Vec<_>>::default(), Vec::new());
     for (id, Transfer { body, .. }) in transfers.flat_map(Transfer::decode_with_id) {
-        let made: Arc<[_]> = body.made_entries(state.header().head, id).collect();
-        left_out.extend(is_left_out(&body, state, &unmade).then(|| made.clone()));
+        let made: Arc<[_]> = body.view().made_entries(state.header().head, id).collect();
+        left_out.extend(is_left_out(&body.view(), state, &unmade).then(|| made.clone()));
         for input in body.inputs {
             spenders.entry(input).or_default().push(made.clone());
         }

@@ -159,7 +159,7 @@ impl Model {
         require(!reopens, Invalid::OtherBook)?;
         require(self.height >= body.valid_from.unwrap_or(0), Invalid::NotYetValid)?;
         let has_memo =
-            body.has_old_memo(|output| spent.iter().any(|it| it.address == output.address));
+            body.view().has_old_memo(|output| spent.iter().any(|it| it.address == output.address));
         require(self.version < 3 || !has_memo, Invalid::OldMemo)
     }
 

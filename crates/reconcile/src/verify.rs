@@ -71,7 +71,7 @@ impl Replay {
         let (id, body) = (transfer.id(), &transfer.body);
         for account in body.accounts() {
             let record = self.records.entry(account).or_insert(Account::initial(&account));
-            *record = body.record_after(id, &account, *record);
+            *record = body.view().record_after(id, &account, *record);
         }
         ensure!(debits.iter().map(|it| &it.1).eq(&applied.debits), "others paid for transfer {id}");
         let kept = body.outputs.iter().enumerate().filter(|(_, it)| !it.to_main_ledger);

@@ -7,14 +7,14 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use headwater_format::{Answer, Invalid, Refusal, Rejection};
+use headwater_format::limits::MAX_TRANSFER_BYTES;
+use headwater_format::{Answer, Invalid, Refusal, Rejection, TransferView};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 /// An input costs 1, for looking it up.
 const WITNESS_COST: u64 = 4;
 const BYTES_PER_COST: usize = 512;
-const WITNESS_BYTES: usize = 32 + 64;
 /// Twice what a member lets wait in usual transfers, so that overload is the member's to refuse.
 const MOST: u64 = 600_000;
 /// What a token has without earning it: a full frame of usual transfers.
@@ -41,17 +41,11 @@ const SUSPECT_WEIGHT: u64 = 10 * FORGERY_WEIGHT;
 const MOST_ON_TRUST: usize = 1000;
 const MOST_WEIGHT: u64 = 100 * FORGERY_WEIGHT;
 
-/// Read from the bytes without decoding them. Never too low for a transfer that decodes.
+/// Bytes that are too many, or are no transfer, get no further than being read.
 pub fn cost(transfer: &[u8]) -> u64 {
-    let count_at =
-        |at: usize| Some(u32::from_le_bytes(*transfer.get(at..)?.first_chunk()?) as usize);
-    // The inputs follow the version, and the witnesses come last.
-    let inputs = count_at(1).unwrap_or(0).min(transfer.len() / 32);
-    let is_count = |&count: &usize| {
-        transfer.len().checked_sub(count * WITNESS_BYTES + 4).and_then(count_at) == Some(count)
-    };
-    let most_witnesses = (inputs + 1).min(transfer.len() / WITNESS_BYTES);
-    let witnesses = (1..=most_witnesses).rev().find(is_count).unwrap_or(1);
+    let view = (transfer.len() <= MAX_TRANSFER_BYTES).then(|| TransferView::parse(transfer));
+    let (inputs, witnesses) =
+        view.flatten().map_or((0, 1), |it| (it.body.inputs.len(), it.witnesses.len().max(1)));
     let cost = (inputs + transfer.len() / BYTES_PER_COST) as u64 + WITNESS_COST * witnesses as u64;
     cost.min(FREE_AFTER_LOSSES)
 }

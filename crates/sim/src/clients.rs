@@ -33,7 +33,7 @@ impl World {
             let head = &mut self.heads[self.nodes[node].head];
             if let Ok((id, transfer)) = Transfer::decode_with_id(&bytes) {
                 let transfer = Rc::new(transfer);
-                let made = transfer.body.made_entries(head.id, id);
+                let made = transfer.body.view().made_entries(head.id, id);
                 head.model.makers.extend(made.map(|entry| (entry, transfer.clone())));
             }
             head.history.submit(

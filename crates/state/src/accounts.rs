@@ -6,8 +6,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    Account, AccountProof, Address, Body, EntryId, Hash, HeadId, Header, HeaderVersion, RecordLeaf,
-    Transfer, TransferId, decode, encode,
+    Account, AccountProof, Address, BodyView, EntryId, Hash, HeadId, Header, HeaderVersion,
+    RecordLeaf, TransferId, TransferView, decode, encode,
 };
 use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
@@ -49,7 +49,7 @@ impl Records {
     }
 
     /// Whether its first input is the present tip of its book, or key entry of its account.
-    pub fn is_next(&self, head: HeadId, body: &Body) -> bool {
+    pub fn is_next(&self, head: HeadId, body: &BodyView) -> bool {
         let Some(account) = body.chained_account() else { return false };
         let Account { rekeys, last, .. } = self.or_initial(&account);
         match body.link() {
@@ -105,11 +105,11 @@ impl Accounts {
     }
 
     /// For a transfer that has passed every check, in a round with the digest `inputs`.
-    pub fn apply(&mut self, id: TransferId, transfer: &Transfer, inputs: Hash) {
+    pub fn apply(&mut self, id: TransferId, transfer: &TransferView, inputs: Hash) {
         for account in transfer.body.accounts() {
             let found = self.records.0.get(&account).copied();
             let (before, leaf) = found.unwrap_or_else(|| {
-                let leaf = RecordLeaf::new(account, inputs, &transfer.witnesses);
+                let leaf = RecordLeaf::new(account, inputs, transfer.witnesses);
                 (Account::initial(&account), self.tree.insert(leaf))
             });
             let after = (transfer.body.record_after(id, &account, before), leaf);

@@ -1,50 +1,56 @@
 //! The part of validation that needs no state, so that it can run on any thread ahead of a round.
 
+use bytes::Bytes;
 use headwater_format::{
-    EntryId, Flaw, Invalid, Output, RoundInputs, Transfer, TransferId, Venue, check_shape,
-    invalid_claims,
+    Chunk, EntryId, Flaw, Invalid, Outline, OutputView, RoundInputs, TransferId, TransferView,
+    Venue, check_shape_of, invalid_claims,
 };
 use headwater_mutants::mutant;
+use smallvec::SmallVec;
 
-/// A transfer's bytes, decoded and checked for shape and signatures.
+/// A transfer's bytes, checked for shape and signatures. It shares them with their chunk.
 #[derive(Debug, Clone)]
 pub struct Checked {
     /// All zeros if the bytes did not decode.
     pub id: TransferId,
+    bytes: Bytes,
     outcome: Outcome,
+    /// Of a sound one. A payment has two outputs at most, and then nothing is allocated.
+    output_ids: SmallVec<[EntryId; 2]>,
     needs_version_3: bool,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Copy)]
 enum Outcome {
-    Sound(Sound),
+    Sound(Outline),
     Misshapen(Invalid),
     /// Well formed, with a false signature.
     Forged,
 }
 
-#[derive(Debug, Clone)]
-pub(crate) struct Sound {
-    pub transfer: Transfer,
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Sound<'a> {
+    pub transfer: TransferView<'a>,
     /// One for each output, withdrawals too.
-    pub output_ids: Vec<EntryId>,
+    pub output_ids: &'a [EntryId],
 }
 
-impl Sound {
+impl<'a> Sound<'a> {
     /// The outputs that become entries.
-    pub fn staying(&self) -> impl Iterator<Item = (&EntryId, &Output)> {
-        let outputs = self.output_ids.iter().zip(&self.transfer.body.outputs);
+    #[inline]
+    pub fn staying(&self) -> impl Iterator<Item = (&'a EntryId, OutputView<'a>)> + use<'a> {
+        let outputs = self.output_ids.iter().zip(self.transfer.body.outputs.iter());
         outputs.filter(|(_, output)| !output.to_main_ledger)
     }
 }
 
 impl Checked {
     /// Bytes that are no transfer, as those of version 3 are to an earlier round.
-    pub(crate) const UNDECODABLE: Self = Self {
-        id: TransferId([0; 32]),
-        outcome: Outcome::Misshapen(Invalid::Malformed(Flaw::Undecodable)),
-        needs_version_3: false,
-    };
+    pub(crate) fn undecodable(bytes: Bytes) -> Self {
+        let outcome = Outcome::Misshapen(Flaw::Undecodable.into());
+        let (id, output_ids) = Default::default();
+        Self { id, bytes, outcome, output_ids, needs_version_3: false }
+    }
 
     pub fn needs_version_3(&self) -> bool {
         self.needs_version_3
@@ -52,57 +58,100 @@ impl Checked {
 
     /// Sound only for bytes whose signatures this member checked before it logged them.
     pub fn recall(bytes: &[u8]) -> Self {
-        Self::by_shape_alone(bytes)
+        by_shape_alone([Bytes::copy_from_slice(bytes)]).remove(0)
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
     }
 
     /// Why no state could accept these bytes.
     pub fn fault(&self) -> Option<Invalid> {
-        self.sound().err()
+        self.outline().err()
     }
 
-    /// The decoded transfer, unless it has a fault.
-    pub fn transfer(&self) -> Option<&Transfer> {
-        self.sound().ok().map(|sound| &sound.transfer)
+    /// The transfer, unless it has a fault.
+    #[inline]
+    pub fn transfer(&self) -> Option<TransferView<'_>> {
+        self.sound().ok().map(|sound| sound.transfer)
+    }
+
+    /// Empty if it has a fault. This reads none of the transfer's bytes.
+    #[inline]
+    pub fn inputs(&self) -> &[EntryId] {
+        self.outline().map_or(&[], |outline| outline.inputs(&self.bytes))
+    }
+
+    /// One for each output, withdrawals too. Empty if it has a fault.
+    #[inline]
+    pub fn output_ids(&self) -> &[EntryId] {
+        &self.output_ids
     }
 
     /// Empty if it has a fault.
+    #[inline]
     pub(crate) fn money_inputs(&self) -> &[EntryId] {
         self.transfer().map_or(&[], |transfer| transfer.body.money_inputs())
     }
 
-    pub(crate) fn sound(&self) -> Result<&Sound, Invalid> {
-        match &self.outcome {
-            Outcome::Sound(sound) => Ok(sound),
-            Outcome::Misshapen(fault) => Err(*fault),
-            Outcome::Forged => Err(Invalid::BadWitness),
-        }
+    #[inline]
+    pub(crate) fn sound(&self) -> Result<Sound<'_>, Invalid> {
+        Ok(Sound { transfer: self.outline()?.view(&self.bytes), output_ids: &self.output_ids })
     }
 
     pub(crate) fn is_forged(&self) -> bool {
         matches!(self.outcome, Outcome::Forged)
     }
 
-    fn by_shape_alone(bytes: &[u8]) -> Self {
-        let Ok((id, transfer)) = Transfer::decode_with_id(bytes) else { return Self::UNDECODABLE };
-        let needs_version_3 = transfer.body.needs_version_3();
-        if let Err(fault) = check_shape(&transfer, Venue::Head) {
-            return Self { id, outcome: Outcome::Misshapen(fault), needs_version_3 };
+    #[inline]
+    fn outline(&self) -> Result<Outline, Invalid> {
+        match self.outcome {
+            Outcome::Sound(outline) => Ok(outline),
+            Outcome::Misshapen(fault) => Err(fault),
+            Outcome::Forged => Err(Invalid::BadWitness),
         }
-        let outputs = 0..transfer.body.outputs.len();
-        let output_ids = outputs.map(|index| EntryId::of_output(id, index)).collect();
-        Self { id, outcome: Outcome::Sound(Sound { transfer, output_ids }), needs_version_3 }
     }
 
     fn mark_forged(&mut self) {
         if matches!(self.outcome, Outcome::Sound(_)) {
             self.outcome = Outcome::Forged;
+            self.output_ids.clear();
         }
     }
 }
 
+fn by_shape_alone(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> {
+    // Their bytes stay in the cache from the first pass to the last.
+    const AT_ONCE: usize = 512;
+    let mut checked: Vec<_> = transfers.into_iter().map(Checked::undecodable).collect();
+    checked.chunks_mut(AT_ONCE).for_each(read);
+    checked
+}
+
+/// Gives each that decodes its id and its outcome, and each sound one the ids of its outputs.
+fn read(transfers: &mut [Checked]) {
+    let mut decodable = Vec::with_capacity(transfers.len());
+    for one in transfers {
+        let Some(outline) = Outline::of(&one.bytes) else { continue };
+        let transfer = outline.view(&one.bytes);
+        let shape = check_shape_of(&transfer, one.bytes.len(), Venue::Head);
+        let outputs = shape.map_or(0, |()| transfer.body.outputs.len());
+        one.needs_version_3 = transfer.body.needs_version_3();
+        one.outcome = shape.map_or_else(Outcome::Misshapen, |()| Outcome::Sound(outline));
+        decodable.push((one, outline, outputs));
+    }
+    let bodies: Vec<_> = decodable.iter().map(|(one, it, _)| it.body(&one.bytes)).collect();
+    TransferId::of_bodies(&bodies).zip(&mut decodable).for_each(|(id, (one, ..))| one.id = id);
+    let outputs = decodable.iter().flat_map(|(one, _, count)| (0..*count).map(|it| (one.id, it)));
+    let mut ids = &EntryId::of_outputs(outputs)[..];
+    for (one, _, count) in decodable {
+        one.output_ids = SmallVec::from_slice(ids.split_off(..count).expect("each has its id"));
+    }
+}
+
 /// Checks the transfers' shapes, and all their signatures in one batch.
-pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Checked> {
-    let mut checked: Vec<_> = transfers.into_iter().map(Checked::by_shape_alone).collect();
+pub fn check_shared(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> {
+    let mut checked = by_shape_alone(transfers);
     let (positions, claims): (Vec<_>, Vec<_>) = (checked.iter().enumerate())
         .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
         .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
@@ -113,10 +162,15 @@ pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec
     checked
 }
 
-/// What [`check_transfers`] found when this round first ran, taken on the word of `inputs.forged`.
+/// [`check_shared`] of a copy of each.
+pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Checked> {
+    check_shared(transfers.into_iter().map(Bytes::copy_from_slice))
+}
+
+/// What [`check_shared`] found when this round first ran, taken on the word of `inputs.forged`.
 /// Sound only for inputs that this member logged itself, or whose digest it has signed.
 pub fn recall_checks(inputs: &RoundInputs) -> Vec<Checked> {
-    let mut checked: Vec<_> = inputs.transfers().map(Checked::by_shape_alone).collect();
+    let mut checked = by_shape_alone(inputs.chunks().flat_map(Chunk::shared_transfers));
     for &position in &inputs.forged {
         if let Some(forged) = checked.get_mut(position as usize) {
             forged.mark_forged();

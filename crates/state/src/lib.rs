@@ -22,14 +22,14 @@ mod slab;
 mod table;
 
 use headwater_format::{
-    Account, AccountProof, Address, Asset, Body, DepositId, Entry, EntryId, HeadEntry, Header,
+    Account, AccountProof, Address, Asset, BodyView, DepositId, Entry, EntryId, HeadEntry, Header,
     Manifest, Page, PublicKey,
 };
 
 use crate::accounts::Accounts;
 use crate::book::Book;
 pub use crate::book::OpenOffer;
-pub use crate::checked::{Checked, check_transfers, recall_checks};
+pub use crate::checked::{Checked, check_shared, check_transfers, recall_checks};
 pub use crate::excerpt::Excerpt;
 use crate::funding::Funding;
 pub use crate::image::Image;
@@ -96,7 +96,7 @@ impl State {
     }
 
     /// If so, it was never applied. A tip or a key entry counts too.
-    pub fn has_unspent_input(&self, body: &Body) -> bool {
+    pub fn has_unspent_input(&self, body: &BodyView) -> bool {
         self.accounts.records().is_next(self.header.head, body)
             || body.money_inputs().iter().any(|input| self.entry(input).is_some())
     }

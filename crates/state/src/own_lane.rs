@@ -3,7 +3,8 @@
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Account, Address, EntryId, HeadEntry, Invalid, Rekey, Transfer, TransferId, check_spend_in_head,
+    Account, Address, EntryId, HeadEntry, Invalid, Rekey, TransferId, TransferView,
+    check_spend_in_head,
 };
 use headwater_mutants::mutant;
 
@@ -117,13 +118,13 @@ impl OwnLane {
         excerpt: &Excerpt,
         entries: impl Iterator<Item = Option<HeadEntry>> + Clone,
         record: impl Fn(&Address) -> Account,
-        transfer: &Transfer,
+        transfer: &TransferView,
         final_height: u64,
     ) -> Result<(), Objection> {
         let (header, soonest) = (excerpt.header(), transfer.body.valid_from.unwrap_or(0));
         let height = soonest.min(final_height).max(header.ledger_height);
         let mut unread = entries.clone();
-        check_spend_in_head(transfer, header.head, height, |_| unread.next()?, record)
+        check_spend_in_head(*transfer, header.head, height, |_| unread.next()?, record)
             .map_err(Objection::Invalid)?;
         let payers = entries.flatten().map(|it| it.entry.address);
         if transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address)) {
@@ -164,12 +165,12 @@ impl OwnLane {
     /// Call for each transfer that enters the lane, whether it was judged or not.
     pub fn add(&mut self, one: &Checked) {
         let Ok(sound) = one.sound() else { return };
-        for input in &sound.transfer.body.inputs {
+        for input in sound.transfer.body.inputs {
             self.spent.entry(*input).or_insert(one.id);
         }
         self.made.extend(sound.staying().map(|(id, output)| (*id, output.head_entry())));
         let body = &sound.transfer.body;
-        self.rekeyed.extend(body.rekey().map(|rekey| (rekey.account, (one.id, *rekey))));
+        self.rekeyed.extend(body.rekey().map(|rekey| (rekey.account, (one.id, rekey))));
         if let Some(link) = body.link() {
             self.linked.extend(body.accounts().map(|account| (account, (one.id, link.book))));
         }
@@ -179,7 +180,7 @@ impl OwnLane {
     /// Call once for each [`Self::add`], when the state has executed it or it leaves the lane.
     pub fn remove(&mut self, one: &Checked) {
         let Ok(sound) = one.sound() else { return };
-        for input in &sound.transfer.body.inputs {
+        for input in sound.transfer.body.inputs {
             if let Some(other) = self.spent.remove(input).filter(|by| *by != one.id) {
                 self.spent.insert(*input, other);
             }

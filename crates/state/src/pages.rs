@@ -79,7 +79,7 @@ impl Pages {
         check_spend_in_head(transfer, self.header.head, self.header.ledger_height, find, record)
             .ok()?;
         let (id, outputs) = (transfer.id(), transfer.body.outputs.iter().enumerate());
-        self.accounts.apply(id, transfer, self.header.inputs);
+        self.accounts.apply(id, &transfer.view(), self.header.inputs);
         for (index, output) in outputs.filter(|(_, output)| !output.to_main_ledger) {
             let id = EntryId::of_output(id, index);
             self.book.add(&id, output.head_entry(), Charge::NONE);

@@ -8,7 +8,7 @@ use std::ops::{AddAssign, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS, MAX_UNPAID};
-use headwater_format::{Header, Invalid, Transfer};
+use headwater_format::{Header, Invalid, TransferView};
 
 use crate::State;
 use crate::book::Charges;
@@ -36,7 +36,7 @@ pub struct Room {
 }
 
 impl Room {
-    pub(crate) fn needed_by(transfer: &Transfer) -> Self {
+    pub(crate) fn needed_by(transfer: &TransferView) -> Self {
         let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
         let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
         let entries = (outputs.len() - withdrawals).saturating_sub(inputs.len());

@@ -1,7 +1,7 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Debit, Entry, Hash, HeadEntry, HeadEvent, Header, Invalid, Output, Parcel, Round,
+    Chunk, Debit, Entry, Hash, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel, Round,
     RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height,
     record_hash, sealed_version,
 };
@@ -61,7 +61,7 @@ impl State {
         assert_eq!(transfers, checked.len(), "each transfer of a round needs its own check");
         let is_old =
             version.max(self.header.version_number()) < 3 && !mutant("new-bytes-in-old-rounds");
-        let undecodable = Checked::UNDECODABLE;
+        let undecodable = Checked::undecodable(<_>::default());
         let readable = checked
             .iter()
             .map(|&it| if is_old && it.needs_version_3() { &undecodable } else { it });
@@ -115,10 +115,10 @@ impl State {
             spent.clear();
             match one
                 .sound()
-                .and_then(|sound| self.apply(lane, one.id, sound, &mut spent).map(|()| sound))
+                .and_then(|sound| self.apply(lane, one.id, &sound, &mut spent).map(|()| sound))
             {
                 Ok(sound) => {
-                    witnesses.push(&sound.transfer.witnesses[..]);
+                    witnesses.push(sound.transfer.witnesses);
                     applied.push(Hash(one.id.0));
                     for (id, (_, entry)) in one.money_inputs().iter().zip(spent.drain(..)) {
                         Debit::note(&mut results.debits, position, id, entry);
@@ -144,11 +144,11 @@ impl State {
         let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
         let find =
             |id: &_| self.book.find(id).inspect(|found| spent.push(found.clone())).map(|it| it.1);
-        check_spend_in_head(&sound.transfer, *head, *ledger_height, find, |it| {
+        check_spend_in_head(sound.transfer, *head, *ledger_height, find, |it| {
             records.or_initial(it)
         })?;
         let pays_from =
-            |output: &Output| spent.iter().any(|(_, it)| it.entry.address == output.address);
+            |output: &OutputView| spent.iter().any(|(_, it)| it.entry.address == output.address);
         if sound.transfer.body.has_old_memo(pays_from) && self.header.version_number() > 2 {
             return Err(Invalid::OldMemo);
         }

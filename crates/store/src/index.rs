@@ -7,10 +7,11 @@ use std::collections::HashSet;
 use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{EntryId, Invalid, Round, TransferId, encode, encoded_len, lane_order};
+use headwater_format::{
+    EntryId, Invalid, Outline, Round, TransferId, encode, encoded_len, lane_order,
+};
 
 use crate::frame::{Frame, HEADER_BYTES, Kind, checksum};
-use crate::layout::Layout;
 use crate::sorting::sorted_by_hash;
 use crate::spans::Span;
 use crate::{DiskFile, damaged};
@@ -115,7 +116,8 @@ impl Slots {
                 continue;
             }
             self.slots.push(slot);
-            let spends = Layout::of(bytes).inputs().map(|input| Key::Spent(input).hash(tag));
+            let inputs = Outline::of(bytes).map_or(&[][..], |it| it.inputs(bytes));
+            let spends = inputs.iter().map(|input| Key::Spent(*input).hash(tag));
             self.slots.extend(spends.map(|hash| Slot { hash, ..slot }));
         }
     }

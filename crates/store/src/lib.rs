@@ -12,7 +12,6 @@ mod files;
 mod frame;
 mod history;
 mod index;
-mod layout;
 mod lens;
 mod links;
 mod log;

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, Output, TransferId, decode, encode, is_old_split};
+use headwater_format::{
+    Address, EntryId, Output, OutputView, TransferId, decode, encode, is_old_split,
+};
 use headwater_mutants::mutant;
 
 use crate::{Digest, Ending, IdHash, Order, Origin, Record, Spend, Unpaid, short_hash};
@@ -67,10 +69,10 @@ impl Memo {
 
     /// That of each output of a spend from `address`. None counts that version 3 would let through.
     fn on(outputs: &[Output], address: Address) -> Vec<Option<Self>> {
-        let returns = |output: &Output| output.address == address && !output.to_main_ledger;
-        let is_split = is_old_split(outputs, returns);
+        let returns = |output: &OutputView| output.address == address && !output.to_main_ledger;
+        let is_split = is_old_split(outputs.into(), returns);
         let counts = |memo: &Self| is_split || !matches!(memo, Self::Earmarked { .. });
-        let on = |it: &Output| Self::in_reference(&it.reference).filter(|_| returns(it));
+        let on = |it: &Output| Self::in_reference(&it.reference).filter(|_| returns(&it.view()));
         outputs.iter().map(|output| on(output).filter(counts)).collect()
     }
 }
@@ -253,7 +255,7 @@ mod tests {
             (output(payee, vec![]), false),
         ] {
             let body = Body::new(vec![], vec![first, output(payer, earmark.clone())]);
-            assert_eq!(body.has_old_memo(|it| it.address == payer), counts);
+            assert_eq!(body.view().has_old_memo(|it| it.address == payer), counts);
             let (transfer, inputs, outputs) = (body.id(), body.inputs, body.outputs);
             let spend = Spend { snapshot: 1, transfer, inputs, outputs, first_withdrawal: None };
             let mut memos = Memos::default();

@@ -11,3 +11,4 @@ mod trades;
 mod transfers;
 mod vectors;
 mod versions;
+mod views;

@@ -40,7 +40,7 @@ impl Resends {
 
     fn likeness(&self, checked: &Checked) -> Likeness {
         let mut hasher = self.by_likeness.hasher().build_hasher();
-        let witnesses = checked.transfer().into_iter().flat_map(|it| &it.witnesses);
+        let witnesses = checked.transfer().into_iter().flat_map(|it| it.witnesses);
         witnesses.for_each(|it| it.key.hash(&mut hasher));
         (checked.id, hasher.finish())
     }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
-use headwater_state::{Checked, check_transfers};
+use headwater_state::{Checked, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 use headwater_store::{Database, Horizon, SkippedTransfer};
 
@@ -262,7 +262,7 @@ impl Job {
     pub fn run(self, db: &Database) -> Done {
         let finished = match self.0 {
             Task::CheckSubmissions { batch, transfers, .. } => {
-                let checked = check_transfers(transfers.iter().map(|bytes| &bytes[..]));
+                let checked = check_shared(transfers);
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),

@@ -38,7 +38,7 @@ pub(super) fn made_after(db: &Database, last: &Header) -> io::Result<Unmade> {
         let applied =
             (0..).zip(inputs.transfers()).filter(|it| results.skip_reason(it.0).is_none());
         for (id, Transfer { body, .. }) in applied.flat_map(|it| Transfer::decode_with_id(it.1)) {
-            made.extend(body.made_entries(last.head, id));
+            made.extend(body.view().made_entries(last.head, id));
         }
     }
     Ok(made)

@@ -5,7 +5,6 @@
 //! chain for the whole group, and then asks for it in one tight loop.
 
 use headwater_format::EntryId;
-use prefetch_index::prefetch_index;
 
 use super::Book;
 use crate::checked::Sound;
@@ -22,18 +21,12 @@ impl Book {
         load(accounts.iter().map(|it| &self.owners.slots[it.parent()]));
     }
 
-    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = &'a Sound> + Clone) {
-        for Sound { transfer, output_ids } in transfers.clone() {
-            prefetch_start(&transfer.body.inputs);
-            prefetch_start(&transfer.body.outputs);
-            prefetch_start(&transfer.witnesses);
-            prefetch_start(output_ids);
-        }
-        let inputs = transfers.clone().flat_map(|sound| &sound.transfer.body.inputs);
+    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = Sound<'a>> + Clone) {
+        let inputs = transfers.clone().flat_map(|sound| sound.transfer.body.inputs);
         let inputs = gather(inputs.map(|id| self.hasher.key(&id.0)));
-        let made = transfers.clone().flat_map(|sound| &sound.output_ids);
+        let made = transfers.clone().flat_map(|sound| sound.output_ids);
         let made = gather(made.map(|id| self.hasher.key(&id.0)));
-        let payees = transfers.flat_map(|sound| &sound.transfer.body.outputs);
+        let payees = transfers.flat_map(|sound| sound.transfer.body.outputs.iter());
         let payees =
             gather(payees.map(|output| self.hasher.address(&output.address, output.asset.0)));
         inputs.iter().chain(&made).for_each(|&hash| self.entries.index.prefetch(hash));
@@ -55,10 +48,4 @@ fn load<'a, T: Record>(records: impl Iterator<Item = &'a T>) -> Vec<&'a T> {
     let records = gather(records);
     records.iter().for_each(|it| it.prefetch());
     records
-}
-
-/// Nearly every list of a transfer has one or two items.
-fn prefetch_start<T>(values: &[T]) {
-    prefetch_index(values, 0);
-    prefetch_index(values, 1);
 }

@@ -24,8 +24,8 @@ proptest! {
             let (mut passed, mut bytes) = (Vec::new(), Vec::new());
             for (one, encoded) in checked.iter().zip(offered.transfers()) {
                 let verdict = judge_in(&lane, &state, one, height);
-                if passed.is_empty() && let Some(transfer) = one.transfer() {
-                    let model = &traffic.model;
+                if passed.is_empty() && one.fault().is_none() {
+                    let (model, transfer) = (&traffic.model, &decode(encoded).unwrap());
                     let due = model.check(transfer, || false).and(model.check_room(1, transfer));
                     assert_eq!(verdict, due.map_err(Objection::Invalid));
                 }

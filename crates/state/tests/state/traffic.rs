@@ -231,7 +231,7 @@ impl Traffic {
         // As a wallet that signs ahead, and sometimes as its rival.
         for account in body.accounts().filter(|_| !self.merging && self.rng.random_bool(0.5)) {
             let record = records.entry(account).or_insert(Account::initial(&account));
-            *record = body.record_after(id, &account, *record);
+            *record = body.view().record_after(id, &account, *record);
         }
         for (index, output) in body.outputs.iter().enumerate() {
             let (id, entry) = (EntryId::of_output(id, index), output.entry());

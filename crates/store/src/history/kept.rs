@@ -4,10 +4,8 @@ use std::{borrow::Cow, hint::black_box, io};
 
 use borsh::BorshSerialize;
 use headwater_format::{
-    AppliedRound, AppliedTransfer, Certificate, Debit, HeadEvent, Header, Round, encode,
+    AppliedRound, AppliedTransfer, Certificate, Debit, HeadEvent, Header, Outline, Round, encode,
 };
-
-use crate::layout::{Layout, note_keys};
 
 const CACHE_LINE_BYTES: usize = 64;
 
@@ -33,12 +31,13 @@ impl KeptTransfer<'_> {
     /// Appends it as an [`AppliedTransfer`] is encoded, and notes where in `block` repeats may start.
     pub fn write(&self, block: &mut Vec<u8>, starts: &mut Vec<u32>) -> io::Result<()> {
         self.position.serialize(block)?;
+        if let Some(outline) = Outline::of(&self.bytes) {
+            outline.common_parts(&self.bytes, |at| starts.push((block.len() + at) as u32));
+        }
         block.extend_from_slice(&self.bytes);
-        Layout::of(&self.bytes).note_repeats(block.len(), starts);
         (self.debits.len() as u32).serialize(block)?;
         self.debits().try_for_each(|debit| {
-            // In an entry of the coin, the amount and the address's kind come first.
-            note_keys(block.len() + 9, &debit.address, starts);
+            starts.extend(debit.key_offsets().map(|at| (block.len() + at) as u32));
             debit.serialize(block)
         })
     }

@@ -1,12 +1,11 @@
 //! What the index of history is asked for, and what it holds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, EventKind, PublicKey, TransferId};
+use headwater_format::{Address, EntryId, EventKind, PublicKey, TransferId, TransferView};
 
 use super::block::{Place, SLICE_TRANSFERS};
 use super::kept::KeptRound;
 use crate::frame::checksum;
-use crate::layout::Layout;
 
 /// With 2^40 keys, one look-up in 256 reads a slice in vain.
 pub const HASH_BITS: u32 = 48;
@@ -87,17 +86,23 @@ pub fn post(secret: u64, round: &KeptRound, ids: &[TransferId], postings: &mut V
     }
     let mut last_book = None;
     for (index, (transfer, id)) in round.transfers.iter().zip(ids).enumerate() {
-        let (place, mut layout) = (place(index), Layout::of(&transfer.bytes));
+        let place = place(index);
         postings.push(Posting { hash: Key::Transfer(*id).hash(secret), place });
-        let spent = layout.inputs().map(|input| Key::Spent(input).hash(secret));
+        let Some(TransferView { body, .. }) = TransferView::parse(&transfer.bytes) else {
+            continue;
+        };
+        let spent = body.inputs.iter().map(|input| Key::Spent(*input).hash(secret));
         postings.extend(spent.map(|hash| Posting { hash, place }));
         for debit in transfer.debits() {
             add_party(postings, place, debit.address);
             debit.offer.iter().for_each(|offer| add_party(postings, place, offer.1.taker));
         }
-        layout.payees().for_each(|payee| add_party(postings, place, payee));
+        for output in body.outputs.iter() {
+            add_party(postings, place, output.address);
+            output.offer().iter().for_each(|offer| add_party(postings, place, offer.taker));
+        }
         // A book's links come in runs.
-        let book = layout.book().map(|book| Posting { hash: Key::Book(book).hash(secret), place });
+        let book = body.link().map(|it| Posting { hash: Key::Book(it.book).hash(secret), place });
         postings.extend(book.filter(|book| last_book.replace(*book) != Some(*book)));
     }
 }

@@ -35,7 +35,7 @@ pub(super) struct Orphans {
 
 /// All that would make it an orphan.
 fn needs(checked: &Checked) -> impl Iterator<Item = Void> {
-    let inputs = checked.transfer().into_iter().flat_map(|it| &it.body.inputs);
+    let inputs = checked.inputs().iter();
     inputs.copied().map(Void::Entry).chain([Void::Transfer(checked.id)])
 }
 
