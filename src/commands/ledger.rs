@@ -7,7 +7,8 @@ use headwater_format::LedgerId;
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_http::TlsFiles;
 use headwater_ledger_net::{
-    Config, ConfigChange, DEFAULT_OFFERS_PER_S, LedgerServer, RandomRollbacks, ServerOptions,
+    Config, ConfigChange, DEFAULT_OFFERS_PER_S, DEFAULT_SNAPSHOT_BYTES, LedgerServer,
+    RandomRollbacks, ServerOptions,
 };
 use serde_json::json;
 
@@ -114,6 +115,7 @@ fn server_options(args: Args) -> anyhow::Result<ServerOptions> {
             erased: erased(args.rollback_drop),
         }),
         offers_per_s: args.offers_per_s,
+        snapshot_bytes: DEFAULT_SNAPSHOT_BYTES,
         data_dir: defaults.data_dir,
     })
 }

@@ -13,7 +13,10 @@ const PAGE_BYTES: usize = 1 << 20;
 const ITEM_BYTES: usize = 512;
 
 /// With no `skip`, for a reader that cannot join parts, it ends with a whole block.
-pub(crate) fn page(blocks: &[Arc<Block>], skip: Option<usize>) -> Vec<BlockPart> {
+pub(crate) fn page(
+    blocks: impl Iterator<Item = Arc<Block>>,
+    skip: Option<usize>,
+) -> Vec<BlockPart> {
     let (mut page, mut bytes) = (Vec::new(), 0);
     for block in blocks {
         let skipped = skip.filter(|_| page.is_empty()).unwrap_or(0);
@@ -28,7 +31,7 @@ pub(crate) fn page(blocks: &[Arc<Block>], skip: Option<usize>) -> Vec<BlockPart>
         }
         let (transactions_left, diverted) = (count - transactions.len(), block.diverted.clone());
         page.push(BlockPart {
-            block: Block { transactions, diverted, ..**block },
+            block: Block { transactions, diverted, ..*block },
             transactions_left,
         });
         bytes += ITEM_BYTES;

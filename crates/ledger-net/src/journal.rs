@@ -5,7 +5,7 @@
 //! would erase blocks that subscribers have seen.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use headwater_files::{Readers, write_new};
 
 const MAGIC: &[u8; 16] = b"headwater chain1";
-const HEADER_BYTES: u64 = 24;
+pub(crate) const HEADER_BYTES: u64 = 24;
 const CHECKSUM_BYTES: usize = 8;
 const FRAME_BYTES: usize = 4 + CHECKSUM_BYTES;
 
@@ -44,49 +44,67 @@ impl Journal {
         write_new(path, new_file(first)?, Readers::Anyone)
     }
 
-    /// Passes each record to `replay`, in order.
-    pub fn open(
-        path: &Path,
-        replay: impl FnMut(&[u8]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Self> {
+    /// It must be replayed before anything is appended.
+    pub fn lock(path: &Path) -> anyhow::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         file.try_lock().context("another ledger process is using it")?;
-        Self::recover(BufReader::new(file.try_clone()?), file, replay)
+        Ok(Self { file, len: HEADER_BYTES })
+    }
+
+    fn reader_at(&self, offset: u64) -> io::Result<BufReader<File>> {
+        let mut file = self.file.try_clone()?;
+        file.seek(SeekFrom::Start(offset))?;
+        Ok(BufReader::new(file))
+    }
+
+    /// Passes each record from the byte `from` on to `replay`, in order, with its end if that is durable.
+    pub fn replay(
+        &mut self,
+        from: u64,
+        replay: impl FnMut(&[u8], Option<u64>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut header = Vec::new();
+        self.reader_at(0)?.take(HEADER_BYTES).read_to_end(&mut header)?;
+        self.len = from;
+        self.recover(header.chain(self.reader_at(from)?), replay)
     }
 }
 
 impl<S: Storage> Journal<S> {
-    /// `reader` reads `file` from its start.
+    /// `reader` reads the file's header, and then from the present position on.
     fn recover(
+        &mut self,
         mut reader: impl Read,
-        file: S,
-        mut replay: impl FnMut(&[u8]) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Self> {
+        mut replay: impl FnMut(&[u8], Option<u64>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let (mut magic, mut synced_len) = ([0; MAGIC.len()], [0; 8]);
         let header = reader.read_exact(&mut magic).and(reader.read_exact(&mut synced_len));
         ensure!(header.is_ok() && magic == *MAGIC, "it is not a ledger's journal of this version");
         let synced_len = u64::from_le_bytes(synced_len);
 
-        let mut journal = Self { file, len: HEADER_BYTES };
         while let Some(record) = read_record(&mut reader)? {
-            let at = journal.len;
-            replay(&record).with_context(|| format!("cannot replay the record at byte {at}"))?;
+            let (at, end) = (self.len, self.len + (FRAME_BYTES + record.len()) as u64);
+            replay(&record, (at < synced_len).then_some(end))
+                .with_context(|| format!("cannot replay the record at byte {at}"))?;
             if at < synced_len {
-                journal.len += (FRAME_BYTES + record.len()) as u64;
+                self.len = end;
             } else {
                 // A failed sync leaves its pages in the cache, marked clean. Only writing them
                 // again gets them to the disk.
-                journal.append(&record)?;
+                self.append(&record)?;
             }
         }
-        let len = journal.len;
+        let len = self.len;
         ensure!(
             len >= synced_len,
             "it is damaged at byte {len}; restore it from a copy, or start a new ledger"
         );
-        journal.file.set_len(len)?;
-        journal.sync()?;
-        Ok(journal)
+        self.file.set_len(len)?;
+        Ok(self.sync()?)
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
     }
 
     /// Survives the process at once, and a power cut after [`Self::sync`].
@@ -97,7 +115,7 @@ impl<S: Storage> Journal<S> {
         Ok(())
     }
 
-    pub fn sync(&mut self) -> io::Result<()> {
+    pub fn sync(&self) -> io::Result<()> {
         self.file.sync()?;
         self.file.write_all_at(&self.len.to_le_bytes(), MAGIC.len() as u64)
     }
@@ -184,11 +202,13 @@ mod tests {
 
     fn start(file: &CachedFile) -> (Journal<&CachedFile>, Vec<Vec<u8>>) {
         let (bytes, mut records) = (file.cache.borrow().clone(), Vec::new());
-        let journal = Journal::recover(&bytes[..], file, |record| {
+        let mut journal = Journal { file, len: HEADER_BYTES };
+        let recovered = journal.recover(&bytes[..], |record, _| {
             records.push(record.to_vec());
             Ok(())
         });
-        (journal.unwrap(), records)
+        recovered.unwrap();
+        (journal, records)
     }
 
     #[test]

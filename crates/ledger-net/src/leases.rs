@@ -36,8 +36,16 @@ impl Leases {
         *end_us = (mono_us() + lease_ms(block_ms) * 1000).max(*end_us);
     }
 
+    pub fn longest(&self) -> Duration {
+        self.until(self.end_us.lock().values().max())
+    }
+
     pub fn left(&self, head: HeadId) -> Duration {
-        let end_us = self.end_us.lock().get(&head).copied().unwrap_or(0);
+        self.until(self.end_us.lock().get(&head))
+    }
+
+    fn until(&self, end_us: Option<&u64>) -> Duration {
+        let end_us = end_us.copied().unwrap_or(0);
         Duration::from_micros(end_us.max(self.inherited_end_us).saturating_sub(mono_us()))
     }
 }

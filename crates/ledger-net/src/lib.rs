@@ -4,11 +4,13 @@
 mod admission;
 mod apart;
 mod block_page;
+mod cache;
 mod call;
 mod client;
 mod clock;
 mod follow;
 mod gateways;
+mod generate;
 mod journal;
 mod lease_file;
 mod leases;
@@ -21,12 +23,14 @@ mod server;
 mod service;
 mod shared_fuel;
 mod stamp;
+mod start;
 mod threads;
 mod wire;
 
 pub use apart::ledger_thread;
 pub use client::{LedgerAdmin, LedgerClient, LedgerError};
 pub use follow::{Polls, Views, mono_us, now};
+pub use generate::generate_chain;
 pub use headwater_ledger::{
     BY_HAND_BLOCK_MS, Block, Config, DepositState, DepositStatus, Diversion, EntryCursor,
     EntryPage, Erased, Flood, HeadStatus, Included, LedgerEntry, OfferError, Offered, Payout,
@@ -36,6 +40,6 @@ pub use headwater_lookout::{Lookout, Stamp};
 pub use lease_file::LeaseFile;
 pub use miner::RandomRollbacks;
 pub use offers::Offers;
-pub use server::{DEFAULT_OFFERS_PER_S, LedgerServer, ServerOptions};
+pub use server::{DEFAULT_OFFERS_PER_S, DEFAULT_SNAPSHOT_BYTES, LedgerServer, ServerOptions};
 pub use shared_fuel::watch_fuel_key;
 pub use wire::{ConfigChange, Info, RolledBack};

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::Context;
 use headwater_files::{Readers, create_folder};
@@ -20,7 +21,11 @@ use crate::{Info, RandomRollbacks, routes};
 pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
 /// Open files that are not connections.
 const OTHER_FILES: u64 = 64;
+const SNAPSHOT_PAUSE: Duration = Duration::from_millis(250);
+const FAILED_SNAPSHOT_PAUSE: Duration = Duration::from_secs(60);
 pub const DEFAULT_OFFERS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();
+/// About 50 full blocks, which a start replays in a tenth of a second.
+pub const DEFAULT_SNAPSHOT_BYTES: u64 = 4 << 20;
 
 #[derive(Debug, Clone)]
 pub struct ServerOptions {
@@ -39,6 +44,8 @@ pub struct ServerOptions {
     pub random_rollbacks: Option<RandomRollbacks>,
     /// Offers beyond this rate are refused at once, unless they are disputes.
     pub offers_per_s: NonZeroU32,
+    /// The least that the journal grows by between two snapshots.
+    pub snapshot_bytes: u64,
 }
 
 impl ServerOptions {
@@ -55,7 +62,12 @@ impl ServerOptions {
             config: Config::default(),
             random_rollbacks: None,
             offers_per_s: DEFAULT_OFFERS_PER_S,
+            snapshot_bytes: DEFAULT_SNAPSHOT_BYTES,
         }
+    }
+
+    pub(crate) fn journal(&self) -> PathBuf {
+        self.data_dir.join("journal")
     }
 }
 
@@ -121,24 +133,44 @@ impl LedgerServer {
         let miner = std::thread::Builder::new()
             .name("miner".into())
             .spawn(move || miner::run(&mining.0, &mining.1, random_rollbacks, &signals))?;
+        let (stop_snapshots, stopped) = mpsc::channel::<()>();
+        let snapshotting = service.clone();
+        let snapshots = std::thread::Builder::new()
+            .name("snapshots".into())
+            .spawn(move || take_snapshots(&snapshotting, &stopped))?;
         let router = routes::router(service.clone(), admission, admin_token, to_miner.clone());
         let stop = async {
             tokio::select! { () = shutdown => {}, _ = service.disk_failure() => {} }
             let _ = to_miner.send(Signal::Stop);
         };
         listener.serve(router, max_connections, stop).await;
-        let mined = tokio::task::spawn_blocking(|| miner.join()).await?;
+        drop(stop_snapshots);
+        let (mined, kept) =
+            tokio::task::spawn_blocking(|| (miner.join(), snapshots.join())).await?;
+        kept.ok().context("the thread that takes snapshots panicked")?;
         mined.ok().context("the thread that makes blocks panicked")??;
         Ok(service.read(|_| ())?)
+    }
+}
+
+/// A failure costs only memory and the next start's time, so the ledger goes on.
+fn take_snapshots(service: &Service, stopped: &mpsc::Receiver<()>) {
+    let mut pause = SNAPSHOT_PAUSE;
+    while stopped.recv_timeout(pause) == Err(mpsc::RecvTimeoutError::Timeout) {
+        pause = SNAPSHOT_PAUSE;
+        if let Err(error) = service.snapshot_if_due() {
+            tracing::warn!("cannot take a snapshot, so memory grows: {error:#}");
+            pause = FAILED_SNAPSHOT_PAUSE;
+        }
     }
 }
 
 fn load(options: &ServerOptions) -> anyhow::Result<(Service, Token)> {
     let (folder, token_file) = (&options.data_dir, &options.admin_token_file);
     create_folder(folder, Readers::Anyone)?;
-    let path = folder.join("journal");
+    let path = options.journal();
     let service =
-        Service::open(&path, options).with_context(|| format!("cannot use {}", path.display()))?;
+        Service::open(options).with_context(|| format!("cannot use {}", path.display()))?;
     let token = if token_file.exists() { Token::read } else { Token::create }(token_file)?;
     Ok((service, token))
 }

@@ -5,26 +5,25 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
 use headwater_format::{
-    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, LedgerId, Phase, Unit, ViewQuery, decode,
-    encode, pace_ms,
+    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, Unit, ViewQuery, encode, pace_ms,
 };
 use headwater_ledger::{
-    ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
+    Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
 };
 use headwater_lookout::Now;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock, RwLockWriteGuard};
 use tokio::sync::watch;
 
+use crate::cache::{Cache, Preface};
 use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::leases::{Leases, lease_ms};
 use crate::record::{Record, Replayed};
+use crate::start::restore;
 use crate::wire::MAX_WAIT_MS;
 use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
 
@@ -38,7 +37,7 @@ pub(crate) enum Failure {
     Refused(#[from] ControlError),
     #[error("{0}; offer it again shortly")]
     Busy(String),
-    #[error("the ledger has stopped, as it cannot write its journal: {0}")]
+    #[error("the ledger has stopped, as it cannot use its disk: {0}")]
     Disk(String),
 }
 
@@ -57,38 +56,32 @@ impl Durable {
 }
 
 pub(crate) struct Service {
+    /// First, so that it is closed before the journal's lock is given up.
+    cache: Mutex<Cache>,
     durable: RwLock<Durable>,
     tip: watch::Sender<Hash>,
-    /// Set once memory may be ahead of the disk. Nothing is served from then on.
+    /// Set once memory may be ahead of the disk, or a read has failed. Nothing is served from then on.
     disk_error: watch::Sender<Option<String>>,
     slowest_block_ms: AtomicU64,
     leases: Leases,
+    launched_with: Config,
+    snapshot_bytes: u64,
 }
 
 impl Service {
-    pub fn open(path: &Path, options: &ServerOptions) -> anyhow::Result<Self> {
-        let config = options.config;
-        if !path.exists() {
-            let id = options.id.unwrap_or_else(|| LedgerId(rand::random()));
-            Ledger::new(id, config)?.faucet(&options.genesis).context("bad genesis entries")?;
-            let created = Record::Created { id, config, genesis: options.genesis.clone() };
-            Journal::create(path, &encode(&created))?;
-        }
-        let mut replayed: Option<Replayed> = None;
-        let journal = Journal::open(path, |bytes| match &mut replayed {
-            Some(replayed) => replayed.apply(decode(bytes)?),
-            None => Replayed::new(decode(bytes)?).map(|first| replayed = Some(first)),
-        })?;
-        let mut replayed = replayed.context("it has no records")?;
-        replayed.note_leases();
-        let Replayed { ledger, launched_with, leases_ms } = replayed;
-        let id = ledger.id();
-        ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");
+    pub fn open(options: &ServerOptions) -> anyhow::Result<Self> {
+        let (config, disk_error) = (options.config, watch::Sender::new(None));
+        let mut cache = Cache::new(options, disk_error.clone());
+        let (Replayed { ledger, launched_with, leases_ms }, journal) =
+            restore(options, &mut cache)?;
         let clock = Clock::new(ledger.time_ms(), now());
         let service = Self {
             tip: watch::Sender::new(ledger.tip().hash),
             durable: RwLock::new(Durable { ledger, journal, clock, tip_made: None }),
-            disk_error: watch::Sender::new(None),
+            disk_error,
+            cache: Mutex::new(cache),
+            launched_with: config,
+            snapshot_bytes: options.snapshot_bytes,
             slowest_block_ms: AtomicU64::new(0),
             leases: Leases::new(leases_ms),
         };
@@ -109,18 +102,43 @@ impl Service {
 
     pub fn read<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, Failure> {
         let durable = self.durable.read();
+        let answer = query(&durable.ledger);
+        self.check_disk().map(|()| answer)
+    }
+
+    /// Lets go of what is final, and spares the next start the journal so far, if enough has been
+    /// added to it. The ledger is not locked while the cache is written.
+    pub fn snapshot_if_due(&self) -> anyhow::Result<()> {
+        let mut cache = self.cache.lock();
+        if !cache.is_due(self.durable.read().journal.len(), self.snapshot_bytes) {
+            return Ok(());
+        }
+        let (retirement, rows) = self.read(Ledger::plan_retirement)?;
+        let archive = cache.store(rows)?;
+        self.record_time()?;
+        let mut durable = self.durable.write();
         self.check_disk()?;
-        Ok(query(&durable.ledger))
+        durable.ledger.retire(retirement, archive);
+        self.or_stop(durable.journal.sync())?;
+        let durable = RwLockWriteGuard::downgrade(durable);
+        let Durable { ledger, journal, clock, .. } = &*durable;
+        let unrecorded_ms = clock.time_ms(now()).saturating_sub(ledger.time_ms());
+        let leases_ms = unrecorded_ms + self.leases.longest().as_millis() as u64;
+        let preface =
+            Preface { position: journal.len(), launched_with: self.launched_with, leases_ms };
+        let snapshot = ledger.snapshot();
+        drop(durable);
+        cache.write_snapshot(&preface, &snapshot)
     }
 
     /// With its tip's age and the ledger's time, in ms.
     pub fn view(&self, query: &ViewQuery) -> Result<(HeadView, Option<u64>, u64), Failure> {
         if self.durable.read().is_time_unrecorded() {
-            self.commit(|_| Ok(((), Vec::new())))?;
+            self.record_time()?;
         }
         let durable = self.durable.read();
-        self.check_disk()?;
         let (view, now) = (durable.ledger.view(query), now());
+        self.check_disk()?;
         if durable.tip_made.is_some() && view.phase() == Some(&Phase::Open) {
             self.leases.give(query.head, view.block_ms);
         }
@@ -166,6 +184,7 @@ impl Service {
         self.check_disk()?;
         let turned_away_fee = ledger.turned_away_fee();
         let outcome = ledger.check_tag(&verified).and_then(|()| ledger.admit(verified));
+        self.check_disk()?;
         if outcome == Ok(Offered::Queued) || ledger.turned_away_fee() != turned_away_fee {
             self.or_stop(journal.append(&record))?;
         }
@@ -250,6 +269,10 @@ impl Service {
         self.commit(|ledger| Ok((ledger.set_flood(flood), vec![Record::Flooded(flood)])))
     }
 
+    fn record_time(&self) -> Result<(), Failure> {
+        self.commit(|_| Ok(((), Vec::new())))
+    }
+
     fn commit<T>(
         &self,
         change: impl FnOnce(&mut Ledger) -> Result<(T, Vec<Record>), ControlError>,
@@ -294,15 +317,15 @@ mod tests {
     #[test]
     fn a_restart_with_the_date_set_back_forgets_little_of_the_time_that_views_told() {
         let folder = tempfile::tempdir().unwrap();
-        let (path, options) = (folder.path().join("journal"), ServerOptions::new(folder.path()));
+        let options = ServerOptions::new(folder.path());
         let (head, fuel) = (HeadId([0; 32]), testkit::key("fuel", 0).public());
         let query = ViewQuery { head, fuel, events_after: 0, known_final: None };
-        let service = Service::open(&path, &options).unwrap();
+        let service = Service::open(&options).unwrap();
         // An hour passes with no block.
         service.durable.write().clock = Clock::new(now().wall_ms + 3_600_000, now());
         let (.., told_ms) = service.view(&query).unwrap();
         drop(service);
-        let (.., after_ms) = Service::open(&path, &options).unwrap().view(&query).unwrap();
+        let (.., after_ms) = Service::open(&options).unwrap().view(&query).unwrap();
         assert!(after_ms + UNRECORDED_MS >= told_ms);
     }
 }

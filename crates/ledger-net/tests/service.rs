@@ -446,3 +446,91 @@ async fn a_block_that_is_longer_than_a_reply_comes_in_parts() {
     let ids: std::collections::BTreeSet<_> = block.transactions.iter().map(|it| it.id).collect();
     assert_eq!((block.transactions.len(), ids.len()), (COUNT, COUNT));
 }
+
+/// A chain of 60 blocks, most of which have left memory.
+async fn snapshotted(folder: &TempDir) -> (ServerOptions, Running, Transfer) {
+    let options = ServerOptions { snapshot_bytes: 1, ..options(folder) };
+    let ledger = start(options.clone()).await;
+    let head = TestHead::new(LEDGER_ID, 0, 3, testkit::terms());
+    let deposit = ledger.queue(1, Some(head.deposit(0, 50, 1))).await;
+    ledger.admin.mine(1).await.unwrap();
+    ledger.include(1, Operation::Recover { deposit: deposit.id() }).await;
+    ledger.admin.mine(29).await.unwrap();
+    ledger.queue(1, Some(head.open())).await;
+    let tip = ledger.admin.mine(29).await.unwrap().hash;
+    let has_tip = |bytes: Vec<u8>| bytes.windows(32).any(|it| it == tip.0);
+    while !fs::read(folder.path().join("headwater-cache/snapshot")).is_ok_and(has_tip) {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    ledger.queue(1, None).await;
+    (options, ledger, deposit)
+}
+
+fn files_under(folder: &Path) -> Vec<std::path::PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+#[tokio::test]
+async fn a_start_reads_only_the_journal_after_its_snapshot() {
+    let folder = TempDir::new().unwrap();
+    let (options, ledger, deposit) = snapshotted(&folder).await;
+    ledger.admin.mine(5_000).await.unwrap();
+    let before = (ledger.everything().await, ledger.client.deposit(deposit.id()).await.unwrap());
+    ledger.stop().await;
+    start(options.clone()).await.stop().await;
+
+    let mut bytes = fs::read(journal(&folder)).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(journal(&folder), bytes).unwrap();
+    let ledger = start(options).await;
+    let after = (ledger.everything().await, ledger.client.deposit(deposit.id()).await.unwrap());
+    assert_eq!(after, before);
+    let offered = ledger.client.offer(&deposit).await.unwrap();
+    assert_eq!(offered, Offered::AlreadyIncluded { height: 1 });
+}
+
+#[tokio::test]
+async fn a_cache_with_any_file_damaged_or_gone_gives_no_wrong_answer_and_loses_no_block() {
+    let folder = TempDir::new().unwrap();
+    let (options, ledger, deposit) = snapshotted(&folder).await;
+    let ask = async |client: &LedgerClient| {
+        let (blocks, found) =
+            (client.blocks(0).await.ok()?, client.deposit(deposit.id()).await.ok()?);
+        Some((blocks, found, client.info().await.ok()?.queued))
+    };
+    let before = ask(&ledger.client).await.unwrap();
+    ledger.stop().await;
+    let cache = folder.path().join("headwater-cache");
+    for turn in 0..2 * files_under(&cache).len() {
+        let Some(path) = files_under(&cache).into_iter().nth(turn / 2) else { continue };
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        let middle = file.metadata().unwrap().len() / 2;
+        std::os::unix::fs::FileExt::write_all_at(&file, b"rot", middle).unwrap();
+        if turn % 2 == 1 {
+            fs::remove_file(&path).unwrap();
+        }
+        let mut ledger = start(options.clone()).await;
+        let mut after = ask(&ledger.client).await;
+        if after.is_none() {
+            // A read has found the damage, and stopped the ledger.
+            ledger.task.await.unwrap().unwrap_err();
+            ledger = start(options.clone()).await;
+            after = ask(&ledger.client).await;
+        }
+        assert!(after.as_ref() == Some(&before), "{}", path.display());
+        ledger.stop().await;
+    }
+}
+
+#[tokio::test]
+async fn a_journal_that_is_older_than_its_cache_is_refused() {
+    let folder = TempDir::new().unwrap();
+    start(options(&folder)).await.stop().await;
+    let old = fs::read(journal(&folder)).unwrap();
+    let (options, ledger, _) = snapshotted(&folder).await;
+    ledger.stop().await;
+    fs::write(journal(&folder), old).unwrap();
+    assert!(refusal_to_start(options).await.contains("older than the folder headwater-cache"));
+}

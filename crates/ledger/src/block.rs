@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Asset, BlockRef, DepositId, Entry, EntryId, Hash, HeadId, LedgerId, Transfer, TransferId,
     hash_of,
@@ -10,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 #[serde_as]
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Block {
     pub height: u64,
     pub hash: Hash,
@@ -50,6 +53,10 @@ impl Block {
         (self.diverted.len() + self.transactions.len()) as u32 + self.outside_tx
     }
 
+    pub(crate) fn fees(&self) -> u128 {
+        self.transactions.iter().map(|included| u128::from(included.transfer.body.fee)).sum()
+    }
+
     pub(crate) fn digest(&self) -> Hash {
         let ids: Vec<_> = self.transactions.iter().map(|included| included.id).collect();
         let diverted: Vec<_> = self.diverted.iter().map(|diversion| diversion.deposit).collect();
@@ -58,7 +65,7 @@ impl Block {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Included {
     pub id: TransferId,
     pub transfer: Arc<Transfer>,
@@ -69,7 +76,9 @@ pub struct Included {
     pub is_void: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct Payout {
     pub id: EntryId,
     pub entry: Entry,
@@ -77,7 +86,9 @@ pub struct Payout {
     pub reason: PayoutReason,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum PayoutReason {
     Withdrawal { number: u64 },
@@ -98,7 +109,7 @@ impl PayoutReason {
 }
 
 /// Stands for a depositor who, on a fork, paid the deposit's inputs to itself instead.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Diversion {
     pub deposit: DepositId,
     /// Each input that was on the fork, and the like entry that took its place.
@@ -106,7 +117,9 @@ pub struct Diversion {
 }
 
 /// An unspent entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct LedgerEntry {
     pub id: EntryId,
     pub entry: Entry,

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{
     MAX_APPROVED, MAX_DEPOSIT_ENTRIES, MAX_MEMBERS, MAX_OUTPUTS, MAX_UNCREDITED, MAX_UNPAID,
 };
@@ -15,19 +16,20 @@ use crate::error::require;
 use crate::{OfferError, Violation};
 
 /// A well-formed transfer whose signatures nobody has checked.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Candidate {
     pub(crate) id: TransferId,
     pub(crate) transfer: Arc<Transfer>,
     pub(crate) byte_len: usize,
     /// Spares hashing a queued page again at every block.
+    #[borsh(skip)]
     page_proven_for: OnceLock<OtherOwners>,
     /// Other payers, each with the tag that this deposit's id has there. No block records them.
     pub(crate) former_tags: Vec<(Address, PublicKey)>,
 }
 
 /// A transfer whose witnesses, certificate and manifest all bear true signatures.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Verified(pub(crate) Candidate);
 
 impl Verified {

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Amounts, Asset, BlockRef, Entry, EntryId, HeadId, LedgerId, Unit};
 
+use crate::archive::Retired;
 use crate::candidate::is_payable;
 use crate::error::require;
 use crate::fork::Orphan;
@@ -15,7 +17,9 @@ use crate::window::{Held, run_windows};
 use crate::{Block, Candidate, Config, ControlError, Flood, LedgerEntry};
 
 /// The rules that have changed. A journal replays each call under those of its time.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub enum Rules {
     /// A bid that was left out stops a window, disputes compete for room in the queue, and one that
     /// turns void wastes its room in the block. Bids can be taken back, so this is unsafe.
@@ -30,7 +34,7 @@ pub enum Rules {
     V4,
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
     pub(crate) config: Config,
     pub(crate) flood: Flood,
@@ -40,11 +44,14 @@ pub struct Ledger {
     pub(crate) state: State,
     pub(crate) queue: Queue,
     pub(crate) orphans: VecDeque<Orphan>,
-    /// By height, from the empty block 0.
+    pub(crate) retired: Retired,
+    /// By height, from the first that is not retired. Block 0 is empty.
     pub(crate) blocks: Vec<Arc<Block>>,
     /// One for each block that is not final, oldest first.
     pub(crate) undo: VecDeque<Vec<Change>>,
+    /// Since the last retirement, for tests that replay the chain.
     pub(crate) grants: Vec<LedgerEntry>,
+    grant_count: u64,
     pub(crate) granted: Amounts,
     pub(crate) forks: u64,
 }
@@ -66,7 +73,9 @@ impl Ledger {
             orphans: VecDeque::new(),
             blocks: vec![Arc::new(Block::genesis(id))],
             undo: VecDeque::new(),
+            retired: Retired::default(),
             grants: Vec::new(),
+            grant_count: 0,
             granted: Amounts::default(),
             forks: 0,
         })
@@ -168,7 +177,8 @@ impl Ledger {
         require(fits, ControlError::SupplyExhausted)?;
         self.granted = granted;
         let grant = |&entry| {
-            let id = EntryId::of_genesis(self.id(), self.grants.len() as u64);
+            let id = EntryId::of_genesis(self.id(), self.grant_count);
+            self.grant_count += 1;
             let granted = LedgerEntry { id, entry, height: 0 };
             self.grants.push(granted);
             self.state.grant(granted);

@@ -50,7 +50,7 @@ impl Rollback {
 }
 
 /// A transfer that a rollback left without a block, and without what it builds on.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Orphan {
     pub verified: Verified,
     until_height: u64,

@@ -4,6 +4,7 @@
 //! replaces recent blocks, and [`Ledger::view`] tells a subscriber about its head.
 
 mod amending;
+mod archive;
 mod block;
 mod candidate;
 mod chain;
@@ -21,6 +22,7 @@ mod tags;
 pub mod testkit;
 mod window;
 
+pub use archive::{Archive, Retirement, Rows, Shelf};
 pub use block::{Block, Diversion, Included, LedgerEntry, Payout, PayoutReason};
 pub use candidate::{Candidate, Verified};
 pub use chain::{Ledger, Rules};

@@ -123,8 +123,10 @@ impl Ledger {
     }
 
     fn known(&self, candidate: &Candidate) -> Option<Offered> {
-        match self.state.transfer_heights.get(&candidate.id) {
-            Some(&height) => Some(Offered::AlreadyIncluded { height }),
+        // One with an unspent input is in no block, so a new offer never reads the archive.
+        let is_new = self.state.entries.contains_key(&candidate.transfer.body.inputs[0]);
+        match (!is_new).then(|| self.transfer_height(&candidate.id)).flatten() {
+            Some(height) => Some(Offered::AlreadyIncluded { height }),
             None => self.queue.contains(&candidate.id).then_some(Offered::AlreadyQueued),
         }
     }

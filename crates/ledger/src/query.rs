@@ -1,20 +1,22 @@
 //! Reading the ledger: a subscriber's view, and look-ups for wallets and auditors.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use headwater_format::{
-    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, FuelEntry, HeadEvent,
-    HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Operation, Phase, PublicKey, Transfer,
-    TransferId, ViewQuery,
+    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, FuelEntry,
+    HeadEvent, HeadId, HeadOnLedger, HeadView, Manifest, MemberCard, Operation, Phase, PublicKey,
+    Transfer, TransferId, ViewQuery,
 };
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::state::Stage;
-use crate::{Block, DepositState, Ledger, LedgerEntry};
+use crate::archive::Key;
+use crate::state::{EventKey, Stage};
+use crate::{DepositState, Ledger, LedgerEntry};
 
 const VIEW_FUEL_ENTRIES: usize = 64;
 const VIEW_DEPOSITS: usize = 256;
@@ -141,9 +143,9 @@ impl Ledger {
             block_ms: self.config.block_ms,
             tip,
             last_final,
-            final_erased: query.known_final.is_some_and(|known| {
-                self.block(known.height).is_none_or(|block| block.hash != known.hash)
-            }),
+            final_erased: query
+                .known_final
+                .is_some_and(|known| self.block_hash(known.height) != Some(known.hash)),
             min_fee: self.config.min_fee,
             crowded_out_fee: self.block(tip.height).map_or(0, |block| block.crowded_out_fee),
             head: self.head(query.head),
@@ -207,14 +209,6 @@ impl Ledger {
         })
     }
 
-    pub fn block(&self, height: u64) -> Option<&Arc<Block>> {
-        self.blocks_from(height).first()
-    }
-
-    pub fn blocks_from(&self, height: u64) -> &[Arc<Block>] {
-        usize::try_from(height).ok().and_then(|at| self.blocks.get(at..)).unwrap_or_default()
-    }
-
     pub fn entry(&self, id: &EntryId) -> Option<LedgerEntry> {
         self.state.entries.get(id).copied()
     }
@@ -254,7 +248,7 @@ impl Ledger {
     }
 
     pub fn transfer(&self, id: &TransferId) -> TransferStatus {
-        if let Some(&height) = self.state.transfer_heights.get(id) {
+        if let Some(height) = self.transfer_height(id) {
             return TransferStatus::Included { height, is_final: self.is_final(height) };
         }
         // An orphan is not reported: it may never return, so its author should offer it again.
@@ -262,8 +256,9 @@ impl Ledger {
     }
 
     pub fn deposit(&self, id: &DepositId) -> Option<DepositStatus> {
-        self.state.deposits.get(id).map(|record| DepositStatus {
-            deposit: record.terms.clone(),
+        let recent = self.state.deposits.get(id).cloned();
+        recent.or_else(|| self.retired.get(Key::Deposit(*id))).map(|record| DepositStatus {
+            deposit: record.terms,
             made_height: record.made_height,
             state: record.state,
             height: record.state_height,
@@ -275,10 +270,13 @@ impl Ledger {
     /// to it or to its owner, and whose last witness is `tag`.
     pub fn tagged_deposits(&self, from: &Address, tag: PublicKey) -> Vec<Arc<Transfer>> {
         let ids = (tag, DepositId::default())..=(tag, TransferId([u8::MAX; 32]));
-        let made = self.state.tagged_deposits.range(ids).filter_map(|(_, id)| {
-            let block = self.block(*self.state.transfer_heights.get(id)?)?;
-            Some(&block.transactions.iter().find(|included| included.id == *id)?.transfer)
+        let recent = self.state.tagged_deposits.range(ids).map(|(_, id)| *id);
+        let ids: BTreeSet<_> = recent.chain(self.retired.tagged(tag)).collect();
+        let made = ids.iter().filter_map(|id| {
+            let block = self.block(self.transfer_height(id)?)?;
+            Some(block.transactions.iter().find(|included| included.id == *id)?.transfer.clone())
         });
+        let made: Vec<_> = made.collect();
         let queued = self.queue.ranks().map(|rank| &self.queue.get(rank).transfer);
         let returning = self.orphans.iter().map(|orphan| orphan.verified.transfer());
         let refunds = [*from, Address::owner_only(from.owner)];
@@ -288,7 +286,7 @@ impl Ledger {
                 && transfer.witnesses.iter().any(|witness| from.is_spendable_by(&witness.key))
                 && matches!(operation, Some(Operation::Deposit(it)) if refunds.contains(&it.refund))
         };
-        made.chain(queued).chain(returning).filter(is_wanted).cloned().collect()
+        made.iter().chain(queued).chain(returning).filter(is_wanted).cloned().collect()
     }
 
     pub fn queued(&self) -> usize {
@@ -304,9 +302,8 @@ impl Ledger {
     pub fn supply(&self, asset: Asset) -> Supply {
         let state = &self.state;
         let open = state.open_deposits.iter().map(|(_, _, id)| &state.deposits[id]);
-        let included = self.blocks.iter().flat_map(|block| &block.transactions);
         let entries = state.entries.values().map(|found| found.entry);
-        let fees = included.map(|included| u128::from(included.transfer.body.fee));
+        let fees = self.blocks.iter().map(|block| block.fees()).chain([self.retired.fees]);
         Supply {
             granted: self.granted.of(asset),
             in_entries: entries
@@ -337,14 +334,19 @@ impl Ledger {
         if after >= final_height {
             return (events, final_height);
         }
-        let wanted = (head, after + 1, 0)..(head, final_height + 1, 0);
-        for (&(_, height, place), kind) in self.state.events.range(wanted) {
+        let mut cut_at = None;
+        let mut take = |&(_, height, place): &EventKey, kind: &EventKind| {
             if place == 0 && events.len() >= VIEW_EVENTS {
-                return (events, height - 1);
+                cut_at.get_or_insert(height - 1);
+                return false;
             }
             events.push(HeadEvent { height, kind: kind.clone() });
-        }
-        (events, final_height)
+            true
+        };
+        self.retired.events(head, after + 1..final_height + 1, &mut take);
+        let wanted = (head, after + 1, 0)..(head, final_height + 1, 0);
+        self.state.events.range(wanted).all(|(key, kind)| take(key, kind));
+        (events, cut_at.unwrap_or(final_height))
     }
 
     fn open_deposits(&self, head: HeadId) -> Vec<(DepositId, Deposit)> {

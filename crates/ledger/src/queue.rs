@@ -7,7 +7,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_UNCREDITED;
 use headwater_format::{Certificate, DepositId, EntryId, HeadId, Operation, TransferId};
 
@@ -16,7 +18,7 @@ use crate::state::State;
 use crate::{Candidate, OfferError, Rules, Verified, Violation};
 
 /// Something that only one queued transfer may use.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Place {
     Input(EntryId),
     DisputeInput(EntryId),
@@ -31,20 +33,29 @@ enum Place {
 }
 
 /// The best bid sorts first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rank {
+    #[borsh(serialize_with = "write_fee", deserialize_with = "read_fee")]
     fee: Reverse<u64>,
     arrival: u64,
 }
 
-#[derive(Debug, Clone)]
+fn write_fee(fee: &Reverse<u64>, writer: &mut impl io::Write) -> io::Result<()> {
+    fee.0.serialize(writer)
+}
+
+fn read_fee(reader: &mut impl io::Read) -> io::Result<Reverse<u64>> {
+    u64::deserialize_reader(reader).map(Reverse)
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 struct Waiting {
     verified: Verified,
     /// None if it takes no room.
     eviction_rank: Option<Rank>,
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Queue {
     waiting: BTreeMap<Rank, Waiting>,
     /// The transfers that take room, by [`eviction_fee`]. The last is evicted first.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header,
     LedgerId, Manifest, PublicKey, Terms, TransferId, Unit,
@@ -13,14 +14,14 @@ use serde::{Deserialize, Serialize};
 use crate::window::Window;
 use crate::{LedgerEntry, Rules};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stage {
     Open,
     Closed { height: u64, window: Window },
     Settled { height: u64 },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadRecord {
     /// That of the header.
     pub manifest: Arc<Manifest>,
@@ -37,7 +38,9 @@ pub(crate) struct HeadRecord {
     pub absorbed: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum DepositState {
     /// Locked, and waiting to be absorbed or recovered.
@@ -55,7 +58,7 @@ pub enum DepositState {
     Dropped,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DepositRecord {
     pub terms: Arc<Deposit>,
     pub made_height: u64,
@@ -63,24 +66,30 @@ pub(crate) struct DepositRecord {
     pub state_height: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Absorption {
     pub deposit: DepositId,
     /// The value of this deposit and of all that the head absorbed before it.
     pub running_total: Amounts,
 }
 
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Raised {
     pub number: u64,
     /// How many the header has, all of which are then paid.
     pub withdrawals: u64,
 }
 
-/// A head, a height, and the event's place among that head's events in that block.
-type EventKey = (HeadId, u64, usize);
+type AddressKey = (Address, Asset, Reverse<u64>, EntryId);
 
-#[derive(Debug, Clone)]
+fn address_key(LedgerEntry { id, entry, .. }: &LedgerEntry) -> AddressKey {
+    (entry.address, entry.asset, Reverse(entry.amount), *id)
+}
+
+/// A head, a height, and the event's place among that head's events in that block.
+pub(crate) type EventKey = (HeadId, u64, usize);
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Change {
     Entry(EntryId, Option<LedgerEntry>),
     Head(HeadId, Option<HeadRecord>),
@@ -92,7 +101,7 @@ pub(crate) enum Change {
     Transfer(TransferId),
 }
 
-#[derive(Debug, Clone, Default)]
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub ledger: LedgerId,
     pub rules: Rules,
@@ -100,7 +109,8 @@ pub(crate) struct State {
     pub units: Vec<Unit>,
     pub entries: BTreeMap<EntryId, LedgerEntry>,
     /// Each address's entries of each asset, largest first.
-    pub by_address: BTreeSet<(Address, Asset, Reverse<u64>, EntryId)>,
+    #[borsh(skip)]
+    pub by_address: BTreeSet<AddressKey>,
     pub heads: BTreeMap<HeadId, HeadRecord>,
     /// By head and height, the header that each block raised it to.
     numbers: BTreeMap<(HeadId, u64), Raised>,
@@ -146,6 +156,20 @@ impl State {
             self.numbers.insert((head, height), Raised { number, withdrawals });
             self.changes.push(Change::Number(head, height));
         }
+    }
+
+    /// [`Self::raised_at`] stays right from `height` on.
+    pub fn forget_headers_replaced_by(&mut self, height: u64) {
+        let pairs = self.numbers.keys().zip(self.numbers.keys().skip(1));
+        let replaced = pairs.filter(|(old, new)| old.0 == new.0 && new.1 <= height);
+        for key in replaced.map(|(old, _)| *old).collect::<Vec<_>>() {
+            self.numbers.remove(&key);
+        }
+    }
+
+    /// A snapshot leaves this index out.
+    pub fn index_entries(&mut self) {
+        self.by_address = self.entries.values().map(address_key).collect();
     }
 
     /// Makes an entry that no rollback erases.
@@ -215,9 +239,7 @@ impl State {
     }
 
     fn swap_entry(&mut self, id: EntryId, new: Option<LedgerEntry>) -> Option<LedgerEntry> {
-        swap(&mut self.entries, &mut self.by_address, id, new, |LedgerEntry { entry, .. }| {
-            Some((entry.address, entry.asset, Reverse(entry.amount), id))
-        })
+        swap(&mut self.entries, &mut self.by_address, id, new, |it| Some(address_key(it)))
     }
 
     fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {

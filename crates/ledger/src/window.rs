@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{HeadId, Terms, UNBROKEN_RUN_BLOCKS};
 use headwater_mutants::mutant;
 
@@ -9,7 +10,7 @@ use crate::state::{Stage, State};
 use crate::{Block, Rules};
 
 /// What must still pass before a closed head can settle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Window {
     count_left: u64,
     /// A rollback's replacement blocks count, though no contest could get into them. So the second
@@ -18,7 +19,7 @@ pub(crate) struct Window {
 }
 
 /// The heads whose windows stop at their last block.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Held {
     These(BTreeSet<HeadId>),
     All,

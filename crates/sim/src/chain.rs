@@ -127,8 +127,8 @@ impl World {
                 (0..self.heads.len()).filter_map(|head| self.stale_close(head)).collect();
         }
         if fork == Fork::Shuffle {
-            let erased = self.ledger.blocks_from(tip - depth + 1).iter();
-            for included in erased.flat_map(|block| &block.transactions) {
+            let erased = self.ledger.blocks_from(tip - depth + 1);
+            for included in erased.flat_map(|block| block.transactions.clone()) {
                 let place = self.dice.index(rollback.fork.len() + 1);
                 if let Some(block) = rollback.fork.get_mut(place) {
                     block.push(Transfer::clone(&included.transfer));

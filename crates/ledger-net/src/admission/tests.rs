@@ -19,7 +19,7 @@ impl Rig {
     async fn new() -> Self {
         let folder = TempDir::new().unwrap();
         let options = ServerOptions { id: Some(LEDGER_ID), ..ServerOptions::new(folder.path()) };
-        let service = Arc::new(Service::open(&folder.path().join("journal"), &options).unwrap());
+        let service = Arc::new(Service::open(&options).unwrap());
         let admission = Arc::new(Admission::new(service, NonZeroU32::MAX, 1));
         let mut head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
         head.header.last = true;

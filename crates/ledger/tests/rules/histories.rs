@@ -1,10 +1,13 @@
 //! Random histories of every operation, with rival spends, floods and every kind of rollback.
 
+use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
+
 use headwater_format::{
     Asset, Certificate, EntryId, EventKind, HeadEvent, Operation, Page, Phase, Transfer,
 };
 use headwater_ledger::testkit;
-use headwater_ledger::{Config, Erased, Flood, Ledger, Rollback};
+use headwater_ledger::{Archive, Config, Erased, Flood, Ledger, Rollback, Rows, Shelf};
 use proptest::prelude::*;
 
 use crate::world::*;
@@ -132,11 +135,71 @@ impl History {
     }
 }
 
+#[derive(Debug, Default)]
+struct Shelves(Mutex<Rows>);
+
+impl Shelves {
+    fn store(&self, rows: Rows) {
+        let mut all = self.0.lock().unwrap();
+        rows.into_iter().for_each(|(shelf, rows)| all.entry(shelf).or_default().extend(rows));
+    }
+}
+
+impl Archive for Shelves {
+    fn get(&self, shelf: Shelf, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.lock().unwrap().get(&shelf)?.get(key).cloned()
+    }
+
+    fn scan(
+        &self,
+        shelf: Shelf,
+        keys: RangeInclusive<&[u8]>,
+        visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) {
+        let keys = keys.start().to_vec()..=keys.end().to_vec();
+        self.0.lock().unwrap().entry(shelf).or_default().range(keys).all(|(_, it)| visit(it));
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig {
         rng_seed: prop::test_runner::RngSeed::Fixed(1),
         ..ProptestConfig::default()
     })]
+
+    #[test]
+    fn a_ledger_that_retires_blocks_and_restarts_from_snapshots_answers_as_one_that_keeps_all(
+        steps in prop::collection::vec((step(), 0..4u8), 1..100),
+    ) {
+        let (mut whole, mut lean) = (History::new(), History::new());
+        let shelves = Arc::new(Shelves::default());
+        for (step, luck) in steps {
+            // The ledger goes on while rows are stored, and a crash may come before it lets go of them.
+            let (retirement, rows) = lean.world.ledger.plan_retirement();
+            shelves.store(rows);
+            whole.take(step.clone());
+            lean.take(step);
+            let ledger = &mut lean.world.ledger;
+            if luck & 1 == 0 {
+                ledger.retire(retirement, shelves.clone());
+            }
+            if luck & 2 == 0 {
+                *ledger = Ledger::from_snapshot(&ledger.snapshot(), shelves.clone()).unwrap();
+            }
+            prop_assert_eq!(whole.observe(ledger), whole.observe(&whole.world.ledger));
+        }
+        let (kept, lean) = (&mut whole.world.ledger, &mut lean.world.ledger);
+        prop_assert!(kept.blocks_from(0).eq(lean.blocks_from(0)));
+        for transfer in whole.transfers {
+            let (id, tag) = (transfer.id(), transfer.witnesses.last().unwrap().key);
+            if let Some(Operation::Deposit(terms)) = transfer.body.operation.as_deref() {
+                let tagged = |ledger: &Ledger| ledger.tagged_deposits(&terms.refund, tag);
+                prop_assert_eq!(tagged(kept), tagged(lean));
+            }
+            prop_assert_eq!(kept.transfer(&id), lean.transfer(&id));
+            prop_assert_eq!(kept.offer(transfer.clone()), lean.offer(transfer));
+        }
+    }
 
     #[test]
     fn value_is_conserved_and_a_rollback_equals_a_replay(
@@ -155,8 +218,8 @@ proptest! {
             if is_rollback {
                 let replayed = ledger.replayed(ledger.tip().height);
                 prop_assert_eq!(history.observe(ledger), history.observe(&replayed));
-                prop_assert_eq!(ledger.blocks_from(0), replayed.blocks_from(0));
-                prop_assert!(ledger.blocks_from(0).iter().all(|block| block.tx_count() <= 3));
+                prop_assert!(ledger.blocks_from(0).eq(replayed.blocks_from(0)));
+                prop_assert!(ledger.blocks_from(0).all(|block| block.tx_count() <= 3));
             }
         }
     }

@@ -49,7 +49,7 @@ fn a_fork_adds_at_most_one_block_and_only_valid_transfers() {
     );
     rollback.fork.pop();
     let height = world.ledger.roll_back(&rollback).unwrap()[0].height;
-    let counts: Vec<_> = world.ledger.blocks_from(height).iter().map(|b| b.tx_count()).collect();
+    let counts: Vec<_> = world.ledger.blocks_from(height).map(|b| b.tx_count()).collect();
     assert_eq!(counts, [1, 0]);
     assert_eq!((world.on_ledger().certificate, world.blocks_left()), (stale, WINDOW - 1));
     world.mine(1);

@@ -243,7 +243,8 @@ fn if_each_rollback_spares_one_block_no_rule_can_tell_a_member_from_one_that_is_
 fn one_bought_block_in_thirteen_looks_like_a_chain_that_a_contest_could_not_get_into() {
     let (spacing, run) = (FINALITY_BLOCKS + 2, UNBROKEN_RUN_BLOCKS as usize);
     let world = chain_after_rollbacks(spacing, true, |index| index > 0);
-    let blocks = world.ledger.blocks_from(world.ledger.tip().height + 1 - 10 * run as u64);
+    let blocks: Vec<_> =
+        world.ledger.blocks_from(world.ledger.tip().height + 1 - 10 * run as u64).collect();
     for period in blocks.chunks(run) {
         assert_eq!(period.iter().filter(|block| block.clearing_fee >= DISPUTE_FEE).count(), 1);
         assert!(period.iter().all(|block| block.transactions.is_empty()));

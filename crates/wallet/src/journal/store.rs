@@ -1,227 +1,40 @@
 //! The embedded store under the cache.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
-use std::sync::Once;
-use std::time::{Duration, Instant};
-use std::{error::Error, fs, panic};
+use std::{collections::BTreeMap, io, path::Path};
 
-use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use headwater_book::Rows;
-use xxhash_rust::xxh3::xxh3_128;
+use headwater_table::Table;
 
-const CACHE_BYTES: u64 = 32 << 20;
-const MEMTABLE_BYTES: u64 = 8 << 20;
-/// The least that the store allows. It bounds what a start must replay.
-const LOG_BYTES: u64 = 64 << 20;
-const SHORT_LOG_BYTES: u64 = 2 << 20;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
-
-/// A note of damage that a start would not come across, as in a filter.
-const DAMAGE_FILE: &str = "damage";
-const STRAYS_FOLDER: &str = "strays";
-
-thread_local! {
-    static OPENING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
-}
-
-/// While it lives, a panic on this thread marks the folder as damaged, for the next start to set
-/// aside. The store panics on some damage, and that ends the process.
-struct Opening;
-
-impl Opening {
-    fn of(folder: &Path) -> Self {
-        static HOOK: Once = Once::new();
-        HOOK.call_once(|| {
-            let report = panic::take_hook();
-            panic::set_hook(Box::new(move |why| {
-                let _ = OPENING.take().map(|it| fs::write(it.join(DAMAGE_FILE), why.to_string()));
-                report(why)
-            }));
-        });
-        OPENING.set(Some(folder.into()));
-        Self
-    }
-}
-
-impl Drop for Opening {
-    fn drop(&mut self) {
-        OPENING.set(None);
-    }
-}
-
-/// Damage gives an error of the kind `InvalidData`, and the folder then never opens again.
-pub struct Store {
-    folder: PathBuf,
-    database: Database,
-    table: Keyspace,
-}
+pub struct Store(pub(super) Table);
 
 impl Store {
     pub fn open(folder: &Path, table: &str) -> io::Result<Self> {
-        Self::table_of(folder.into(), Self::database(folder)?, table)
+        Table::open(folder, table).map(Self)
     }
 
-    /// None if the folder has only the `other` table.
     pub fn open_unless_only(folder: &Path, table: &str, other: &str) -> io::Result<Option<Self>> {
-        let database = Self::database(folder)?;
-        let is_other = database.keyspace_exists(other) && !database.keyspace_exists(table);
-        (!is_other).then(|| Self::table_of(folder.into(), database, table)).transpose()
+        Ok(Table::open_unless_only(folder, table, other)?.map(Self))
     }
 
-    fn database(folder: &Path) -> io::Result<Database> {
-        if let Ok(damage) = fs::read_to_string(folder.join(DAMAGE_FILE)) {
-            return Err(io::Error::new(ErrorKind::InvalidData, damage));
-        }
-        move_strays(folder).map_err(classified)?;
-        check_manifests(&folder.join("keyspaces")).map_err(classified)?;
-        let _opening = Opening::of(folder);
-        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
-        builder.max_journaling_size(LOG_BYTES).worker_threads(2).open().map_err(classified)
-    }
-
-    /// The same store with an empty log, if that was long. Every open reads all of the log, and the
-    /// store starts a new one only after 64 MB. A write lost here would show in the cache's sum.
     pub fn with_short_log(self, table: &str) -> io::Result<Self> {
-        let log_bytes = self.database.journal_disk_space().map_err(classified)?;
-        if log_bytes <= SHORT_LOG_BYTES || self.table.approximate_len() == 0 {
-            return Ok(self);
-        }
-        self.table.rotate_memtable().map_err(classified)?;
-        let began = Instant::now();
-        while self.table.sealed_memtable_count() > 0 {
-            if began.elapsed() > FLUSH_PATIENCE {
-                return Ok(self);
-            }
-            std::thread::sleep(Duration::from_millis(2));
-        }
-        let folder = self.folder.clone();
-        drop(self);
-        for entry in fs::read_dir(&folder)? {
-            let path = entry?.path();
-            if path.extension().is_some_and(|it| it == "jnl") {
-                fs::File::create(path)?.sync_all()?;
-            }
-        }
-        Self::open(&folder, table)
+        self.0.with_short_log(table).map(Self)
     }
 
-    /// Another table in the same folder.
     pub fn sibling(&self, table: &str) -> io::Result<Self> {
-        Self::table_of(self.folder.clone(), self.database.clone(), table)
-    }
-
-    /// Moves all rows from the store's log into its tables.
-    #[cfg(test)]
-    pub fn flush(&self) {
-        self.table.rotate_memtable_and_wait().unwrap();
-    }
-
-    fn table_of(folder: PathBuf, database: Database, name: &str) -> io::Result<Self> {
-        let _opening = Opening::of(&folder);
-        // Filters and indexes go through the cache, so that memory does not grow with the ids.
-        let options = || {
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-                .index_block_pinning_policy(PinningPolicy::new([true, false]))
-                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        };
-        Ok(Self { table: database.keyspace(name, options).map_err(classified)?, database, folder })
-    }
-
-    fn noted(&self, error: fjall::Error) -> io::Error {
-        let error = classified(error);
-        if error.kind() == ErrorKind::InvalidData {
-            let _ = fs::write(self.folder.join(DAMAGE_FILE), error.to_string());
-        }
-        error
+        self.0.sibling(table).map(Self)
     }
 }
 
 impl Rows for Store {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.table.get(key).map_err(|it| self.noted(it))?.map(|value| value.to_vec()))
+        self.0.get(key)
     }
 
-    fn scan(&self, first: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
-        for row in self.table.range(first..) {
-            let (key, value) = row.into_inner().map_err(|it| self.noted(it))?;
-            if !visit(&key, &value) {
-                break;
-            }
-        }
-        Ok(())
+    fn scan(&self, first: &[u8], visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()> {
+        self.0.scan(first.., visit)
     }
 
     fn write(&mut self, rows: BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()> {
-        let mode = if is_durable { PersistMode::SyncData } else { PersistMode::Buffer };
-        let mut batch = self.database.batch().durability(Some(mode));
-        rows.into_iter().for_each(|(key, value)| batch.insert(&self.table, key, value));
-        batch.commit().map_err(classified)
+        self.0.write(rows, is_durable)
     }
-}
-
-/// Tells what the system refused, such as room or permission, from what is wrong with the files.
-fn classified(error: impl Error + Send + Sync + 'static) -> io::Error {
-    let causes = std::iter::successors(Some(&error as &dyn Error), |&it| it.source());
-    let mut system = causes.filter_map(|it| it.downcast_ref::<io::Error>());
-    let is_damage = |kind| {
-        matches!(kind, ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput)
-    };
-    match system.find(|it| it.raw_os_error().is_some() && !is_damage(it.kind())) {
-        Some(refusal) => io::Error::new(refusal.kind(), refusal.to_string()),
-        None => io::Error::new(ErrorKind::InvalidData, error),
-    }
-}
-
-/// File servers and backups add entries of their own. Where the store names all by number, it cannot
-/// pass over them, and a sound cache may have what history no longer does.
-fn move_strays(folder: &Path) -> io::Result<()> {
-    let numbered = |place: &Path| {
-        let mut kept = Vec::new();
-        for entry in place.is_dir().then(|| fs::read_dir(place)).transpose()?.into_iter().flatten()
-        {
-            let entry = entry?;
-            if entry.file_name().to_str().is_some_and(|name| name.parse::<u64>().is_ok()) {
-                kept.push(entry.path());
-                continue;
-            }
-            let strays = folder.join(STRAYS_FOLDER);
-            fs::create_dir_all(&strays)?;
-            fs::rename(entry.path(), strays.join(rand::random::<u64>().to_string()))?;
-        }
-        io::Result::Ok(kept)
-    };
-    numbered(&folder.join("keyspaces"))?
-        .iter()
-        .try_for_each(|it| numbered(&it.join("tables")).map(drop))
-}
-
-/// The store keeps a checksum of each table's manifest but never compares it, and panics on some
-/// damage there.
-fn check_manifests(keyspaces: &Path) -> io::Result<()> {
-    if !keyspaces.exists() {
-        return Ok(());
-    }
-    for folder in fs::read_dir(keyspaces)? {
-        let folder = folder?.path();
-        let current = folder.join("current");
-        if !current.exists() {
-            continue;
-        }
-        let pointer = fs::read(&current)?;
-        let (version, checksum) = (pointer.split_first_chunk())
-            .and_then(|(version, rest)| Some((*version, *rest.first_chunk()?)))
-            .ok_or_else(|| io::Error::other(format!("{} is cut short", current.display())))?;
-        let manifest = folder.join(format!("v{}", u64::from_le_bytes(version)));
-        if xxh3_128(&fs::read(&manifest)?) != u128::from_le_bytes(checksum) {
-            return Err(io::Error::other(format!("{} fails its checksum", manifest.display())));
-        }
-    }
-    Ok(())
 }

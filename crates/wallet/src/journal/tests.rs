@@ -39,7 +39,7 @@ fn used_journal() -> (tempfile::TempDir, Vec<u128>) {
         sums.push(cache.sum());
         drop(cache);
         if number == 0 {
-            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().flush();
+            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().0.flush().unwrap();
         }
     }
     open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();

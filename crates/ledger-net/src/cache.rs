@@ -1,0 +1,190 @@
+//! What spares a start from replaying the whole journal: a snapshot of the ledger's memory, and
+//! tables of what has left it. The journal stays the record, so damage here costs only time.
+
+use std::ops::RangeInclusive;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::{fmt, fs, io};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_files::{Draft, Readers, Replaces, create_folder};
+use headwater_format::encode;
+use headwater_ledger::{Archive, Config, Ledger, Rows, Shelf};
+use headwater_table::Table;
+use tokio::sync::watch;
+
+use crate::ServerOptions;
+use crate::journal::HEADER_BYTES;
+use crate::record::Replayed;
+
+const FOLDER: &str = "headwater-cache";
+const SNAPSHOT_FILE: &str = "snapshot";
+/// Keys the snapshot's checksum. Change it in a release that encodes the ledger's memory or rows otherwise.
+const LAYOUT: &str = "headwater ledger cache 1";
+const PRINT_BYTES: u64 = 64 << 10;
+
+/// The cache may then have blocks that nothing else has, so only an operator removes it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is damaged, or is older than the folder {FOLDER} beside it, or another ledger's; restore \
+     it from a copy, or remove that folder to go on from the journal as it is"
+)]
+struct OtherJournal;
+
+/// What a snapshot holds besides the ledger.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Preface {
+    /// How much of the journal it stands for.
+    pub position: u64,
+    pub launched_with: Config,
+    pub leases_ms: u64,
+}
+
+struct Tables {
+    blocks: Table,
+    index: Table,
+    errors: watch::Sender<Option<String>>,
+}
+
+impl Tables {
+    fn of(&self, shelf: Shelf) -> &Table {
+        match shelf {
+            Shelf::Blocks => &self.blocks,
+            Shelf::Index => &self.index,
+        }
+    }
+
+    fn or_report<T>(&self, read: io::Result<T>) -> Option<T> {
+        read.map_err(|error| self.errors.send_replace(Some(format!("{FOLDER}: {error}")))).ok()
+    }
+}
+
+impl fmt::Debug for Tables {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(FOLDER)
+    }
+}
+
+impl Archive for Tables {
+    fn get(&self, shelf: Shelf, key: &[u8]) -> Option<Vec<u8>> {
+        self.or_report(self.of(shelf).get(key))?
+    }
+
+    fn scan(
+        &self,
+        shelf: Shelf,
+        keys: RangeInclusive<&[u8]>,
+        visit: &mut dyn FnMut(&[u8]) -> bool,
+    ) {
+        self.or_report(self.of(shelf).scan(keys, |_, value| visit(value)));
+    }
+}
+
+pub(crate) struct Cache {
+    folder: PathBuf,
+    journal: PathBuf,
+    /// None until there is something to keep.
+    tables: Option<Arc<Tables>>,
+    errors: watch::Sender<Option<String>>,
+    /// Of the newest snapshot.
+    pub position: u64,
+    snapshot_bytes: u64,
+}
+
+impl Cache {
+    /// Failed reads are reported to `errors`.
+    pub fn new(options: &ServerOptions, errors: watch::Sender<Option<String>>) -> Self {
+        let (folder, journal) = (options.data_dir.join(FOLDER), options.journal());
+        Self { folder, journal, tables: None, errors, position: HEADER_BYTES, snapshot_bytes: 0 }
+    }
+
+    /// None if all of the journal must be replayed. The cache is then empty.
+    pub fn load(&mut self) -> Result<Option<Replayed>> {
+        if !self.folder.try_exists()? {
+            return Ok(None);
+        }
+        let error = match self.read_snapshot() {
+            Ok(replayed) => return Ok(Some(replayed)),
+            Err(error) if error.is::<OtherJournal>() => return Err(error),
+            Err(error) => error,
+        };
+        tracing::warn!("{} is made again from the journal: {error:#}", self.folder.display());
+        self.tables = None;
+        self.errors.send_replace(None);
+        // First, or a crash could leave it beside half of its tables.
+        let snapshot = self.folder.join(SNAPSHOT_FILE);
+        if snapshot.try_exists()? {
+            headwater_files::remove(&snapshot)?;
+        }
+        fs::remove_dir_all(&self.folder)?;
+        Ok(None)
+    }
+
+    fn read_snapshot(&mut self) -> Result<Replayed> {
+        let file = fs::read(self.folder.join(SNAPSHOT_FILE)).context("it has no snapshot")?;
+        let (mut rest, sum) = file.split_last_chunk().context("its snapshot is cut short")?;
+        ensure!(checksum(&[rest]) == *sum, "its snapshot is damaged, or of another release");
+        let Preface { position, launched_with, leases_ms } = Preface::deserialize(&mut rest)?;
+        let print = <[u8; 32]>::deserialize(&mut rest)?;
+        ensure!(self.print_of_journal(position).is_ok_and(|it| it == print), OtherJournal);
+        let ledger = Ledger::from_snapshot(rest, self.tables()?);
+        let ledger = ledger.context("its snapshot does not fit its tables")?;
+        (self.position, self.snapshot_bytes) = (position, file.len() as u64);
+        Ok(Replayed { ledger, launched_with, leases_ms })
+    }
+
+    /// Tells the journal's first `len` bytes from another's: the ledger's id is at their start, and
+    /// its latest calls are at their end.
+    fn print_of_journal(&self, len: u64) -> io::Result<[u8; 32]> {
+        let (file, each) = (fs::File::open(&self.journal)?, (len - HEADER_BYTES).min(PRINT_BYTES));
+        let (mut first, mut last) = (vec![0; each as usize], vec![0; each as usize]);
+        file.read_exact_at(&mut first, HEADER_BYTES)?;
+        file.read_exact_at(&mut last, len - each)?;
+        Ok(checksum(&[&first, &last]))
+    }
+
+    fn tables(&mut self) -> Result<Arc<Tables>> {
+        if let Some(tables) = &self.tables {
+            return Ok(tables.clone());
+        }
+        create_folder(&self.folder, Readers::Anyone)?;
+        let blocks = Table::open(&self.folder.join("tables"), "blocks")?;
+        let tables =
+            Tables { index: blocks.sibling("index")?, blocks, errors: self.errors.clone() };
+        Ok(self.tables.insert(Arc::new(tables)).clone())
+    }
+
+    /// Durably.
+    pub fn store(&mut self, rows: Rows) -> Result<Arc<dyn Archive>> {
+        let tables = self.tables()?;
+        rows.into_iter().try_for_each(|(shelf, rows)| tables.of(shelf).ingest(rows))?;
+        Ok(tables)
+    }
+
+    /// The journal must be durable up to the preface's position.
+    pub fn write_snapshot(&mut self, preface: &Preface, ledger: &[u8]) -> Result<()> {
+        let (path, print) =
+            (self.folder.join(SNAPSHOT_FILE), self.print_of_journal(preface.position)?);
+        let (draft, first) =
+            (Draft::new(&path, Readers::Anyone, Replaces::Anything)?, encode(&(preface, print)));
+        for bytes in [&first, ledger, &checksum(&[&first, ledger])] {
+            io::Write::write_all(&mut draft.file(), bytes)?;
+        }
+        draft.finish()?;
+        (self.position, self.snapshot_bytes) = (preface.position, ledger.len() as u64);
+        Ok(())
+    }
+
+    /// A large snapshot waits until the replay that it spares takes about as long as loading it.
+    pub fn is_due(&self, journal_bytes: u64, least_bytes: u64) -> bool {
+        journal_bytes - self.position >= least_bytes.max(self.snapshot_bytes / 8)
+    }
+}
+
+fn checksum(pieces: &[&[u8]]) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key(LAYOUT);
+    pieces.iter().for_each(|piece| _ = hasher.update(piece));
+    hasher.finalize().into()
+}

@@ -1,0 +1,50 @@
+//! From a ledger's folder to the ledger: the newest snapshot, and then the rest of the journal.
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{LedgerId, decode, encode};
+use headwater_ledger::Ledger;
+
+use crate::ServerOptions;
+use crate::cache::{Cache, Preface};
+use crate::journal::Journal;
+use crate::record::{Record, Replayed};
+
+/// A long replay takes snapshots this many times less often. They bound its memory, and let it resume.
+const REPLAY_STRETCH: u64 = 8;
+
+pub(crate) fn restore(options: &ServerOptions, cache: &mut Cache) -> Result<(Replayed, Journal)> {
+    let (path, config) = (options.journal(), options.config);
+    if !path.try_exists()? {
+        let id = options.id.unwrap_or_else(|| LedgerId(rand::random()));
+        Ledger::new(id, config)?.faucet(&options.genesis).context("bad genesis entries")?;
+        let created = Record::Created { id, config, genesis: options.genesis.clone() };
+        Journal::create(&path, &encode(&created))?;
+    }
+    let mut journal = Journal::lock(&path)?;
+    let mut replayed = cache.load()?;
+    journal.replay(cache.position, |record, synced| {
+        let Some(replayed) = &mut replayed else {
+            return Replayed::new(decode(record)?).map(|first| replayed = Some(first));
+        };
+        replayed.apply(decode(record)?)?;
+        let stretch = options.snapshot_bytes.saturating_mul(REPLAY_STRETCH);
+        let due = synced.filter(|position| cache.is_due(*position, stretch));
+        due.map_or(Ok(()), |position| take_snapshot(replayed, position, cache))
+    })?;
+    let mut replayed = replayed.context("it has no records")?;
+    replayed.note_leases();
+    let id = replayed.ledger.id();
+    ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");
+    if cache.is_due(journal.len(), options.snapshot_bytes) {
+        take_snapshot(&mut replayed, journal.len(), cache)?;
+    }
+    Ok((replayed, journal))
+}
+
+fn take_snapshot(replayed: &mut Replayed, position: u64, cache: &mut Cache) -> Result<()> {
+    let &mut Replayed { ref mut ledger, launched_with, leases_ms } = replayed;
+    let (retirement, rows) = ledger.plan_retirement();
+    ledger.retire(retirement, cache.store(rows)?);
+    tracing::info!(height = ledger.tip().height, "replayed the journal this far");
+    cache.write_snapshot(&Preface { position, launched_with, leases_ms }, &ledger.snapshot())
+}
