@@ -3,26 +3,31 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use headwater_format::{Certificate, HeadId, Manifest};
+use headwater_format::{Certificate, Hash, HeadId, Manifest};
 use serde::{Deserialize, Serialize};
 
 use crate::{Readers, make_way, pretty_json, read_json, replace, write_new};
 
-/// Takes only a head's first manifest, as its id and fingerprint vouch for no other.
+/// The head's id vouches only for a first manifest. An amended one is as good as the file's source.
 pub fn read_manifest(path: &Path) -> Result<Manifest> {
     let manifest: Manifest = read_json(path)?;
     manifest.check().with_context(|| path.display().to_string())?;
-    manifest.into_first().with_context(|| path.display().to_string())
+    Ok(manifest)
 }
 
 pub fn write_manifest(path: &Path, manifest: &Manifest) -> Result<()> {
     write_new(path, pretty_json(manifest), Readers::Anyone)
 }
 
-/// What firms read out to each other to be sure of one manifest: 160 bits of the head id, so that
-/// even its author cannot make two manifests that share it.
+/// That of the head's first manifest.
 pub fn fingerprint(head: HeadId) -> String {
-    let digits = head.to_string();
+    manifest_fingerprint(Hash(head.0))
+}
+
+/// What firms read out to each other to be sure of one manifest: 160 bits of its hash, so that
+/// even its author cannot make two manifests that share it.
+pub fn manifest_fingerprint(hash: Hash) -> String {
+    let digits = hash.to_string();
     (0..8).map(|group| &digits[group * 5..][..5]).collect::<Vec<_>>().join("-")
 }
 
@@ -40,6 +45,12 @@ pub struct ExitKit {
 }
 
 impl ExitKit {
+    /// None if the certificate is of a later manifest than `known`.
+    pub fn of(known: &Manifest, certificate: Certificate) -> Option<Self> {
+        let edition = certificate.header.edition();
+        (edition <= known.edition()).then(|| Self { manifest: known.through(edition), certificate })
+    }
+
     /// Checks the manifest and every signature.
     pub fn read(path: &Path) -> Result<Self> {
         let kit: Self = read_json(path)?;

@@ -233,10 +233,18 @@ impl Manifest {
         if deposit.asset().is_coin() { deposit.value() > fee.into() } else { self.takes(deposit) }
     }
 
-    /// Likewise for replacing the header `old` by `new`, to `member`.
-    pub fn is_worth_contesting(&self, member: usize, [old, new]: [&Header; 2], fee: u64) -> bool {
-        let before = old.member_amounts(member);
-        new.member_amounts(member).iter().any(|(asset, after)| {
+    /// Likewise for replacing the first of `headers` by the second, to the member with this funds key.
+    pub fn is_worth_contesting(
+        &self,
+        funds: &crate::PublicKey,
+        headers: [&Header; 2],
+        fee: u64,
+    ) -> bool {
+        let [before, after] = headers.map(|header| {
+            let member = self.at(header.edition()).member_funded_by(funds);
+            member.map(|member| header.member_amounts(member)).unwrap_or_default()
+        });
+        after.iter().any(|(asset, after)| {
             let gain = after.saturating_sub(before.of(asset));
             match asset.is_coin() {
                 true => gain > fee.into(),

@@ -1,7 +1,7 @@
 //! A head's manifests, one after another, and what one may change of the one before.
 
 use crate::limits::MAX_EDITIONS;
-use crate::{Amends, Hash, Manifest, MemberKeys};
+use crate::{Amends, Hash, Manifest, MemberKeys, PublicKey};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadAmendment {
@@ -73,6 +73,11 @@ impl Manifest {
     /// Whether `other` is this one or an earlier one.
     pub fn includes(&self, other: &Self) -> bool {
         self.at(other.edition()).hash() == other.hash()
+    }
+
+    /// The funds key of the member that has, or once had, this head or funds key.
+    pub fn funds_of(&self, key: &PublicKey) -> Option<PublicKey> {
+        self.editions().find_map(|it| Some(it.members[it.member_closing_with(key)?].keys.funds))
     }
 
     /// Whether the same keys sign under both, for the same owners.

@@ -95,6 +95,8 @@ pub(crate) enum Work {
     /// By the withdrawal's number.
     Withdrawal(u64),
     Publish,
+    /// By the stage of the ledger's header.
+    Amend((u32, bool, bool)),
     Refund(DepositId),
     Reshape,
 }

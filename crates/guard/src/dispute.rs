@@ -63,7 +63,10 @@ impl Disputes {
                 return Some(Operation::Settle { head, last: Some(highest.clone()) });
             }
             Phase::Open => {
-                let by = offering.closer().filter(|_| knows.closing && can_spare)?;
+                let closer =
+                    |it: &Certificate| offering.closer(context.manifest.at(it.header.edition()));
+                let closer = closer(highest).or_else(|| closer(&on_ledger.certificate));
+                let (_, by) = closer.filter(|_| knows.closing && can_spare)?;
                 return Some(Operation::Close { head, by, certificate: higher.cloned() });
             }
             Phase::Closed { blocks_left: 0, .. } => {
@@ -78,7 +81,7 @@ impl Disputes {
             let is_due = can_spare || !self.own.is_on_chain(on_ledger);
             (&mut self.own, is_due)
         } else {
-            let terms = &context.manifest.terms;
+            let terms = context.view.terms(context.manifest);
             let is_time: [_; SHOWN_TURNS] = [
                 terms.is_second_half(blocks_left),
                 blocks_left <= SAFE_TURN_BLOCKS,
@@ -107,10 +110,10 @@ fn pays_for_itself(
     context: &Context,
     offering: &Offering,
 ) -> bool {
-    let member = offering.closer().and_then(|key| context.manifest.member_closing_with(&key));
+    let member = offering.closers.first().and_then(|key| context.manifest.funds_of(&key.public()));
     let (headers, fee) =
         ([&on_ledger.certificate.header, &certificate.header], context.fees.dispute_fee);
-    member.is_some_and(|member| context.manifest.is_worth_contesting(member, headers, fee))
+    member.is_some_and(|member| context.manifest.is_worth_contesting(&member, headers, fee))
         && offering.can_spare(Job::Dispute, &context.fuel, fee.saturating_mul(FEES_BETWEEN_TURNS))
 }
 

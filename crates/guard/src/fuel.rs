@@ -126,6 +126,15 @@ impl Loan {
     }
 }
 
+/// Whether the fuel is what a [`Loan`] leaves of a reserve, for a process that did not see it made:
+/// one routine fee is gone, and the change of one entry may have yet to become final.
+pub(crate) fn lacks_one_fee(view: &HeadView, terms: &Terms) -> bool {
+    let is_final = |fuel: &FuelEntry| fuel.height <= view.last_final.height;
+    let lasting: Vec<_> = view.fuel.iter().copied().filter(is_final).collect();
+    total(&view.fuel) > reserve_amount(terms) - terms.dispute_fee
+        && total(&lasting) >= reserve_amount(terms) - reserve_entry_amount(terms)
+}
+
 /// One view's fuel, divided. The division depends on the view alone, so it survives a restart.
 pub(crate) struct FuelSplit {
     pub reserve: Vec<FuelEntry>,
@@ -175,6 +184,14 @@ impl FuelSplit {
         let settle_fee = if is_over { 0 } else { dispute_fee(view, terms) };
         let spare = total(&view.fuel).saturating_sub(settle_fee);
         Self { reserve, working, shortfall, spare, has_reserve }
+    }
+
+    /// Until its own reserve is there, it leaves that of the `present` fee alone.
+    pub fn sparing(mut self, present: &Self) -> Self {
+        let is_needed = |fuel: &mut FuelEntry| !self.has_reserve && present.reserve.contains(fuel);
+        let spared: Vec<_> = self.working.extract_if(.., is_needed).collect();
+        self.reserve.extend(spared);
+        self
     }
 
     pub fn has_reserve(&self) -> bool {

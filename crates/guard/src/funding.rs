@@ -19,6 +19,7 @@ pub(crate) fn approvable(view: &HeadView, manifest: &Manifest, entry_count: u64)
     let Some(head) = view.head.as_ref().filter(|head| head.phase == Phase::Open) else {
         return Vec::new();
     };
+    let manifest = manifest.at(head.certificate.header.edition());
     let mut entry_room = manifest.terms.max_entries.saturating_sub(entry_count);
     let mut held = head.balance.clone();
     let fits = |(_, deposit): &&(DepositId, Deposit)| {
@@ -46,7 +47,7 @@ pub(crate) fn offer_open(context: &Context, offering: &mut Offering, waits: &mut
     };
     let fee = context.fees.routine_bid(waits.of(Work::Open));
     offer_routine(context, offering, Job::Open, fee, || Operation::Open {
-        manifest: context.manifest.clone(),
+        manifest: context.manifest.first().clone(),
         certificate: first.clone(),
     });
 }
@@ -68,15 +69,15 @@ pub(crate) fn offer_header(
         && certificate.number() >= least
     {
         let fee = context.fees.routine_bid(waits.of(Work::Publish));
-        offer_routine(context, offering, Job::Publish(least), fee, || Operation::Sync {
-            certificate: certificate.clone(),
-            approved: Vec::new(),
-            absorb: Vec::new(),
-        });
+        offer_routine(context, offering, Job::Publish(least), fee, || show(certificate));
     }
 }
 
-fn offer_routine(
+pub(crate) fn show(certificate: &Certificate) -> Operation {
+    Operation::Sync { certificate: certificate.clone(), approved: Vec::new(), absorb: Vec::new() }
+}
+
+pub(crate) fn offer_routine(
     context: &Context,
     offering: &mut Offering,
     job: Job,
@@ -133,7 +134,8 @@ struct SyncPlan<'a> {
 impl<'a> SyncPlan<'a> {
     fn new(context: &Context<'a>, on_ledger: &HeadOnLedger) -> Option<Self> {
         let higher = context.knows.highest_accepted(on_ledger);
-        let absorbing = context.knows.approved.map(|(known, approved)| {
+        let approving = context.knows.approved.filter(|it| on_ledger.takes_manifest_of(it.0));
+        let absorbing = approving.map(|(known, approved)| {
             let lists_the_same = |best: &&Certificate| {
                 best.number() > known.number()
                     && best.header.deposits.approved == known.header.deposits.approved
@@ -161,7 +163,7 @@ impl<'a> SyncPlan<'a> {
         let mut deposits: Vec<_> = context.view.deposits.iter().filter(is_absorbable).collect();
         deposits.sort_by_key(|(_, deposit)| deposit.deadline);
         let higher = if ours.number > theirs.number { ours } else { theirs };
-        let most_uncredited = context.manifest.most_uncredited(higher);
+        let most_uncredited = context.manifest.at(higher.edition()).most_uncredited(higher);
         deposits.truncate(most_uncredited.saturating_sub(uncredited as usize));
         let withdrawn = ours.withdrawals.count;
         let effect = SyncEffect {
@@ -260,7 +262,7 @@ pub(crate) fn offer_refunds(
     offering: &mut Offering,
     waits: &mut Waits,
 ) {
-    let (view, terms) = (context.view, &context.manifest.terms);
+    let (view, terms) = (context.view, &context.fuel_terms);
     let is_lapsed = |deposit: &Deposit| view.shows_close() || deposit.deadline <= view.tip.height;
     let is_members = |deposit: &Deposit| {
         context.manifest.members.iter().any(|card| card.keys.funds == deposit.refund.owner)

@@ -5,6 +5,7 @@
 //! another tip, and a restart loses nothing. The little that a guard does remember only keeps its
 //! offers from competing with each other, and counts its contests.
 
+mod amending;
 mod bidding;
 mod dispute;
 mod fanout;
@@ -17,7 +18,7 @@ mod tower;
 
 use headwater_format::{
     BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, Manifest, Page, Phase,
-    SecretKey, Transfer,
+    SecretKey, Terms, Transfer,
 };
 
 use crate::bidding::{DutyOrder, Fees, Waits};
@@ -69,10 +70,13 @@ impl<'a> Knowledge<'a> {
 }
 
 pub struct Guard {
+    /// The newest that it knows the head to have.
     manifest: Manifest,
+    /// One that the owner has approved, and the ledger may not know.
+    coming: Option<Manifest>,
     head: HeadId,
-    /// None for a watchtower, which leaves routine work to the members.
-    duty: Option<DutyOrder>,
+    /// An earlier process of the owner's may have paid a header from the reserve.
+    may_have_borrowed: bool,
     offering: Offering,
     waits: Waits,
     disputes: Disputes,
@@ -96,6 +100,7 @@ struct OfferInputs {
     /// Its deposits credited and withdrawals made.
     funding: Option<(u64, u64)>,
     approved: Option<(Hash, u64)>,
+    amending: Option<(u32, bool, bool)>,
 }
 
 impl OfferInputs {
@@ -113,6 +118,7 @@ impl OfferInputs {
                 .map(|it| it.filter(|&least| best.is_some_and(|best| best.number >= least))),
             funding: best.map(|best| (best.deposits.count, best.withdrawals.count)),
             approved: approving.map(|deposits| (deposits.approved, deposits.count)),
+            amending: best.map(amending::stage),
         }
     }
 }
@@ -120,6 +126,9 @@ impl OfferInputs {
 /// What every duty looks at.
 struct Context<'a> {
     manifest: &'a Manifest,
+    coming: Option<&'a Manifest>,
+    /// Those with the highest fee that a dispute may come to cost.
+    fuel_terms: Terms,
     head: HeadId,
     view: &'a HeadView,
     knows: &'a Knowledge<'a>,
@@ -129,24 +138,29 @@ struct Context<'a> {
 
 impl<'a> Context<'a> {
     fn new(
-        manifest: &'a Manifest,
+        (manifest, coming): (&'a Manifest, Option<&'a Manifest>),
         head: HeadId,
         view: &'a HeadView,
         knows: &'a Knowledge<'a>,
     ) -> Self {
-        let (fees, fuel) =
-            (Fees::new(view, &manifest.terms), FuelSplit::new(view, &manifest.terms));
-        Self { manifest, head, view, knows, fees, fuel }
+        let (terms, next) = (view.terms(manifest), coming.unwrap_or(manifest).terms);
+        let is_dearer = next.dispute_fee > terms.dispute_fee && !view.shows_close();
+        let (fees, fuel) = (Fees::new(view, &terms), FuelSplit::new(view, &terms));
+        let (fuel_terms, fuel) = match is_dearer {
+            true => (next, FuelSplit::new(view, &next).sparing(&fuel)),
+            false => (terms, fuel),
+        };
+        Self { manifest, coming, fuel_terms, head, view, knows, fees, fuel }
     }
 }
 
 impl Guard {
     /// `closer` is the member's head or funds key. A watchtower has none, and so cannot close.
     pub fn new(manifest: Manifest, fuel: SecretKey, closer: Option<SecretKey>) -> Self {
-        let member = closer.as_ref().and_then(|key| manifest.member_closing_with(&key.public()));
         Self {
             head: manifest.head_id(),
-            duty: member.map(|member| DutyOrder::new(member, manifest.members.len())),
+            coming: None,
+            may_have_borrowed: false,
             manifest,
             offering: Offering::new(fuel, closer),
             waits: Waits::default(),
@@ -155,6 +169,21 @@ impl Guard {
             fanout: Fanout::default(),
             last_inputs: None,
         }
+    }
+
+    /// For a member whose log says that it has owed the ledger a header.
+    pub fn having_owed_a_header(self, may_have_borrowed: bool) -> Self {
+        Self { may_have_borrowed, ..self }
+    }
+
+    /// The guard then sets fuel aside for its fee, and announces it once a header names it.
+    pub fn expect(&mut self, manifest: Option<Manifest>) {
+        (self.coming, self.last_inputs) = (manifest, None);
+    }
+
+    /// The member's head key under another manifest.
+    pub fn add_key(&mut self, key: SecretKey) {
+        self.offering.closers.push(key);
     }
 
     /// The transactions to send to the ledger now, the most pressing first.
@@ -166,7 +195,10 @@ impl Guard {
         if self.last_inputs.as_ref() == Some(&inputs) || view.ledger != self.manifest.ledger {
             return Vec::new();
         }
-        let context = Context::new(&self.manifest, self.head, view, knows);
+        if let Some(newer) = view.manifest_after(&self.manifest) {
+            self.manifest = newer.clone();
+        }
+        let context = Context::new((&self.manifest, self.coming.as_ref()), self.head, view, knows);
         let is_new_tip = self.last_inputs.replace(inputs).is_none_or(|last| last.tip != view.tip);
         let (offering, waits) = (&mut self.offering, &mut self.waits);
         if is_new_tip {
@@ -180,16 +212,22 @@ impl Guard {
             funding::offer_header(&context, head, offering, waits);
         }
         if knows.closing || view.shows_close() {
-            let needs = exit_fuel(view, &self.manifest.terms, knows.best).needs;
+            let needs = exit_fuel(view, &view.terms(&self.manifest), knows.best).needs;
             reshape::offer_for_exit(&context, offering, needs);
         } else {
             reshape::offer(&context, offering, waits);
         }
-        if let Some(duty) = self.duty {
+        // A watchtower leaves routine work to the members, and so does one that has left.
+        let shown = view.head.as_ref().map(|head| &head.certificate);
+        let edition = knows.best.into_iter().chain(shown).map(|it| it.header.edition()).max();
+        let members = self.manifest.at(edition.unwrap_or(0));
+        if let Some((member, _)) = offering.closer(members) {
+            let duty = DutyOrder::new(member, members.members.len());
             match &view.head {
                 None => funding::offer_open(&context, offering, waits),
                 Some(head) if head.phase == Phase::Open => {
                     self.funding.offer_sync(&context, head, duty, offering, waits);
+                    amending::offer(&context, head, duty, offering, waits);
                 }
                 Some(_) => {}
             }
@@ -209,7 +247,7 @@ impl Guard {
         page: &dyn Fn(u64) -> Option<Page>,
     ) -> Vec<Transfer> {
         let knows = &Knowledge { page, ..Knowledge::of_certificate(None, false) };
-        let context = Context::new(&self.manifest, self.head, view, knows);
+        let context = Context::new((&self.manifest, self.coming.as_ref()), self.head, view, knows);
         self.offering.begin_tip(&context.fuel);
         self.fanout.offer(&context, DutyOrder::new(0, 1), &mut self.offering);
         self.offering.take_outgoing()
@@ -218,19 +256,27 @@ impl Guard {
     /// Whether enough final fuel is set aside to see a dispute through. Without it, a member must
     /// sign no snapshot.
     pub fn has_reserve(&self, view: &HeadView) -> bool {
-        let has = |view: &HeadView| FuelSplit::new(view, &self.manifest.terms).has_reserve();
-        has(view) || self.offering.loan.undone_in(view).is_some_and(|view| has(&view))
+        let terms = &view.terms(&self.manifest);
+        let has = |view: &HeadView| FuelSplit::new(view, terms).has_reserve();
+        has(view)
+            || self.offering.loan.undone_in(view).is_some_and(|view| has(&view))
+            || (self.may_have_borrowed && fuel::lacks_one_fee(view, terms))
+    }
+
+    /// Whether it would have its reserve under `manifest` too.
+    pub fn has_reserve_for(view: &HeadView, manifest: &Manifest) -> bool {
+        FuelSplit::new(view, &manifest.terms).has_reserve()
     }
 
     /// Whether the operator must pay, as blocks alone will not bring the reserve and one fee on top.
     /// That fee publishes the header that a member owes after losing data.
     pub fn needs_fuel(&self, view: &HeadView) -> bool {
-        let terms = &self.manifest.terms;
+        let terms = &view.terms(&self.manifest);
         FuelSplit::new(view, terms).needs_more(terms, fuel::dispute_fee(view, terms))
     }
 
     pub fn exit_fuel(&self, view: &HeadView, best: Option<&Certificate>) -> ExitFuel {
-        exit_fuel(view, &self.manifest.terms, best)
+        exit_fuel(view, &view.terms(&self.manifest), best)
     }
 
     /// The deposits to propose, given the entries now in the head. Members that see the same tip

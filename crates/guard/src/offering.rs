@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use headwater_format::{Body, DepositId, FuelEntry, Operation, PublicKey, SecretKey, Transfer};
+use headwater_format::{
+    Body, DepositId, FuelEntry, Manifest, Operation, PublicKey, SecretKey, Transfer,
+};
 
 use crate::fuel::{FuelSplit, Loan, cover};
 
@@ -15,6 +17,8 @@ pub(crate) enum Job {
     Sync,
     /// By the least number that the ledger should have.
     Publish(u64),
+    /// The header of this stage, or else the `Amend` itself.
+    Amend(Option<(u32, bool, bool)>),
     Recover(DepositId),
     Fanout(u64),
 }
@@ -26,7 +30,8 @@ struct Offer {
 
 pub(crate) struct Offering {
     fuel_key: SecretKey,
-    closer: Option<SecretKey>,
+    /// The member's keys, oldest first. Its head key may change with the manifest.
+    pub closers: Vec<SecretKey>,
     in_flight: BTreeMap<Job, Offer>,
     outgoing: Vec<Transfer>,
     pub loan: Loan,
@@ -36,15 +41,17 @@ impl Offering {
     pub fn new(fuel_key: SecretKey, closer: Option<SecretKey>) -> Self {
         Self {
             fuel_key,
-            closer,
+            closers: closer.into_iter().collect(),
             in_flight: BTreeMap::new(),
             outgoing: Vec::new(),
             loan: Loan::default(),
         }
     }
 
-    pub fn closer(&self) -> Option<PublicKey> {
-        self.closer.as_ref().map(SecretKey::public)
+    /// The member's place under `manifest`, and the key that it closes with there.
+    pub fn closer(&self, manifest: &Manifest) -> Option<(usize, PublicKey)> {
+        let mut keys = self.closers.iter().map(SecretKey::public);
+        keys.find_map(|key| Some((manifest.member_closing_with(&key)?, key)))
     }
 
     /// Forgets offers whose fuel is spent or has joined the reserve, and those no longer wanted.
@@ -132,9 +139,11 @@ impl Offering {
 
     pub fn send(&mut self, job: Job, body: Body) {
         if self.in_flight(job) != Some(&body) {
-            let is_close = matches!(body.operation.as_deref(), Some(Operation::Close { .. }));
-            let closer =
-                self.closer.iter().filter(|key| is_close && key.public() != self.fuel_key.public());
+            let closes = |key: &&SecretKey| {
+                matches!(body.operation.as_deref(), Some(Operation::Close { by, .. }) if *by == key.public())
+                    && key.public() != self.fuel_key.public()
+            };
+            let closer = self.closers.iter().find(closes);
             let transfer = body.sign([&self.fuel_key].into_iter().chain(closer));
             self.in_flight.insert(job, Offer { transfer, is_sent_at_tip: false });
         }

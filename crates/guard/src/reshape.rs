@@ -57,7 +57,7 @@ fn reshape(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
 }
 
 fn refill_reserve(context: &Context, offering: &Offering, fee: u64) -> Option<Body> {
-    let amounts = refill_amounts(context.fuel.shortfall, &context.manifest.terms);
+    let amounts = refill_amounts(context.fuel.shortfall, &context.fuel_terms);
     if amounts.is_empty() {
         return None;
     }

@@ -19,9 +19,9 @@ pub fn supersedes(
 ) -> Result<bool, Unwanted> {
     offered.verify(manifest)?;
     match kept {
-        Some(kept) if kept.number() == offered.number() && kept.header != offered.header => {
+        Some(kept) if kept.rank() == offered.rank() && kept.header != offered.header => {
             Err(Unwanted::Forked(kept.number()))
         }
-        _ => Ok(kept.is_none_or(|kept| offered.number() > kept.number())),
+        _ => Ok(kept.is_none_or(|kept| offered.rank() > kept.rank())),
     }
 }

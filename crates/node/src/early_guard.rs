@@ -23,7 +23,8 @@ pub fn start(folder: Folder, fuel_key: &SecretKey, ledger: &LedgerClient) -> Joi
         );
         let ((found, best), (_, no_window)) = (watch::channel(None), watch::channel(()));
         let reading = folder.keep_reading(None, &no_window, &found);
-        tokio::join!(reading, guard_alone(&ledger, (*folder.manifest).clone(), fuel_key, best));
+        let known = headwater_tower::KnownManifest::new((*folder.manifest).clone());
+        tokio::join!(reading, guard_alone(&ledger, &known, fuel_key, best));
     };
     let mut task = JoinSet::new();
     task.spawn_on(guarding, ledger_thread());

@@ -53,12 +53,12 @@ impl Folder {
     fn read(&self, kit: Option<&str>, found: &watch::Sender<Best>) {
         let add = |read: &Arc<Certificate>| {
             found.send_modify(|best| {
-                *best = best.iter().chain([read]).max_by_key(|it| it.number()).cloned()
+                *best = best.iter().chain([read]).max_by_key(|it| it.rank()).cloned()
             })
         };
         let Some(name) = kit else { return drop(read_log(&self.data, &self.manifest, add)) };
         if let Ok(kit) = ExitKit::read(&self.data.join(name))
-            && kit.manifest == *self.manifest
+            && kit.manifest.head_id() == self.manifest.head_id()
         {
             add(&kit.certificate.into());
         }

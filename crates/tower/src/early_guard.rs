@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
-use crate::{Best, guard_alone, stored_certificate};
+use crate::{Best, KnownManifest, guard_alone, stored_certificate};
 
 /// A usual start is over by then.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -26,7 +26,7 @@ pub fn guard_early(
     fuel_key: &SecretKey,
     ledger: &LedgerClient,
 ) -> JoinSet<()> {
-    let (data, manifest) = (data.to_owned(), manifest.clone());
+    let (data, manifest) = (data.to_owned(), KnownManifest::new(manifest.clone()));
     let (fuel_key, ledger) = (fuel_key.clone(), ledger.clone());
     let guarding = async move {
         sleep(PATIENCE).await;
@@ -39,7 +39,7 @@ pub fn guard_early(
         tokio::join!(
             keep_reading(kit, &data, &manifest, &found),
             keep_reading(vault, &data, &manifest, &found),
-            guard_alone(&ledger, manifest.clone(), fuel_key, best),
+            guard_alone(&ledger, &manifest, fuel_key, best),
         );
     };
     let mut task = JoinSet::new();
@@ -48,8 +48,9 @@ pub fn guard_early(
 }
 
 /// A read that hangs takes one thread, and holds up no other.
-async fn keep_reading(read: Read, data: &Path, manifest: &Manifest, found: &watch::Sender<Best>) {
+async fn keep_reading(read: Read, data: &Path, known: &KnownManifest, found: &watch::Sender<Best>) {
     loop {
+        let manifest = &known.get();
         let of = (data.to_owned(), manifest.clone());
         if let Ok(Some(certificate)) = spawn_blocking(move || read(&of.0, &of.1)).await {
             found.send_if_modified(|best| {

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use anyhow::{Context, Result, anyhow};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
-    Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, SecretKey, Sum,
+    Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, PublicKey, SecretKey, Sum,
 };
 use headwater_guard::Guard;
 use headwater_ledger_net::{LedgerClient, Lookout, Stamp, Views};
@@ -14,14 +14,15 @@ use serde_with::{DisplayFromStr, serde_as};
 use tokio::sync::watch;
 
 use crate::follow::{Role, keep_guard};
-use crate::{Best, describe};
+use crate::{Best, KnownManifest, describe};
 
 const NOT_OPENED: &str = "the main ledger does not have this head, so it holds no money. \
     A deposit to it can be recovered after its deadline";
 
 pub struct Exit {
-    manifest: Manifest,
-    member: usize,
+    /// Kits may come from other members, so only the ledger is believed about later manifests.
+    manifest: KnownManifest,
+    funds: PublicKey,
     closer: SecretKey,
     fuel: SecretKey,
     ledger: LedgerClient,
@@ -33,7 +34,8 @@ pub struct Exit {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Forecast {
     pub head: HeadId,
-    pub member: usize,
+    /// None if that snapshot's manifest lacks the member. A page pays what it owns there.
+    pub member: Option<usize>,
     pub phase: String,
     pub snapshot: u64,
     pub snapshot_time_ms: u64,
@@ -75,12 +77,13 @@ impl Exit {
         fuel: SecretKey,
     ) -> Result<Self> {
         let key = closer.public();
-        let member = manifest.member_closing_with(&key);
-        let member = member.with_context(|| {
+        let member = manifest.funds_of(&key);
+        let funds = member.with_context(|| {
             format!("{key} is not the head key or funds key of any member of this head")
         })?;
         let ledger = ledger.expecting(Stamp::known_from(&manifest, None));
-        Ok(Self { manifest, member, closer, fuel, ledger, may_close: true })
+        let manifest = KnownManifest::new(manifest.first().clone());
+        Ok(Self { manifest, funds, closer, fuel, ledger, may_close: true })
     }
 
     /// If a rollback erases another member's close, it then waits for the next.
@@ -89,12 +92,18 @@ impl Exit {
     }
 
     fn views(&self) -> Views {
-        Views::new(&self.ledger, &self.manifest, self.fuel.public())
+        Views::new(&self.ledger, &self.manifest.get(), self.fuel.public())
+    }
+
+    /// The head's newest manifest on the ledger, which goes on following it while the exit runs.
+    pub async fn manifest(&self) -> Result<KnownManifest> {
+        self.manifest.on_view(&self.views().look().await?);
+        Ok(self.manifest.clone())
     }
 
     pub async fn forecast(&self, best: &Certificate) -> Result<Forecast> {
         // No later answer may be older than the certificate.
-        self.ledger.expecting(Stamp::known_from(&self.manifest, Some(best)));
+        self.ledger.expecting(Stamp::known_from(&self.manifest.get(), Some(best)));
         let views = self.views();
         let mut view = views.look().await?;
         // A URL that is stuck would hide a close. If there is none, there is no hurry.
@@ -121,7 +130,11 @@ impl Exit {
         best: watch::Receiver<Best>,
         mut at_tip: impl FnMut(&Forecast),
     ) -> Result<Forecast> {
-        let guard = Guard::new(self.manifest.clone(), self.fuel.clone(), Some(self.closer.clone()));
+        let guard = Guard::new(
+            Manifest::clone(&self.manifest.get()),
+            self.fuel.clone(),
+            Some(self.closer.clone()),
+        );
         let mut tip = None;
         let until_final = |view: &HeadView, _: &Guard, _: &Lookout| {
             let Some(forecast) =
@@ -149,10 +162,15 @@ impl Exit {
     }
 
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
-        let (on_ledger, terms) = (view.head.as_ref()?, &self.manifest.terms);
+        self.manifest.on_view(view);
+        let (on_ledger, manifest) = (view.head.as_ref()?, self.manifest.get());
         let (theirs, ours) = (&on_ledger.certificate.header, &best.header);
         let is_higher = on_ledger.accepts(best);
         let highest = if is_higher { ours } else { theirs };
+        let terms = match on_ledger.phase {
+            Phase::Open => manifest.at(highest.edition()).terms,
+            _ => view.terms(&manifest),
+        };
         let (header, steps, blocks_until_paid) = match on_ledger.phase {
             Phase::Settled { .. } => (theirs, vec![], 0),
             _ if highest.last => (highest, vec![Step::Settle], 1),
@@ -168,15 +186,17 @@ impl Exit {
             }
             _ => (blocks_until_paid + FINALITY_BLOCKS, 0),
         };
+        let member = manifest.at(header.edition()).member_funded_by(&self.funds);
         Some(Forecast {
             head: header.head,
-            member: self.member,
+            member,
             phase: describe(view),
             snapshot: header.number,
             snapshot_time_ms: header.time_ms,
-            amount: *header.member_totals.get(self.member)?,
-            assets: self.manifest.other_sums(&header.member_amounts(self.member)),
-            paid_to: Address::owner_only(self.manifest.members[self.member].keys.funds),
+            amount: member.map_or(Some(0), |it| header.member_totals.get(it).copied())?,
+            assets: manifest
+                .other_sums(&member.map(|it| header.member_amounts(it)).unwrap_or_default()),
+            paid_to: Address::owner_only(self.funds),
             fees: terms.dispute_fee.max(view.min_fee).saturating_mul(steps.len() as u64),
             fuel: view.fuel.iter().fold(0, |sum, fuel| sum.saturating_add(fuel.entry.amount)),
             steps,

@@ -7,6 +7,8 @@ use headwater_guard::{Guard, Knowledge};
 use headwater_ledger_net::{LedgerClient, Lookout, Offers, Views};
 use tokio::sync::watch;
 
+use crate::KnownManifest;
+
 /// The highest verified certificate so far.
 pub type Best = Option<Arc<Certificate>>;
 
@@ -23,13 +25,18 @@ pub(crate) enum Role {
 /// Contests and settles with the best certificate, and never closes. It needs no disk.
 pub async fn guard_alone(
     ledger: &LedgerClient,
-    manifest: Manifest,
+    known: &KnownManifest,
     fuel_key: SecretKey,
     best: watch::Receiver<Best>,
 ) {
+    let manifest = Manifest::clone(&known.get());
     let mut views = Views::new(ledger, &manifest, fuel_key.public());
     let guard = Guard::new(manifest, fuel_key, None);
-    keep_guard(&mut views, guard, best, Role::Watch, |_, _, _| ControlFlow::Continue(())).await
+    keep_guard(&mut views, guard, best, Role::Watch, |view, _, _| {
+        known.on_view(view);
+        ControlFlow::Continue(())
+    })
+    .await
 }
 
 /// Runs `guard` at every view of the ledger and for every better certificate, until `at_view` breaks.

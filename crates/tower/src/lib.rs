@@ -4,11 +4,13 @@ mod client;
 mod early_guard;
 mod exit;
 mod follow;
+mod known;
 mod routes;
 mod sentry;
 mod tower;
 mod vault;
 
+pub use crate::known::KnownManifest;
 pub use client::{Connection, TowerClient};
 pub use early_guard::guard_early;
 pub use exit::{Exit, Forecast, Step};

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::{JoinError, spawn_blocking};
 
 use crate::vault::{Folder, Vault};
-use crate::{Best, describe};
+use crate::{Best, KnownManifest, describe};
 
 /// By then the member has given up on its reply.
 const LONGEST_WRITE: Duration = Duration::from_secs(5);
@@ -51,7 +51,7 @@ struct LedgerSeen {
 }
 
 pub(crate) struct Sentry {
-    manifest: Manifest,
+    manifest: KnownManifest,
     folder: Mutex<Folder>,
     /// Until it has been written anew, the watchtower guards, but tells its member nothing.
     vault: OnceLock<Mutex<Vault>>,
@@ -75,7 +75,7 @@ impl Sentry {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             best: watch::Sender::new(folder.best(&manifest)?),
-            manifest,
+            manifest: KnownManifest::new(manifest),
             folder: Mutex::new(folder),
             vault: OnceLock::new(),
             turn: Arc::default(),
@@ -93,8 +93,8 @@ impl Sentry {
             return Ok(vault);
         }
         // An error may have hidden it at the start, and a contest must not wait for the write.
-        self.raise(folder.best(&self.manifest).unwrap_or_default().as_ref());
-        let opened = Vault::open(&folder, &self.manifest);
+        self.raise(folder.best(&self.manifest.get()).unwrap_or_default().as_ref());
+        let opened = Vault::open(&folder, &self.manifest.get());
         self.note_write(opened.as_ref().err().map(|why| format!("its disk fails: {why:#}")));
         let vault = opened?;
         self.raise(vault.memory().certificate());
@@ -103,9 +103,9 @@ impl Sentry {
 
     /// Takes the certificate for the guard at once. Never blocks.
     pub fn glance_at(&self, contact: &Contact) {
-        let best = self.best.borrow().as_deref().map(Certificate::number);
-        let offered = contact.memory.certificate().filter(|it| Some(it.number()) > best);
-        self.raise(offered.filter(|it| it.verify(&self.manifest).is_ok()));
+        let best = self.best.borrow().as_deref().map(Certificate::rank);
+        let offered = contact.memory.certificate().filter(|it| Some(it.rank()) > best);
+        self.raise(offered.filter(|it| it.verify(&self.manifest.get()).is_ok()));
     }
 
     /// Returns once all that `contact` adds is on disk. A watchtower that is not ready stores too.
@@ -132,7 +132,7 @@ impl Sentry {
     }
 
     fn store(&self, vault: &mut Vault, contact: &Contact) -> Result<(), NotStored> {
-        let next = vault.memory().after(contact, &self.manifest)?;
+        let next = vault.memory().after(contact, &self.manifest.get())?;
         if next == *vault.memory() {
             return Ok(());
         }
@@ -146,12 +146,14 @@ impl Sentry {
     }
 
     pub fn take_up(&self, kit: ExitKit) {
-        self.raise((kit.manifest == self.manifest).then(|| kit.certificate.into()).as_ref());
+        self.manifest.learn(&kit.manifest);
+        let is_own = self.manifest.get().includes(&kit.manifest);
+        self.raise(is_own.then(|| kit.certificate.into()).as_ref());
     }
 
     fn raise(&self, found: Option<&Arc<Certificate>>) {
         self.best.send_if_modified(|best| {
-            let is_higher = found.map(|it| it.number()) > best.as_ref().map(|it| it.number());
+            let is_higher = found.map(|it| it.rank()) > best.as_ref().map(|it| it.rank());
             if is_higher {
                 *best = found.cloned();
             }
@@ -171,7 +173,7 @@ impl Sentry {
 
     pub fn kit(&self) -> Option<ExitKit> {
         let certificate = self.best.borrow().as_deref()?.clone();
-        Some(ExitKit { manifest: self.manifest.clone(), certificate })
+        ExitKit::of(&self.manifest.get(), certificate)
     }
 
     pub fn status(&self) -> TowerStatus {
@@ -191,7 +193,7 @@ impl Sentry {
         let shared =
             self.shares_fuel_key.borrow().then(|| "its fuel key also serves another head".into());
         TowerStatus {
-            head: self.manifest.head_id(),
+            head: self.manifest.get().head_id(),
             snapshot,
             ledger_height: ledger.as_ref().map(|seen| seen.height),
             phase: ledger.as_ref().map(|seen| seen.phase.clone()),
@@ -214,7 +216,7 @@ impl Sentry {
             let why = || format!("its fuel key needs {} to see this close through", fuel.needs);
             return (!fuel.is_enough()).then(why);
         }
-        let reserve = reserve_amount(&self.manifest.terms);
+        let reserve = reserve_amount(&view.terms(&self.manifest.get()));
         (!guard.has_reserve(view)).then(|| {
             format!(
                 "its fuel key has no dispute reserve: it needs over {reserve} in final entries on the main ledger"
@@ -223,6 +225,7 @@ impl Sentry {
     }
 
     pub fn on_view(&self, view: &HeadView, guard: &Guard, lookout: &Lookout) {
+        self.manifest.on_view(view);
         let open = view.head.as_ref().filter(|_| !view.shows_close());
         let now = LedgerSeen {
             height: view.tip.height,

@@ -82,7 +82,7 @@ impl Folder {
     fn kit_certificate(&self, manifest: &Manifest) -> Result<Option<Arc<Certificate>>> {
         let path = self.path.join(KIT_FILE);
         let Ok(kit) = ExitKit::read(&path) else { return Ok(None) };
-        ensure!(kit.manifest == *manifest, of_another_head(&path));
+        ensure!(kit.manifest.head_id() == manifest.head_id(), of_another_head(&path));
         Ok(Some(kit.certificate.into()))
     }
 }

@@ -14,7 +14,7 @@ use headwater_files::{ExitKit, UNREAD_KIT_FILE, read_json};
 use headwater_format::{Certificate, Manifest};
 use headwater_guard::supersedes;
 use headwater_node::read_log;
-use headwater_tower::{Best, stored_certificate};
+use headwater_tower::{Best, KnownManifest, stored_certificate};
 use serde::Deserialize;
 use tokio::sync::watch;
 
@@ -32,8 +32,13 @@ enum Kit {
 /// Clones share the certificate.
 #[derive(Clone)]
 pub struct Found {
-    pub manifest: Manifest,
+    /// A kit may be another member's, so only the ledger is believed about any after the first.
+    pub manifest: KnownManifest,
+    /// The latest that a kit claims.
+    pub claimed: Manifest,
     pub best: watch::Sender<Best>,
+    /// Of manifests that the ledger has yet to vouch for.
+    waiting: watch::Sender<Vec<Certificate>>,
 }
 
 impl Found {
@@ -56,12 +61,19 @@ impl Found {
                 }
             }
         }
-        let Some(manifest) = sound.first().map(|(kit, _)| kit.manifest.clone()).or(fallback) else {
+        let latest = sound.iter().rev().map(|(kit, _)| &kit.manifest).max_by_key(|it| it.edition());
+        let Some(claimed) = latest.cloned().or(fallback) else {
             bail!("{NO_KIT}: {}", troubles.join("; "));
         };
-        let found = Self { manifest, best: watch::Sender::new(None) };
+        let (manifest, (best, waiting)) =
+            (KnownManifest::new(claimed.first().clone()), <_>::default());
+        let found = Self { manifest, claimed, best, waiting };
         for (kit, path) in sound {
-            ensure!(kit.manifest == found.manifest, "{} is a kit of another head", path.display());
+            ensure!(
+                kit.manifest.head_id() == found.claimed.head_id(),
+                "{} is a kit of another head",
+                path.display()
+            );
             if let Err(error) = found.consider(kit.certificate) {
                 troubles.push(format!("{}: {error}", path.display()));
             }
@@ -70,20 +82,39 @@ impl Found {
         std::thread::spawn(move || of_kits.take_late(reads.results));
 
         let mut reads = Reads::start(paths, move |kit| of_folders.read_beside(kit));
-        let read = reads.wait(|_| found.best.borrow().is_some());
+        let read = reads.wait(|_| found.has_any());
         let troubled = read.iter().filter(|(_, trouble)| trouble.is_some()).map(|it| &it.0);
         found.keep_trying(&failed, troubled.chain(&reads.unanswered));
         troubles.extend(read.into_iter().filter_map(|(_, trouble)| trouble));
         troubles.extend(reads.complaints("the folder of "));
-        ensure!(found.best.borrow().is_some(), "{NO_KIT}: {}", troubles.join("; "));
+        ensure!(found.has_any(), "{NO_KIT}: {}", troubles.join("; "));
         Ok((found, troubles))
+    }
+
+    fn has_any(&self) -> bool {
+        self.best.borrow().is_some() || !self.waiting.borrow().is_empty()
+    }
+
+    /// Takes the ledger's manifest. Returns whether certificates of a still later one are left.
+    pub fn learn(&self, manifest: &Manifest) -> bool {
+        self.manifest.learn(manifest);
+        self.waiting.send_replace(Vec::new()).into_iter().for_each(|it| _ = self.consider(it));
+        !self.waiting.borrow().is_empty()
     }
 
     /// Returns whether it is the new best.
     pub fn consider(&self, certificate: Certificate) -> Result<bool> {
+        let manifest = self.manifest.get();
+        if certificate.header.edition() > manifest.edition() {
+            self.waiting.send_modify(|all| {
+                all.retain(|it| *it != certificate);
+                all.push(certificate);
+            });
+            return Ok(false);
+        }
         let mut is_higher = Ok(false);
         self.best.send_if_modified(|best| {
-            is_higher = supersedes(&certificate, best.as_deref(), &self.manifest);
+            is_higher = supersedes(&certificate, best.as_deref(), &manifest);
             if is_higher == Ok(true) {
                 *best = Some(Arc::new(certificate));
             }
@@ -150,13 +181,13 @@ impl Found {
         let consider = |found: Option<_>| found.map_or(Ok(false), |it| self.consider(it));
         std::thread::scope(|scope| {
             let of_tower =
-                scope.spawn(|| stored_certificate(folder, &self.manifest).and_then(consider));
+                scope.spawn(|| stored_certificate(folder, &self.claimed).and_then(consider));
             let of_aside = scope.spawn(|| {
                 let aside = folder.join(UNREAD_KIT_FILE);
                 let kit = aside.exists().then(|| ExitKit::read(&aside)).transpose()?;
                 consider(kit.map(|it| it.certificate))
             });
-            let log = read_log(folder, &self.manifest, |it| _ = self.consider((**it).clone()))?;
+            let log = read_log(folder, &self.claimed, |it| _ = self.consider((**it).clone()))?;
             consider(log.best.map(Arc::unwrap_or_clone))?;
             ensure!(
                 !log.is_damaged && log.repairs.is_empty(),

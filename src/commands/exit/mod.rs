@@ -57,6 +57,8 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let exit = Exit::new(args.ledger.client()?, search.manifest.clone(), key, fuel_key)?;
     let exit = if args.yes { exit } else { exit.without_closing() };
     super::block_on(async {
+        let known = exit.manifest().await?;
+        let unread = unread.into_iter().chain(search.learn(&known)?).collect();
         let failures = search.ask().await;
         let forecast = exit.forecast(&search.best()).await?;
         let warnings = [unread, warnings(&forecast, &search, failures)].concat();
@@ -76,7 +78,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let (mut reported, is_second_half) = (None, Cell::new(false));
         let report = |now: &Forecast| {
             let blocks_left = now.blocks_until_paid.saturating_sub(1);
-            is_second_half.set(search.manifest.terms.is_second_half(blocks_left));
+            is_second_half.set(known.get().terms.is_second_half(blocks_left));
             let news =
                 (now.phase.clone(), now.blocks_until_final / REPORT_BLOCKS, now.fuel < now.fees);
             if reported.replace(news.clone()) != Some(news) {
@@ -94,7 +96,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let paid = tokio::select! {
             paid = exit.run(search.subscribe(), report) => paid?,
-            never = search.keep_asking(forecast.member, forecast.block_ms, &is_second_half) => never,
+            never = search.keep_asking((forecast.paid_to.owner, &known), forecast.block_ms, &is_second_half) => never,
         };
         print_payout(&paid, search.highest_seen(), out);
         Ok(())
@@ -137,12 +139,16 @@ fn plan(forecast: &Forecast, warnings: &[String]) -> String {
     let Forecast { blocks_until_paid: paid, blocks_until_final: until_final, block_ms, .. } =
         forecast;
     let amount = Sum::list(amount, &forecast.assets);
+    let member = member.map_or_else(
+        || "a firm that is no member there, and is paid by `headwater claim`".to_owned(),
+        |member| format!("member {member}"),
+    );
     let minutes = until_final.saturating_mul(*block_ms).div_ceil(60_000);
     let warnings: String = warnings.iter().map(|warning| format!("\nwarning: {warning}")).collect();
     format!(
         "head      {head}, {phase}\n\
          snapshot  {snapshot}\n\
-         amount    {amount}, to member {member} at {paid_to}\n\
+         amount    {amount}, to {member} at {paid_to}\n\
          wait      {paid} blocks until paid, {until_final} until final (about {minutes} min)\n\
          fees      {fees}, of {fuel} in fuel{warnings}"
     )

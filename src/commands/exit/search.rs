@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use headwater_client::Client;
-use headwater_format::{Certificate, Manifest};
+use headwater_format::{Certificate, Manifest, PublicKey};
 use headwater_guard::supersedes;
 use headwater_http::{ServiceUrl, Token};
-use headwater_tower::{Best, TowerClient};
+use headwater_tower::{Best, KnownManifest, TowerClient};
 use tokio::sync::watch;
 
 use super::files::Found;
@@ -78,6 +78,7 @@ impl Source {
 
 /// The highest certificate so far, and whom to ask for a higher one.
 pub struct Search {
+    /// The latest that a kit claims.
     pub manifest: Manifest,
     sources: Vec<Source>,
     found: Found,
@@ -94,7 +95,16 @@ impl Search {
         let sources = sources.chain(towers.iter().map(|tower| Source::new(tower, true)));
         let sources = sources.collect::<Result<_>>()?;
         let (found, troubles) = Found::in_files(paths)?;
-        Ok((Self { manifest: found.manifest.clone(), sources, found }, troubles))
+        Ok((Self { manifest: found.claimed.clone(), sources, found }, troubles))
+    }
+
+    /// Takes the manifest that the ledger has, before which no certificate of an amended head counts.
+    pub fn learn(&self, known: &KnownManifest) -> Result<Option<String>> {
+        let trouble = "a kit is of a manifest that the main ledger does not show: either the \
+                       kit is false, or the ledger's URL is behind";
+        let is_left = self.found.learn(&known.get());
+        anyhow::ensure!(self.found.best.borrow().is_some(), trouble);
+        Ok(is_left.then(|| trouble.to_owned()))
     }
 
     pub fn best(&self) -> Arc<Certificate> {
@@ -129,23 +139,23 @@ impl Search {
     /// window's second half. One that gains `member` more than the fee needs no turn.
     pub async fn keep_asking(
         &self,
-        member: usize,
+        (member, known): (PublicKey, &KnownManifest),
         block_ms: u64,
         is_second_half: &Cell<bool>,
     ) -> ! {
-        let fee = self.manifest.terms.dispute_fee;
         let ask = async |source: &Source| {
+            let manifest = known.get();
+            let fee = manifest.terms.dispute_fee;
             if let Ok(new) = source.best().await {
                 let mut shown = source.shown.borrow_mut();
-                if supersedes(&new, shown.as_ref(), &self.manifest) == Ok(true) {
+                if supersedes(&new, shown.as_ref(), &manifest) == Ok(true) {
                     *shown = Some(new);
                 }
             }
             // What it showed stays, though it may be gone by its turn.
             let Some(shown) = source.shown.borrow().clone() else { return };
             let has_turn = source.raises.get() <= u8::from(is_second_half.get());
-            if self.manifest.is_worth_contesting(member, [&self.best().header, &shown.header], fee)
-            {
+            if manifest.is_worth_contesting(&member, [&self.best().header, &shown.header], fee) {
                 let _ = self.found.consider(shown);
             } else if has_turn && self.found.consider(shown).unwrap_or(false) {
                 source.raises.update(|raises| raises + 1);
@@ -153,6 +163,7 @@ impl Search {
         };
         loop {
             tokio::time::sleep(Duration::from_millis(block_ms)).await;
+            self.found.learn(&known.get());
             join_all(self.sources.iter().map(ask)).await;
         }
     }

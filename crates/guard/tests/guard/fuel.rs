@@ -334,23 +334,24 @@ fn small_entries_are_merged_for_a_contest_through_a_cheap_flood() {
     world.assert_all_paid_by_best();
 }
 
-mod known_issues {
-    use headwater_guard::Guard;
-
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: signing waits for fuel")]
-    fn a_member_that_paid_an_owed_header_from_its_reserve_signs_on_after_a_restart() {
-        let mut world = alone_with(&vec![testkit::terms().dispute_fee; RESERVE_DISPUTES as usize]);
-        (0..12).for_each(|_| _ = world.step());
-        let head = &mut world.heads[0];
-        head.members[1].publish = Some(head.certify().number());
-        (0..5).for_each(|_| _ = world.step());
-        let (head, view) = (&world.heads[0], world.heads[0].view(&world.ledger, 1));
-        assert!(head.members[1].guard.has_reserve(&view));
-        let restarted =
-            Guard::new(head.script.manifest.clone(), head.members[1].fuel.clone(), None);
-        assert!(restarted.has_reserve(&view), "known issue: signing waits for fuel");
-    }
+#[test]
+fn a_member_that_paid_an_owed_header_from_its_reserve_signs_on_after_a_restart() {
+    let mut world = alone_with(&vec![testkit::terms().dispute_fee; RESERVE_DISPUTES as usize]);
+    (0..12).for_each(|_| _ = world.step());
+    let head = &mut world.heads[0];
+    head.members[1].publish = Some(head.certify().number());
+    (0..5).for_each(|_| _ = world.step());
+    let (head, view) = (&world.heads[0], world.heads[0].view(&world.ledger, 1));
+    assert!(head.members[1].guard.has_reserve(&view));
+    let restarted = headwater_guard::Guard::new(
+        head.script.manifest.clone(),
+        head.members[1].fuel.clone(),
+        None,
+    );
+    assert!(!restarted.has_reserve(&view));
+    let restarted = restarted.having_owed_a_header(true);
+    assert!(restarted.has_reserve(&view));
+    let mut poorer = view.clone();
+    poorer.fuel.remove(0);
+    assert!(!restarted.has_reserve(&poorer));
 }

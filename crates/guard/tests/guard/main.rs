@@ -1,5 +1,6 @@
 //! Real guards against the real ledger core. The heads themselves are scripted.
 
+mod amendments;
 mod disputes;
 mod fuel;
 mod funding;

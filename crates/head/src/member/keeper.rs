@@ -61,7 +61,8 @@ pub(super) struct Keeper {
 impl Keeper {
     pub fn new(config: Config, mut summary: Summary, now: Now) -> Self {
         let identity = Arc::new(Identity::new(&config));
-        let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key));
+        let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key))
+            .having_owed_a_header(summary.least_to_publish.is_some());
         let life = Lifecycle::new(summary.closing);
         if mutant("forget-pending") {
             summary.pending.clear();
