@@ -37,6 +37,7 @@ def workload(
     rate: int = 20_000,
     settings: Sequence[str] = (),
     overload: bool = False,
+    kills_s: Sequence[int] = (),
 ) -> str:
     """The file's heads and traffic, with a short ramp and a steady phase for each span."""
     text = (WORKLOADS / f"{name}.toml").read_text()
@@ -47,6 +48,9 @@ def workload(
     for for_s, first_rate in [(RAMP_S, rate / 4), *((span_s, rate) for span_s in spans_s)]:
         text += f"[[phases]]\nfor_s = {for_s}\nrate = [{first_rate}, {rate}]\n{shapes}\n"
         text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
+    for at_s in kills_s:
+        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0\nkind = "kill"\nvalue = 0\n'
+        text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 0\n"
     text += f'[expect]\nfinal = "open"\nsaved_until_s = {0 if overload else end_s}\n'
     text += "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
     for setting in [f"duration_s={end_s + 1}", *settings]:
@@ -162,6 +166,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=20_000)
     parser.add_argument("--set", action="append", default=[], metavar="FIELD=VALUE")
     parser.add_argument("--overload", action="store_true", help="not all need be saved")
+    parser.add_argument(
+        "--kill", action="append", type=int, default=[], metavar="SECOND", help="restart a member"
+    )
     parser.add_argument("--pin", action="store_true", help="give each member its own cores")
     parser.add_argument("--series", action="store_true", help="show waits and memory over time")
     parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
@@ -174,7 +181,7 @@ def arguments() -> argparse.Namespace:
 
 def main() -> None:
     args = arguments()
-    text = workload([args.seconds], args.workload, args.rate, args.set, args.overload)
+    text = workload([args.seconds], args.workload, args.rate, args.set, args.overload, args.kill)
     if args.print:
         print(text)
         return
@@ -195,6 +202,9 @@ def main() -> None:
 
     with bench(args.binary, text, watch, *args.options) as (report, folder):
         print(summary(report, machine, args.form, args.series))
+        for at_s in args.kill:
+            wait_ms = max(second["max_ms"] for second in report["seconds"][at_s - 1 : at_s + 2])
+            print(f"killed at {at_s} s: longest wait {wait_ms:.0f} ms")
         if args.stages:
             print(stages(folder, start_us))
         if args.perf:
