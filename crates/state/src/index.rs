@@ -1,132 +1,183 @@
 //! From a key's hash to its slot. Never part of an image, so its layout may differ between members.
 //!
-//! Shards grow one at a time, so growth is never a long pause. Removal closes the gap instead of
-//! leaving a tombstone, so steady churn never causes a rehash.
+//! Nearly every operation reads one cache line, and takes no branch that is hard to foresee. Shards
+//! grow one at a time, so growth is never a long pause. Removal leaves no tombstone, so steady churn
+//! never causes a rehash.
 
-use prefetch_index::prefetch_index;
+use wide::u32x8;
 
-use crate::records::NO_SLOT;
+use crate::shared::prefetch;
 
-const SHARDS: usize = 256;
-/// A shard grows by half once more than this share of its cells is in use.
-const MAX_LOAD_PERCENT: usize = 66;
+const SHARDS: usize = 512;
+const BUCKET_CELLS: usize = 7;
+/// A shard grows by half once it has more keys than this for each bucket.
+const MAX_LOAD: usize = 4;
+/// The tag of an empty cell.
+const EMPTY: u32 = 0;
 
 pub struct Index {
-    shards: Vec<Shard>,
+    shards: Box<[Shard; SHARDS]>,
 }
 
-/// Linear probing. At least one cell is always empty, unless there are none.
-#[derive(Default, Clone)]
+/// A key lies in the first bucket, from its home on, that had room when it came.
+#[derive(Default)]
 struct Shard {
-    cells: Box<[Cell]>,
+    buckets: Box<[Bucket]>,
     used: usize,
 }
 
-#[derive(Clone, Copy)]
-struct Cell {
-    /// The high half of the hash, which is enough to move the cell without reading its key.
-    tag: u32,
-    slot: u32,
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Bucket {
+    /// The high half of each hash, which is enough to move its cell without reading the key. The
+    /// last only fills the vector.
+    tags: [u32; BUCKET_CELLS + 1],
+    slots: [u32; BUCKET_CELLS],
+    /// How many keys found it full, and lie further on.
+    passed: u32,
 }
 
-const EMPTY: Cell = Cell { tag: 0, slot: NO_SLOT };
-
 fn split(hash: u64) -> (usize, u32) {
-    (hash as usize % SHARDS, (hash >> 32) as u32)
+    (hash as usize % SHARDS, (hash >> 32) as u32 | 1)
 }
 
 impl Index {
     pub fn with_capacity(keys: usize) -> Self {
-        let mut shards = vec![Shard::default(); SHARDS];
+        let mut shards = Box::new(std::array::from_fn(|_| Shard::default()));
         if keys >= SHARDS {
             for (number, shard) in shards.iter_mut().enumerate() {
-                shard.resize(staggered(keys / SHARDS * 110 / MAX_LOAD_PERCENT + 2, number));
+                shard.resize(staggered(keys / SHARDS * 11 / 10 / MAX_LOAD + 1, number));
             }
         }
         Self { shards }
     }
 
-    pub fn prefetch(&self, hash: u64) {
-        let (number, tag) = split(hash);
-        let shard = &self.shards[number];
-        // A probe often runs on into the next cache line.
-        prefetch_index(&shard.cells, shard.home(tag));
-        prefetch_index(&shard.cells, shard.home(tag) + 4);
+    /// Starts loading the buckets of all these hashes.
+    pub fn prefetch(&self, hashes: &[u64]) {
+        for (number, tag) in hashes.iter().copied().map(split) {
+            let shard = &self.shards[number];
+            shard.buckets.get(shard.home(tag)).inspect(|it| prefetch(*it));
+        }
     }
 
+    #[inline]
     pub fn find(&self, hash: u64, mut is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let (number, tag) = split(hash);
         let shard = &self.shards[number];
         let mut at = shard.home(tag);
-        loop {
-            let cell = shard.cells.get(at).filter(|cell| cell.slot != NO_SLOT)?;
-            if cell.tag == tag && is_match(cell.slot) {
-                return Some(cell.slot);
+        for _ in 0..shard.buckets.len() {
+            let bucket = &shard.buckets[at];
+            let found = bucket.cells(tag).map(|it| bucket.slots[it]).find(|&it| is_match(it));
+            if found.is_some() || bucket.passed == 0 {
+                return found;
             }
             at = shard.after(at);
         }
+        None
     }
 
+    #[inline]
     pub fn insert(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
         let shard = &mut self.shards[number];
         shard.used += 1;
-        match shard.cells.len() {
-            cells if shard.used * 100 <= cells * MAX_LOAD_PERCENT => {}
-            0 => shard.resize(staggered(8, number)),
-            cells => shard.resize(cells + cells.div_ceil(2)),
+        match shard.buckets.len() {
+            buckets if shard.used <= buckets * MAX_LOAD => {}
+            0 => shard.resize(1),
+            8 => shard.resize(staggered(16, number)),
+            buckets => shard.resize(buckets + buckets.div_ceil(2)),
         }
-        shard.place(Cell { tag, slot });
+        shard.place(tag, slot);
     }
 
     /// The slot must have been inserted with this hash.
+    #[inline]
     pub fn remove(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
         let shard = &mut self.shards[number];
-        let mut gap = shard.home(tag);
-        while shard.cells[gap].slot != slot {
-            assert_ne!(shard.cells[gap].slot, NO_SLOT, "the index has lost a slot");
-            gap = shard.after(gap);
-        }
-        let mut at = shard.after(gap);
-        while shard.cells[at].slot != NO_SLOT {
-            let cell = shard.cells[at];
-            // Differences that wrap keep their order, whatever the number of cells.
-            if at.wrapping_sub(shard.home(cell.tag)) >= at.wrapping_sub(gap) {
-                shard.cells[gap] = cell;
-                gap = at;
+        shard.used -= 1;
+        let mut at = shard.home(tag);
+        loop {
+            let bucket = &mut shard.buckets[at];
+            if let Some(cell) = bucket.cells(tag).find(|&it| bucket.slots[it] == slot) {
+                bucket.tags[cell] = EMPTY;
+                return;
             }
+            bucket.passed = bucket.passed.checked_sub(1).expect("the index has lost a slot");
             at = shard.after(at);
         }
-        shard.cells[gap] = EMPTY;
-        shard.used -= 1;
     }
 }
 
 /// Shards fill evenly. Sizes spread over one growth step keep them from all growing at once.
-fn staggered(cells: usize, shard: usize) -> usize {
-    cells + cells * shard / (2 * SHARDS)
+fn staggered(buckets: usize, shard: usize) -> usize {
+    buckets + buckets * shard / (2 * SHARDS)
+}
+
+impl Bucket {
+    #[inline]
+    fn cells(&self, tag: u32) -> impl Iterator<Item = usize> + use<> {
+        let alike = u32x8::from_array(self.tags).simd_eq(u32x8::splat(tag)).to_bitmask();
+        let mut left = alike & ((1 << BUCKET_CELLS) - 1);
+        std::iter::from_fn(move || {
+            let cell = (left != 0).then(|| left.trailing_zeros() as usize)?;
+            left &= left - 1;
+            Some(cell)
+        })
+    }
 }
 
 impl Shard {
     fn home(&self, tag: u32) -> usize {
-        ((u64::from(tag) * self.cells.len() as u64) >> 32) as usize
+        (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }
 
     fn after(&self, at: usize) -> usize {
-        if at + 1 == self.cells.len() { 0 } else { at + 1 }
+        if at + 1 == self.buckets.len() { 0 } else { at + 1 }
     }
 
-    fn place(&mut self, cell: Cell) {
-        let mut at = self.home(cell.tag);
-        while self.cells[at].slot != NO_SLOT {
+    #[inline]
+    fn place(&mut self, tag: u32, slot: u32) {
+        let mut at = self.home(tag);
+        loop {
+            let bucket = &mut self.buckets[at];
+            if let Some(cell) = bucket.cells(EMPTY).next() {
+                (bucket.tags[cell], bucket.slots[cell]) = (tag, slot);
+                return;
+            }
+            bucket.passed += 1;
             at = self.after(at);
         }
-        self.cells[at] = cell;
     }
 
-    fn resize(&mut self, cells: usize) {
-        let old = std::mem::replace(&mut self.cells, vec![EMPTY; cells].into());
-        old.iter().filter(|cell| cell.slot != NO_SLOT).for_each(|cell| self.place(*cell));
+    #[cold]
+    fn resize(&mut self, buckets: usize) {
+        let old = std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets].into());
+        let cells = old.iter().flat_map(|it| it.tags.into_iter().zip(it.slots));
+        cells.filter(|cell| cell.0 != EMPTY).for_each(|(tag, slot)| self.place(tag, slot));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Seeded hashes hardly ever fill a bucket twice over, wrap round, or share a tag.
+    #[test]
+    fn keys_that_all_want_the_last_bucket_are_found_until_they_are_removed() {
+        let hash = |slot: u32| u64::from(u32::MAX - slot % 5) << 32;
+        let (mut index, mut present) = (Index::with_capacity(0), [false; 101]);
+        for slot in (0..1_000u32).map(|step| (step * step / 7) % 101) {
+            match std::mem::replace(&mut present[slot as usize], false) {
+                true => index.remove(hash(slot), slot),
+                false => {
+                    index.insert(hash(slot), slot);
+                    present[slot as usize] = true;
+                }
+            }
+            for (slot, is_there) in (0..).zip(present) {
+                assert_eq!(index.find(hash(slot), |it| it == slot).is_some(), is_there);
+            }
+        }
     }
 }

@@ -14,7 +14,7 @@ use crate::records::{List, NO_SLOT, Record};
 use crate::shared::Slots;
 
 /// One record in this many has a signpost, from which its list can be walked.
-const SIGNPOST_SPACING: u64 = 32;
+const SIGNPOST_SPACING: u64 = 256;
 /// A restore prefetches the index for so many records at a time.
 const RESTORE_GROUP: usize = 64;
 /// Above every slot. A record that has gone is marked with this and the count of freezes till then.
@@ -39,7 +39,7 @@ pub struct Table<T> {
 
 /// Chosen by the seeded hash, so that nobody can spend just the entries that have one.
 fn has_signpost(hash: u64) -> bool {
-    (hash >> 8).is_multiple_of(SIGNPOST_SPACING)
+    (hash >> 16).is_multiple_of(SIGNPOST_SPACING)
 }
 
 /// Up to `limit` items, and the cursor of the last if there are more.
@@ -176,19 +176,21 @@ impl<T: Record> Table<T> {
     /// Calls `hash` once for each record.
     pub fn build_index(&mut self, mut hash: impl FnMut(&T) -> u64) {
         let mut index = Index::with_capacity(self.len() as usize);
-        let (mut waiting, mut signposts) = (Vec::new(), Vec::new());
-        for (slot, record) in self.all() {
-            let hash = hash(record);
-            if has_signpost(hash) {
-                signposts.push(((record.parent(), record.link().sequence.get()), slot));
+        let (mut all, mut signposts) = (self.all().peekable(), Vec::new());
+        let (mut hashes, mut slots) = (Vec::new(), Vec::new());
+        while all.peek().is_some() {
+            for (slot, record) in all.by_ref().take(RESTORE_GROUP) {
+                let hash = hash(record);
+                if has_signpost(hash) {
+                    signposts.push(((record.parent(), record.link().sequence.get()), slot));
+                }
+                hashes.push(hash);
+                slots.push(slot);
             }
-            waiting.push((hash, slot));
-            if waiting.len() == RESTORE_GROUP {
-                waiting.iter().for_each(|&(hash, _)| index.prefetch(hash));
-                waiting.drain(..).for_each(|(hash, slot)| index.insert(hash, slot));
-            }
+            index.prefetch(&hashes);
+            hashes.drain(..).zip(slots.drain(..)).for_each(|(hash, slot)| index.insert(hash, slot));
         }
-        waiting.into_iter().for_each(|(hash, slot)| index.insert(hash, slot));
+        drop(all);
         (self.index, self.signposts) = (index, signposts.into_iter().collect());
     }
 }

@@ -15,7 +15,7 @@ impl Book {
     /// Only what [`Self::find`] reads.
     pub fn prefetch_inputs<'a>(&self, ids: impl Iterator<Item = &'a EntryId>) {
         let hashes = gather(ids.map(|id| self.hasher.key(&id.0)));
-        hashes.iter().for_each(|&hash| self.entries.index.prefetch(hash));
+        self.entries.index.prefetch(&hashes);
         let inputs = load(hashes.iter().filter_map(|&hash| self.entries.likely(hash)));
         let accounts = load(inputs.iter().map(|it| &self.accounts.slots[it.parent()]));
         load(accounts.iter().map(|it| &self.owners.slots[it.parent()]));
@@ -29,8 +29,9 @@ impl Book {
         let payees = transfers.flat_map(|sound| sound.transfer.body.outputs.iter());
         let payees =
             gather(payees.map(|output| self.hasher.address(&output.address, output.asset.0)));
-        inputs.iter().chain(&made).for_each(|&hash| self.entries.index.prefetch(hash));
-        payees.iter().for_each(|&hash| self.accounts.index.prefetch(hash));
+        self.entries.index.prefetch(&inputs);
+        self.entries.index.prefetch(&made);
+        self.accounts.index.prefetch(&payees);
 
         let inputs = load(inputs.iter().filter_map(|&hash| self.entries.likely(hash)));
         let payees = load(payees.iter().filter_map(|&hash| self.accounts.likely(hash)));
