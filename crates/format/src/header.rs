@@ -186,11 +186,30 @@ impl Header {
     /// Names what the round applied. `record` gives its [`crate::record_hash`].
     pub fn set_applied(&mut self, ids: Vec<Hash>, record: impl FnOnce() -> Hash) {
         self.transfer_count = ids.len() as u32;
-        self.transfers_root = merkle::root(self.transfer_leaves(ids));
+        self.set_roots(self.root_over(ids), self.record().map_or_else(Hash::default, |_| record()));
+    }
+
+    /// Its `transfers_root`, if its round applied the transfers with these ids.
+    pub fn root_over(&self, ids: Vec<Hash>) -> Hash {
+        merkle::root(self.transfer_leaves(ids))
+    }
+
+    /// Version 1 has no `record`.
+    pub fn set_roots(&mut self, transfers_root: Hash, record: Hash) {
+        self.transfers_root = transfers_root;
         if let HeaderVersion::V2 { record: field, .. } | HeaderVersion::V3 { record: field, .. } =
             &mut self.version
         {
-            *field = record();
+            *field = record;
+        }
+    }
+
+    /// Copies the hashes over what its round applied, over the other owners, and over the records.
+    pub fn take_roots_of(&mut self, other: &Self) {
+        self.set_roots(other.transfers_root, other.record().unwrap_or_default());
+        self.other_owners.root = other.other_owners.root;
+        if let HeaderVersion::V3 { accounts, .. } = &mut self.version {
+            *accounts = other.accounts_root().unwrap_or_default();
         }
     }
 
@@ -198,9 +217,18 @@ impl Header {
     ///
     /// It rises to `version`, and never goes back to an earlier one.
     pub fn begin_round(&mut self, inputs: &RoundInputs, version: u8) {
+        self.begin_round_after(self.hash(), (inputs, inputs.digest()), version);
+    }
+
+    /// The same, for a caller that has this header's hash and the digest of the inputs.
+    pub fn begin_round_after(
+        &mut self,
+        hash: Hash,
+        (inputs, digest): (&RoundInputs, Hash),
+        version: u8,
+    ) {
         let was_ledgers = self.version_number() >= 3;
-        self.previous = self.hash();
-        (self.number, self.inputs) = (inputs.number, inputs.digest());
+        (self.previous, self.number, self.inputs) = (hash, inputs.number, digest);
         if version > self.version_number() {
             let (manifest, time_fall) = (self.manifest_hash(), self.time_fall());
             let (record, accounts, assets, edition, changing) = Default::default();

@@ -9,7 +9,7 @@ use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
     AmendProposal, CheckpointRef, Debit, DepositId, Hash, HeadEvent, HeadId, Header, Invalid, Salt,
-    SealVersion, Signature, TransferId, Witness, encode, hash_of,
+    SealVersion, Signature, TransferId, Witness, hash_of,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -290,8 +290,16 @@ pub fn record_hash<'a>(
     debits: &[(u32, Debit)],
     witnesses: impl Iterator<Item = &'a [Witness]>,
 ) -> Hash {
-    let mut bytes = encode(&(events, debits));
+    let mut bytes = Vec::new();
     witnesses.for_each(|list| list.serialize(&mut bytes).expect("writing to a Vec cannot fail"));
+    record_hash_of(events, debits, &bytes)
+}
+
+/// [`record_hash`], from each list of witnesses as it is encoded.
+pub fn record_hash_of(events: &[HeadEvent], debits: &[(u32, Debit)], witnesses: &[u8]) -> Hash {
+    let mut bytes = Vec::with_capacity(size_of_val(debits) + witnesses.len());
+    (events, debits).serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes.extend_from_slice(witnesses);
     Hash(blake3::hash(&bytes).into())
 }
 

@@ -120,7 +120,7 @@ impl Accounts {
         }
     }
 
-    pub fn close_round(&mut self, header: &mut Header) {
+    pub fn write_root(&mut self, header: &mut Header) {
         if let HeaderVersion::V3 { accounts, .. } = &mut header.version {
             *accounts = self.tree.root(&|account| self.records.0[account].0);
         }

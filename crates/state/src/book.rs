@@ -131,6 +131,7 @@ impl Book {
     }
 
     /// An unspent entry, and its slot for [`Self::spend`].
+    #[inline]
     pub fn find(&self, id: &EntryId) -> Option<(Slot, HeadEntry)> {
         let Some(slot) = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0))
         else {
@@ -143,6 +144,7 @@ impl Book {
         ))
     }
 
+    #[inline]
     pub fn add(&mut self, id: &EntryId, HeadEntry { entry, offer }: HeadEntry, charge: Charge) {
         self.charges[charge.0 as usize] += 1;
         let Some(offer) = offer else { return self.add_entry(id, &entry, charge) };
@@ -229,9 +231,14 @@ impl Book {
                 _ => self.tree.mark_changed(leaf),
             }
         }
-        self.tree.rehash(&self.owners.slots);
-        (header.other_owners.count, header.other_owners.root) = self.tree.count_and_root();
+        header.other_owners.count = self.tree.count();
         self.totals.write(self.members.len(), header);
+    }
+
+    /// Hashes what the rounds since the last call have changed. Pages are right only after this.
+    pub fn write_root(&mut self, header: &mut Header) {
+        self.tree.rehash(&self.owners.slots);
+        header.other_owners.root = self.tree.root();
     }
 
     pub fn forget_pages_below(&mut self, number: u64) {

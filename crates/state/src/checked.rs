@@ -8,6 +8,8 @@ use headwater_format::{
 use headwater_mutants::mutant;
 use smallvec::SmallVec;
 
+use crate::shared::prefetch;
+
 /// A transfer's bytes, checked for shape and signatures. It shares them with their chunk.
 #[derive(Debug, Clone)]
 pub struct Checked {
@@ -97,6 +99,11 @@ impl Checked {
     #[inline]
     pub(crate) fn sound(&self) -> Result<Sound<'_>, Invalid> {
         Ok(Sound { transfer: self.outline()?.view(&self.bytes), output_ids: &self.output_ids })
+    }
+
+    /// Starts loading its bytes, which another thread has read last. A long one's rest follows unasked.
+    pub(crate) fn prefetch(&self) {
+        self.bytes.iter().step_by(64).take(8).chain(self.bytes.last()).for_each(prefetch);
     }
 
     pub(crate) fn is_forged(&self) -> bool {

@@ -103,9 +103,12 @@ impl OwnerTree {
         *changed = Vec::new();
     }
 
-    pub fn count_and_root(&self) -> (u64, Hash) {
-        let root = self.levels.last().map_or_else(Hash::default, |top| Hash(top[0]));
-        (self.leaves.len().into(), root)
+    pub fn count(&self) -> u64 {
+        self.leaves.len().into()
+    }
+
+    pub fn root(&self) -> Hash {
+        self.levels.last().map_or_else(Hash::default, |top| Hash(top[0]))
     }
 
     pub fn page(&self, index: u64, owners: &Slots<OwnerRecord>) -> Option<Page> {

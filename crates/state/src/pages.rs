@@ -66,7 +66,8 @@ impl Pages {
         self.header = round.header.clone();
         let is_applied = round.transfers.iter().all(|it| self.apply(&it.transfer).is_some());
         self.book.close_round(&mut self.header);
-        self.accounts.close_round(&mut self.header);
+        self.book.write_root(&mut self.header);
+        self.accounts.write_root(&mut self.header);
         self.book.forget_pages_below(self.header.number);
         is_applied && self.header == round.header
     }

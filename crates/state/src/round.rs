@@ -1,15 +1,16 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Debit, Entry, Hash, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel, Round,
+    Chunk, Debit, Entry, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel, Round,
     RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height,
-    record_hash, sealed_version,
+    sealed_version,
 };
 use headwater_mutants::mutant;
 
 use crate::book::Slot;
 use crate::checked::{Checked, Sound, recall_checks};
 use crate::records::Charge;
+use crate::roots::Applied;
 use crate::{Room, State};
 
 /// Transfers whose memory is requested together, before any of them runs.
@@ -72,20 +73,17 @@ impl State {
         let number = self.header.number + 1;
         let inputs = RoundInputs { number, parcels, events, forged: forged.collect() };
 
-        let header = &mut self.header;
-        let was_version_1 = header.is_v1();
-        header.begin_round(&inputs, version);
-        if was_version_1 && !header.is_v1() {
+        let was_version_1 = self.header.is_v1();
+        self.header.begin_round(&inputs, version);
+        if was_version_1 && !self.header.is_v1() {
             self.schedule.leave_version_1();
         }
-        header.ledger_height = height;
-        header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
-        self.funding.open_round(&inputs, header, &mut self.book);
-        self.withdrawal_lanes.forget_old(header);
-        let results = self.run_lanes(checked, &inputs);
-        self.funding.close_round(&mut self.header);
-        self.book.close_round(&mut self.header);
-        self.accounts.close_round(&mut self.header);
+        let mut applied = Applied::with_capacity(checked.len());
+        let mut results = self.advance(&inputs, checked, height, Some(&mut applied));
+        results.debits = applied.name_in(&mut self.header, &inputs.events, |header| {
+            self.book.write_root(header);
+            self.accounts.write_root(header);
+        });
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }
@@ -96,40 +94,62 @@ impl State {
         self.execute(inputs.parcels, inputs.events, &checked.iter().collect::<Vec<_>>())
     }
 
-    fn run_lanes(&mut self, checked: &[&Checked], inputs: &RoundInputs) -> RoundResults {
-        let mut results = RoundResults {
-            ids: checked.iter().map(|one| one.id).collect(),
-            skipped: Vec::new(),
-            debits: Vec::with_capacity(checked.len()),
-        };
-        let (mut applied, mut spent) = (Vec::with_capacity(checked.len()), Vec::new());
-        let mut witnesses = Vec::with_capacity(checked.len());
+    /// All of a round that the header has begun, but for its roots and its checkpoints.
+    pub(crate) fn advance(
+        &mut self,
+        inputs: &RoundInputs,
+        checked: &[&Checked],
+        height: u64,
+        applied: Option<&mut Applied>,
+    ) -> RoundResults {
+        let header = &mut self.header;
+        header.ledger_height = height;
+        header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
+        self.funding.open_round(inputs, header, &mut self.book);
+        self.withdrawal_lanes.forget_old(header);
+        let results = self.run_lanes(checked, inputs, applied);
+        self.header.transfer_count = (checked.len() - results.skipped.len()) as u32;
+        self.funding.close_round(&mut self.header);
+        self.book.close_round(&mut self.header);
+        results
+    }
+
+    fn run_lanes(
+        &mut self,
+        checked: &[&Checked],
+        inputs: &RoundInputs,
+        mut applied: Option<&mut Applied>,
+    ) -> RoundResults {
+        let ids = checked.iter().map(|one| one.id).collect();
+        let (mut results, mut spent) =
+            (RoundResults { ids, ..RoundResults::default() }, Vec::new());
         let lanes = lane_order(inputs.number, inputs.parcels.len()).flat_map(|lane| {
             std::iter::repeat_n(lane, inputs.parcels[lane].chunks.iter().map(Chunk::count).sum())
         });
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
             if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
-                let coming = checked[position as usize..].iter().take(PREFETCH_TRANSFERS);
-                self.book.prefetch(coming.filter_map(|one| one.sound().ok()));
+                let mut groups = checked[position as usize..].chunks(PREFETCH_TRANSFERS);
+                let [now, next] = [(); 2].map(|()| groups.next().unwrap_or_default());
+                if position == 0 {
+                    now.iter().for_each(|one| one.prefetch());
+                }
+                self.book.prefetch(now);
+                next.iter().for_each(|one| one.prefetch());
             }
             spent.clear();
-            match one
-                .sound()
-                .and_then(|sound| self.apply(lane, one.id, &sound, &mut spent).map(|()| sound))
-            {
-                Ok(sound) => {
-                    witnesses.push(sound.transfer.witnesses);
-                    applied.push(Hash(one.id.0));
-                    for (id, (_, entry)) in one.money_inputs().iter().zip(spent.drain(..)) {
-                        Debit::note(&mut results.debits, position, id, entry);
+            let outcome = one.sound().and_then(|sound| {
+                self.apply(lane, one.id, &sound, &mut spent)?;
+                if let Some(applied) = &mut applied {
+                    applied.push(one.id, sound.transfer.witnesses);
+                    let ids = sound.transfer.body.money_inputs();
+                    for (id, (_, entry)) in ids.iter().zip(spent.drain(..)) {
+                        Debit::note(&mut applied.debits, position, id, entry);
                     }
                 }
-                Err(reason) => results.skipped.push((position, reason)),
-            }
+                Ok(())
+            });
+            results.skipped.extend(outcome.err().map(|reason| (position, reason)));
         }
-        self.header.set_applied(applied, || {
-            record_hash(&inputs.events, &results.debits, witnesses.into_iter())
-        });
         results
     }
 
@@ -158,12 +178,14 @@ impl State {
             false => self.rooms().check_unshared(needed)?,
         }
         let body = &sound.transfer.body;
-        let new_records = body.accounts().filter(|it| records.get(it).is_none()).count() as u64;
-        if new_records > 0 && new_records > self.records_left(lane) {
-            return Err(Invalid::TooManyRecords);
+        if !body.is_plain() {
+            let new_records = body.accounts().filter(|it| records.get(it).is_none()).count() as u64;
+            if new_records > 0 && new_records > self.records_left(lane) {
+                return Err(Invalid::TooManyRecords);
+            }
+            self.records_made[lane] += new_records;
+            self.accounts.apply(id, &sound.transfer, self.header.inputs);
         }
-        self.records_made[lane] += new_records;
-        self.accounts.apply(id, &sound.transfer, self.header.inputs);
         let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
         for (index, (id, output)) in sound.staying().enumerate() {
             // Taking over an input's charge keeps one lane from freeing another's room for nothing.

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use headwater_format::{CheckpointRef, Manifest, Round, RoundInputs};
-use headwater_state::{Pages, State, recall_checks};
+use headwater_format::{CheckpointRef, Chunk, Manifest};
+use headwater_state::{Pages, Recalled, State};
 use headwater_step::{Executed, LogEnd};
 use headwater_store::{Database, FetchedRound, is_damage};
 
@@ -13,8 +13,10 @@ use super::open_rounds::{Unmade, made_after};
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
 
-/// Rounds, or pieces of a checkpoint.
-const READ_AHEAD_ITEMS: usize = 16;
+/// Batches of rounds, or pieces of a checkpoint.
+const READ_AHEAD_ITEMS: usize = 8;
+/// In transfers and seals. Waking a thread for each small round would take longer than running it.
+const BATCH_WORK: usize = 2_000;
 
 pub(crate) struct Loaded {
     pub state: State,
@@ -163,14 +165,16 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         && db.rounds().contains(&base)
         && found(db.header(base))?.as_ref() != Some(state.header());
     let through = if is_rival { base } else { through };
-    let (mut approved, mut uncertified) = (state.approved(), Vec::new());
+    let (mut approved, mut uncertified) = (Vec::new(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
-    let replayed = replay(db, &mut state, numbers, |state, round| {
-        if round.header.number == logged_certified {
-            approved = state.approved();
-        } else if round.header.number > logged_certified {
-            uncertified.push(Executed::new(round, state));
+    let replayed = recall(db, numbers, |rounds| {
+        state.redo(rounds.take((logged_certified - base) as usize))?;
+        approved = state.approved();
+        for round in rounds {
+            let round = Arc::new(state.run_again(round?)?);
+            uncertified.push(Executed::new(round, &state));
         }
+        Ok(())
     });
     if let Err(error) = replayed {
         if !is_lost(&error) {
@@ -219,30 +223,34 @@ pub(super) fn read_ahead<T: Send, R>(
     })
 }
 
-fn replay(
+/// One thread reads the rounds, and another decodes them, while this one uses them.
+fn recall(
     db: &Database,
-    state: &mut State,
-    numbers: Range<u64>,
-    mut after_each: impl FnMut(&State, Arc<Round>),
+    mut numbers: Range<u64>,
+    use_all: impl FnOnce(&mut dyn Iterator<Item = io::Result<Recalled>>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let read = |number| {
-        let missing = || io::Error::other(format!("round {number} is not in the log"));
-        let round = db.replayable(number)?.ok_or_else(missing)?;
-        io::Result::Ok((recall_checks(&round.inputs), round))
-    };
-    read_ahead(numbers.map(read), |rounds| {
-        for read in rounds {
-            let (checked, FetchedRound { header, inputs, .. }) = read?;
-            let RoundInputs { number, parcels, events, .. } = inputs;
-            let checked: Vec<_> = checked.iter().collect();
-            let round = Arc::new(state.execute_again(parcels, events, &checked, &header));
-            if round.header != header {
-                return Err(io::Error::other(format!("round {number} of the log does not replay")));
+    let batches = std::iter::from_fn(|| {
+        let (mut batch, mut work) = (Vec::new(), 0);
+        while work < BATCH_WORK
+            && let Some(number) = numbers.next()
+        {
+            let missing = || io::Error::other(format!("round {number} is not in the log"));
+            let round = db.replayable(number).and_then(|round| round.ok_or_else(missing));
+            match &round {
+                Ok(it) => {
+                    work += it.inputs.parcels.len()
+                        + it.inputs.chunks().map(Chunk::count).sum::<usize>()
+                }
+                Err(_) => numbers.start = numbers.end,
             }
-            after_each(state, round);
+            batch.push(round);
         }
-        Ok(())
-    })
+        (!batch.is_empty()).then_some(batch)
+    });
+    let decode = |batch: Vec<io::Result<FetchedRound>>| -> Vec<_> {
+        batch.into_iter().map(|read| read.map(|it| Recalled::new(it.header, it.inputs))).collect()
+    };
+    read_ahead(batches, |read| read_ahead(read.map(decode), |all| use_all(&mut all.flatten())))
 }
 
 fn newest_checkpoint(from: Source, through: u64, troubles: &mut Vec<Notice>) -> State {

@@ -106,6 +106,7 @@ impl Book {
             OwnerTree::restore(owners, &others).ok_or_else(|| damaged("it lacks a leaf"))?;
         let mut rebuilt = header.clone();
         self.close_round(&mut rebuilt);
+        self.write_root(&mut rebuilt);
         let due = header.all_totals().map(|it| it.deposited.wrapping_sub(it.withdrawn));
         if rebuilt != *header || held != due.fold(0, u128::wrapping_add) {
             return Err(damaged("its totals are not those of its header"));

@@ -7,7 +7,7 @@
 use headwater_format::EntryId;
 
 use super::Book;
-use crate::checked::Sound;
+use crate::checked::{Checked, Sound};
 use crate::records::Record;
 use crate::slab::gather;
 
@@ -21,14 +21,16 @@ impl Book {
         load(accounts.iter().map(|it| &self.owners.slots[it.parent()]));
     }
 
-    pub fn prefetch<'a>(&self, transfers: impl Iterator<Item = Sound<'a>> + Clone) {
-        let inputs = transfers.clone().flat_map(|sound| sound.transfer.body.inputs);
-        let inputs = gather(inputs.map(|id| self.hasher.key(&id.0)));
-        let made = transfers.clone().flat_map(|sound| sound.output_ids);
-        let made = gather(made.map(|id| self.hasher.key(&id.0)));
-        let payees = transfers.flat_map(|sound| sound.transfer.body.outputs.iter());
-        let payees =
-            gather(payees.map(|output| self.hasher.address(&output.address, output.asset.0)));
+    pub fn prefetch(&self, transfers: &[&Checked]) {
+        let [mut inputs, mut made, mut payees] =
+            [(); 3].map(|()| Vec::with_capacity(2 * transfers.len()));
+        for Sound { transfer, output_ids } in transfers.iter().filter_map(|it| it.sound().ok()) {
+            inputs.extend(transfer.body.inputs.iter().map(|id| self.hasher.key(&id.0)));
+            for (id, output) in output_ids.iter().zip(transfer.body.outputs.iter()) {
+                made.push(self.hasher.key(&id.0));
+                payees.push(self.hasher.address(&output.address, output.asset.0));
+            }
+        }
         self.entries.index.prefetch(&inputs);
         self.entries.index.prefetch(&made);
         self.accounts.index.prefetch(&payees);

@@ -8,6 +8,7 @@ mod offers;
 mod own_lane;
 mod paging;
 mod room;
+mod roots;
 mod rules;
 mod traffic;
 mod version_1;
