@@ -51,9 +51,10 @@ was never offered, and stayed `pending` for ever. Copies now join by id and sign
 The first three had one cause. A chunk was dated by the last snapshot that its disk had saved, which says nothing on a disk that is behind. Release 0.7.0 noted the height and the time for exactly those chunks,
 and we had thrown that away with its guesses. A round now counts only if the member's own seal of it is no older than that note. Nothing new is written, and this release's own chunks need none of it.
 
-**What remains.** An earlier release's chunk has no such note if no ledger was in sight. On a disk that had saved nothing it is then offered, and on one that needs a fetched checkpoint it is dropped.
+An earlier release's chunk has no such note if no ledger was in sight. We first took a disk that had saved nothing for a new one, and offered its chunks. That paid a refused transfer from a backup of a new disk.
+The special case went. If a fetched checkpoint hides any round that may have skipped the transfer, it ends `refused`. Those releases allowed that ending after `pending`, and a resend is then new.
 
-A child waits until it expires or the head ends, if its maker was only in a round that was replaced, or was rejected only at another member. That is a delay, and no wrong answer, as the member cannot know that the maker will never come:
+**What remains.** A child waits until it expires or the head ends, if its maker was only in a round that was replaced, or was rejected only at another member. That is a delay, and no wrong answer, as the member cannot know that the maker will never come:
 an entry's id does not name its maker. Sending the maker to that member ends it. Logging each child's unsaved makers would mend it, but they can be in any peer's lane, with chains of any length.
 
 **Tests.** `crates/sim/tests/sim/pending.rs` replaces `refusals.rs`, whose scripts all needed a refusal after `pending`. Nine of its scripts failed before the change.

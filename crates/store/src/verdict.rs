@@ -154,8 +154,7 @@ impl Database {
                 return Ok(copy.skipped);
             }
         }
-        // With nothing else to go by, a folder that had saved nothing was new, and so no backup.
-        let is_hidden = first > after + 1 && (after > 0 || moment.is_some()) && is_later(first)?;
+        let is_hidden = first > after + 1 && is_later(first)?;
         Ok(is_hidden.then_some(Invalid::InputMissing))
     }
 

@@ -148,6 +148,8 @@ fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool
         true => log_with_the_time(&mut world, &copy, &child),
         false => append(&world, &copy, &[record_of(std::slice::from_ref(&child))]),
     }
+    // That release sealed by the same clock. This one goes by the ledger's, which differs a little.
+    world.run_blocks(1)?;
     refuse(&mut world, &child)?;
     world.answer_to(0, &parent)?;
     outgrow_the_peers_logs(&mut world)?;
@@ -158,7 +160,10 @@ fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool
 
 #[test]
 fn its_backup_from_before_the_first_round_pays_no_refused_transfer() -> Verdict {
-    assert!(!backup_from_before_the_first_round_pays(true)?);
+    // With no ledger in sight, that release noted no time.
+    for saw_the_ledger in [true, false] {
+        assert!(!backup_from_before_the_first_round_pays(saw_the_ledger)?, "{saw_the_ledger}");
+    }
     Ok(())
 }
 
@@ -244,14 +249,4 @@ fn what_an_open_round_has_skipped_is_pending_after_the_upgrade() -> Verdict {
 #[test]
 fn a_resend_after_the_upgrade_counts_once_against_the_limit() -> Verdict {
     counts_resends_once(upgrade)
-}
-
-mod known_issues {
-    /// That release noted no time then, so the backup looks like a new folder that was upgraded.
-    #[test]
-    #[should_panic(expected = "known issue: it is paid")]
-    fn an_old_backup_from_a_time_with_no_ledger_pays_no_refused_transfer() {
-        let is_paid = super::backup_from_before_the_first_round_pays(false).unwrap();
-        assert!(!is_paid, "known issue: it is paid");
-    }
 }
