@@ -40,4 +40,4 @@ and `address-keeps-its-place`. A mutant with room for one address was not caught
 The link counted URLs to decide whether it could leave a member, so it stayed for ever at a lone member's gateway that answered reads and dropped transfers. It now counts addresses, and moves on when it leaves.
 A post is not sent to a second address while the first is slow, as posts would then overtake each other. It moves on after a failure. After a quiet spell it waits up to 2 s for a look-up,
 because a retired receiver may still say 200. A call to the partner has one deadline for all addresses, or two that hang would put off a take-over.
-`tests/processes/wallet/names.rs` has the three cases. It also has the one that is left: a command asks the name server once, so it fails if that shows one address at a time, and a bad one first.
+`tests/processes/wallet/names.rs` has the three cases. A fourth came later: a command asked the name server once, so it failed if that showed one address at a time, and a bad one first. A request that fails now has its names looked up again, once.

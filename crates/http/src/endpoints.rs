@@ -255,10 +255,14 @@ impl Endpoints {
         Duration::from_millis(self.block_ms().clamp(LOOK_UP_INTERVAL_MS.0, LOOK_UP_INTERVAL_MS.1))
     }
 
-    /// The system's resolver blocks. So each name has a thread, and none waits for another.
     fn look_up_if_due(&self) {
+        self.look_up_unless(|last| last.elapsed() < self.look_up_interval());
+    }
+
+    /// The system's resolver blocks. So each name has a thread, and none waits for another.
+    pub(crate) fn look_up_unless(&self, is_recent: impl Fn(Instant) -> bool) {
         for (place, host) in self.state().hosts.iter_mut().enumerate() {
-            let is_recent = host.looked_up.is_some_and(|at| at.elapsed() < self.look_up_interval());
+            let is_recent = host.looked_up.is_some_and(&is_recent);
             if let Some(name) = host.name.as_ref().filter(|_| !is_recent && !host.is_looking_up) {
                 let (this, name) = (self.clone(), name.clone());
                 let look_up = move || this.on_look_up(place, (this.0.resolve)(&name));

@@ -112,6 +112,8 @@ impl Endpoints {
                 Err(error) if cause_of(&error) < Cause::Request => {
                     failure = failure.filter(|it| cause_of(it) >= cause_of(&error)).or(Some(error));
                     busy.retain(|it| *it != endpoint);
+                    // A name server may show one address at a time.
+                    self.look_up_unless(|last| last > began.into_std());
                     failed.push(endpoint);
                     let pause = if untried.is_some() { Duration::ZERO } else { patience };
                     next_at = Instant::now() + pause;

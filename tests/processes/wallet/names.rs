@@ -136,18 +136,13 @@ async fn a_statement_reaches_a_wallet_past_a_failing_address_and_shows_no_passwo
     assert!(!failure.contains("made-up"), "{failure}");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "known issue: the name is not looked up again")]
-    async fn a_command_finds_the_good_gateway_of_a_name_that_shows_one_at_a_time() {
-        let net = Net::funded(spec(2)).await;
-        let name = name_for(&bad_gateway().await, &net.plan().ledger_url()).await;
-        let (at, line) =
-            (net.folder(member(0)), format!("balance --on-ledger --key funds.key --ledger {name}"));
-        assert_eq!(failure_under_name_server(&at, "", &line).await, None);
-        let failure = failure_under_name_server(&at, "ONE_AT_A_TIME=1", &line).await;
-        assert_eq!(failure, None, "known issue: the name is not looked up again");
-    }
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_command_finds_the_good_gateway_of_a_name_that_shows_one_at_a_time() {
+    let net = Net::funded(spec(2)).await;
+    let name = name_for(&bad_gateway().await, &net.plan().ledger_url()).await;
+    let (at, line) =
+        (net.folder(member(0)), format!("balance --on-ledger --key funds.key --ledger {name}"));
+    assert_eq!(failure_under_name_server(&at, "", &line).await, None);
+    let failure = failure_under_name_server(&at, "ONE_AT_A_TIME=1", &line).await;
+    assert_eq!(failure, None);
 }
