@@ -161,22 +161,17 @@ async fn a_deposit_does_not_take_its_own_copy_from_another_gateway_for_a_rival()
     assert_eq!(net.client(member(0)).unwrap().balance(&address).await.unwrap().amount, 5000);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "known issue: only one of them can be sent")]
-    async fn two_deposits_that_are_prepared_with_one_journal_spend_different_entries() {
-        let net = with_money().await;
-        let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
-        let inputs = ["march", "april"].map(|id| {
-            let (from, naming) = (net.address(member(0)), net.naming());
-            let order = format!("5000 --id {id} --from {from} --journal drafts --prepare {id}");
-            let member = format!("--url {url} --token-file token {naming}");
-            run(&at, &format!("deposit {order} {member} --ledger {}", net.plan().ledger_url()));
-            let file: Value = serde_json::from_slice(&std::fs::read(at.join(id)).unwrap()).unwrap();
-            file["transfers"][0]["body"]["inputs"].as_array().unwrap().clone()
-        });
-        assert_ne!(inputs[0], inputs[1], "known issue: only one of them can be sent");
-    }
+#[tokio::test]
+async fn two_deposits_that_are_prepared_with_one_journal_spend_different_entries() {
+    let net = with_money().await;
+    let (at, url) = (net.folder(member(0)), net.plan().member(member(0)).api_url());
+    let inputs = ["march", "april"].map(|id| {
+        let (from, naming) = (net.address(member(0)), net.naming());
+        let order = format!("5000 --id {id} --from {from} --journal drafts --prepare {id}");
+        let member = format!("--url {url} --token-file token {naming}");
+        run(&at, &format!("deposit {order} {member} --ledger {}", net.plan().ledger_url()));
+        let file: Value = serde_json::from_slice(&std::fs::read(at.join(id)).unwrap()).unwrap();
+        file["transfers"][0]["body"]["inputs"].as_array().unwrap().clone()
+    });
+    assert_ne!(inputs[0], inputs[1]);
 }

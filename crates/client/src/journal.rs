@@ -110,19 +110,14 @@ impl Journal {
         folder: &Path,
         is_it: impl Fn(&str) -> bool,
     ) -> Result<Option<(PathBuf, String)>> {
-        for entry in
-            folder.exists().then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten()
-        {
-            let path = entry?.path();
-            // Another run may finish with its file meanwhile.
-            if path.extension().is_some_and(|it| it == "json")
-                && let Ok(Record { id: None, details, .. }) = read_json(&path)
-                && is_it(&details)
-            {
-                return Ok(Some((path, details)));
-            }
-        }
-        Ok(None)
+        let mut unnamed = records_in(folder)?.into_iter().filter(|(_, it)| it.id.is_none());
+        Ok(unnamed.find(|(_, it)| is_it(&it.details)).map(|(path, it)| (path, it.details)))
+    }
+
+    /// The transfers that runs with ids have left in `folder`.
+    pub fn named_transfers(folder: &Path) -> Result<Vec<Transfer>> {
+        let records = records_in(&folder.join(NAMED_FOLDER))?;
+        Ok(records.into_iter().map(|(_, it)| it.signed.transfer).collect())
     }
 
     /// Whether a release before 0.6.0, which asked for no proofs, began this payment with an id.
@@ -178,6 +173,20 @@ impl Drop for Journal {
         self.note_try();
         let _ = fs::remove_file(&self.lock_path);
     }
+}
+
+fn records_in(folder: &Path) -> Result<Vec<(PathBuf, Record)>> {
+    let mut records = Vec::new();
+    for entry in folder.exists().then(|| fs::read_dir(folder)).transpose()?.into_iter().flatten() {
+        let path = entry?.path();
+        // Another run may finish with its file meanwhile.
+        if path.extension().is_some_and(|it| it == "json")
+            && let Ok(record) = read_json(&path)
+        {
+            records.push((path, record));
+        }
+    }
+    Ok(records)
 }
 
 /// By a payment's id, or else by its details.

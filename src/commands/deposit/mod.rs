@@ -17,7 +17,9 @@ use tokio::time::{Duration, Instant, timeout_at};
 use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming};
 use super::prepared::Prepared;
 use crate::output::Output;
-use purse::{Own, Purse, VALID_BLOCKS, check_same_order, describe, lost_to_like_deposit};
+use purse::{
+    Own, Purse, VALID_BLOCKS, check_same_order, describe, has_expired, lost_to_like_deposit,
+};
 
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -251,13 +253,14 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
          resume. Send the earlier file again, or leave out --prepare to finish an earlier run"
     );
     let from = args.payer.address()?;
-    let order = Order::new(args, None, from).await?;
-    let (purse, view) = (&order.purse, order.purse.look().await?);
+    let mut order = Order::new(args, None, from).await?;
+    let view = order.purse.look().await?;
     let journal = args.payer.has_id().then(|| order.journal(&args.payer)).transpose()?;
     let earlier = match &journal {
         Some(journal) => order.earlier(&args.payer, journal, &view).await?,
         None => None,
     };
+    let purse = &mut order.purse;
     let transfer = match earlier {
         Some(earlier) if !purse.is_dead(&earlier, &view).await? => {
             ensure!(
@@ -272,8 +275,29 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             let valid_until = view.tip.height + u64::from(args.valid_blocks);
             let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
             let terms = (order.entry, purse.refund(&order.client, &order.manifest).await?);
-            let draft =
-                purse.draft(&order.manifest, terms, heights, args.payer.id(), &view).await?;
+            let mut others = match args.payer.has_id() {
+                true => {
+                    Journal::named_transfers(&args.payer.journal_folder(order.manifest.head_id())?)?
+                }
+                false => Vec::new(),
+            };
+            others.retain(|it| !has_expired(it, &view));
+            let mut draft_beside = async |others: &[Transfer]| {
+                purse.spare(others);
+                purse.draft(&order.manifest, terms, heights, args.payer.id(), &view).await
+            };
+            // The user may have given up the others, so they hold no money back.
+            let draft = match draft_beside(&others).await {
+                Ok(draft) => draft,
+                Err(_) => draft_beside(&[]).await?,
+            };
+            if others.iter().flat_map(|it| &it.body.inputs).any(|it| draft.body.inputs.contains(it))
+            {
+                out.progress(
+                    "an earlier deposit in this journal spends the same money, so only one of them \
+                     can be sent",
+                );
+            }
             journal.iter().try_for_each(|journal| journal.record(&draft.clone().into()))?;
             draft
         }

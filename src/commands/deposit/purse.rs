@@ -64,6 +64,11 @@ impl Purse {
         (self.own_tag, self.former_tags) = (self.tag_on(transfer), former_tags.to_vec());
     }
 
+    /// Later drafts leave these transfers' inputs alone.
+    pub fn spare(&mut self, others: &[Transfer]) {
+        self.taken = others.iter().flat_map(|it| &it.body.inputs).copied().collect();
+    }
+
     fn tag_on(&self, transfer: &Transfer) -> Option<PublicKey> {
         let last = transfer.witnesses.last().map(|witness| witness.key);
         last.filter(|key| !self.address.is_spendable_by(key))
@@ -486,7 +491,7 @@ fn bid(view: &HeadView, limit: u64) -> u64 {
     if outbid < limit { outbid.max(view.min_fee) } else { view.min_fee }
 }
 
-fn has_expired(transfer: &Transfer, view: &HeadView) -> bool {
+pub fn has_expired(transfer: &Transfer, view: &HeadView) -> bool {
     transfer.body.valid_until.is_some_and(|last| last <= view.last_final.height)
 }
 
