@@ -7,7 +7,7 @@ use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, Answer, Chunk, Entry, Phase, Transfer};
 use headwater_guard::reserve_amount;
 use headwater_head::CloseHold::Unvouched;
-use headwater_head::{Condition, Request, Status};
+use headwater_head::{Condition, Request, Status, Ticket};
 use headwater_ledger::Flood;
 
 use crate::history::Submission;
@@ -195,11 +195,21 @@ impl World {
                 self.run_blocks(1)?;
             }
         }
-        let head = &self.heads[head];
-        let mut unoffered = head.history.unoffered(&head.model).into_iter();
-        let dropped = unoffered.find(|(_, sent)| !self.may_wait_for_room(sent)).map(|it| it.0);
+        // It may be in a round that has run, behind the one that saved the last payment.
+        let this = &self.heads[head];
+        let mut open = this.versions.range(this.model.highest_certified() + 1..);
+        if open.next().is_some() && self.dropped(head).is_some() {
+            self.run_blocks(1)?;
+        }
+        let dropped = self.dropped(head);
         require!(P4, dropped.is_none(), "ticket {dropped:?} was pending, and lost in a restart");
         Ok(())
+    }
+
+    fn dropped(&self, head: usize) -> Option<Ticket> {
+        let head = &self.heads[head];
+        let mut unoffered = head.history.unoffered(&head.model).into_iter();
+        unoffered.find(|(_, sent)| !self.may_wait_for_room(sent)).map(|it| it.0)
     }
 
     /// The model does not say who has room. One that needs what is scarce may wait, if the log still has it.
