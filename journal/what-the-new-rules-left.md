@@ -13,17 +13,13 @@ Asking peers during read errors, endpoints with leases by head, sub-accounts, an
 Three earlier reproductions cannot pass under the new rules: a group that closes after restarts, and two that wait for `refused` after `pending`. The simulator's `hearing` and `pending` tests replace them,
 and two other readers found those as strict. The reproductions that changed a key by a sweep pass with `rekey`, one of them with its check changed, as the thief can no longer take its payment back.
 
-## Known from reading, with no test
+## Known from reading
 
-- A wallet whose member lies about two signed chains can call a withdrawal paid.
-- A pending child waits until it expires if its unlogged parent is rejected only at another member, or if its input was made only in a replaced round.
-- A load still drops the log for damage in an unsaved round, or for a round that does not replay.
-- A proof that a record is absent shows a neighbour's unsalted path, so a guess at that one account can be tested.
-- A token that is taken away after the head has settled is only in that wallet's journal.
+Five more bugs had no test then. Four have since been fixed: a withdrawal that was called paid under a rival chain, a log that was dropped for damage in an unsaved round,
+a proof that showed a neighbour's path, and a token that was taken away after the settlement. The fifth, a pending child that waits until it expires, is among the known issues.
 
 ## Not built, or not measured
 
-- The state holds only the coin. Outputs, entries and headers have assets, but owners' leaves and payouts do not. A member is still its place, and the head's id is still the manifest's hash.
 - The wallet has had no speed work. Its engine takes 16 µs a payment from one account and 34 µs over a million sub-accounts, in the test profile, with no signing or disk. It proves links by reading their whole rounds.
 - An idle node with `cores = 1` has nine standing threads, by a count at a larger setting. `mass-close` has not been run on one machine since.
 - New traffic changed every seed's world, so `failed-seeds.txt` no longer retells its failures. The search for the mutant `window-runs-in-flood` now takes 7 minutes, which is most of a test run. A script should catch it.
