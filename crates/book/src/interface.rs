@@ -326,8 +326,10 @@ pub struct Summary {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Funds {
     /// What is left once all that is signed is saved, less what is kept for pending orders. None
-    /// unless the wallet has lately paid from it. New money shows only once an order needs it.
+    /// unless the wallet has lately paid from it. What others pay in or spend shows only once an order
+    /// needs that, or after [`crate::Engine::refresh_funds`].
     pub available: Option<u128>,
     pub free_entries: usize,
     pub queued: usize,
+    pub pending: usize,
 }

@@ -37,6 +37,7 @@ const PATHS: &[&str] = &[
     "wallet: it does not list its book",
     "wallet: its account was swept away",
     "wallet: its accounts have two books",
+    "wallet: its journal refuses a write",
     "wallet: its key has been replaced",
     "wallet: the head has settled",
 ];
@@ -109,6 +110,7 @@ caught_by_seeds! {
     pays_late: "wallet-pays-late" breaks W1 | W2,
     reads_memos_too_early: "wallet-reads-memos-too-early" breaks W1 | W2,
     resends_what_has_expired: "wallet-resends-what-has-expired" breaks W3,
+    rewrites_its_rows: "wallet-rewrites-its-rows" breaks W3,
     sets_nothing_aside: "wallet-sets-nothing-aside" breaks W3,
     signs_early: "wallet-signs-early" breaks W1 | W2,
     skims_at_any_member: "wallet-skims-at-any-member" breaks W1 | W2,
@@ -119,6 +121,7 @@ caught_by_seeds! {
     takes_its_first_account_for_the_book: "wallet-takes-its-first-account-for-the-book" breaks W3,
     takes_the_last_ending: "wallet-takes-the-last-ending" breaks W1 | W2,
     tells_endings_early: "wallet-tells-endings-early" breaks W1 | W2,
+    tells_old_funds: "wallet-tells-old-funds" breaks W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }

@@ -286,7 +286,7 @@ pub fn sweeps_in(movements: &[Movement]) -> Vec<(TransferId, Address)> {
     let mut sweeps = Vec::new();
     for Movement { id, kind, .. } in movements {
         match kind {
-            MovementKind::Spent { .. } => break,
+            MovementKind::Spent { outputs, .. } if !Memo::returns_loan(outputs) => break,
             MovementKind::Received { reference, from, .. }
                 if Memo::in_reference(reference) == Some(Memo::Moved) =>
             {

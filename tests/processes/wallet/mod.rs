@@ -30,6 +30,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use headwater_client::wallet::Wallet;
 use headwater_format::Output;
+use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -116,6 +117,22 @@ async fn payments_outlast_a_wiped_member_and_fail_only_once_the_head_has_settled
     firm.crash().await;
     let has_status = |it: &Value| it["status"].is_string();
     assert_eq!(firm.until(Method::GET, "/v1/payments/late", &Value::Null, has_status).await, late);
+}
+
+#[tokio::test]
+async fn a_balance_shows_new_money_while_an_order_is_pending() {
+    let firm = Firm::start(100).await;
+    assert_eq!(firm.pay("first", 10).await["status"], "saved");
+    let mut early = firm.order("early", 1);
+    early["created_at"] = json!(Time(Time::now().0 + 59_000));
+    assert_eq!(
+        firm.call(Method::POST, "/v1/payments?wait_ms=0", &early).await["status"],
+        "pending"
+    );
+    feeds::pay_in(&firm, firm.account, "new").await;
+    let available = |it: &Value| it["accounts"]["desk"]["available"].clone();
+    let status = firm.status_when(|it| available(it) != "90").await;
+    assert_eq!((available(&status), &status["pending"]), (json!("97"), &json!(1)));
 }
 
 #[tokio::test]

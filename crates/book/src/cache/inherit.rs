@@ -55,6 +55,14 @@ impl<R: Rows> Cache<R> {
             None if is_next_head => Err(refuse("the old journal's head has not settled"))?,
             settled => settled.filter(|_| is_next_head),
         };
+        if is_next_head && !mutant("wallet-moves-orders-to-the-next-head") {
+            // Any wallet may have said so, also of an id whose cancellation was pending here.
+            for task in &mut tasks {
+                let stays =
+                    its.told_early.contains(&task.key) || mutant("wallet-hands-on-verdicts");
+                task.verdict = task.verdict.filter(|_| stays).or(Some(Unpaid::Settled));
+            }
+        }
         let mut copy = |page: Vec<(IdHash, Record)>, is_hearsay: bool| {
             for (key, mut record) in page {
                 if let (Ending::Unpaid(why), Some(id)) = (record.ending, &record.id)
@@ -62,7 +70,12 @@ impl<R: Rows> Cache<R> {
                     && (record.origin == Origin::Settlement
                         || (is_hearsay && why == Unpaid::Settled))
                 {
-                    tasks.push(Task::unpaid(id.clone(), record.order, why));
+                    let keeps_date = why == Unpaid::Settled && !mutant("wallet-hands-on-no-date");
+                    let created_at_ms = old.created_at_ms(key)?.filter(|_| keeps_date);
+                    tasks.push(Task {
+                        created_at_ms,
+                        ..Task::unpaid(id.clone(), record.order, why)
+                    });
                     continue;
                 }
                 if is_next_head {
@@ -109,9 +122,6 @@ impl<R: Rows> Cache<R> {
                 (progress.turn, progress.whole) = (0, progress.whole.map(|it| (it.0, 0)));
             }
             self.set_progress(source, &progress)?;
-        }
-        if is_next_head && !mutant("wallet-moves-orders-to-the-next-head") {
-            tasks.iter_mut().for_each(|task| _ = task.verdict.get_or_insert(Unpaid::Settled));
         }
         let (unread_head, has_hearsay) = ((!is_whole).then_some(its.head), its.has_hearsay);
         self.set_memory(&match is_next_head {

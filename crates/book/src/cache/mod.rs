@@ -341,7 +341,11 @@ impl<R: Rows> Cache<R> {
     }
 
     fn replace(&mut self, key: Vec<u8>, old: Option<Vec<u8>>, value: &impl BorshSerialize) {
-        let (old, value) = (old.map_or(0, |old| row_hash(&key, &old)), encode(value));
+        let value = encode(value);
+        if old.as_ref() == Some(&value) && !mutant("wallet-rewrites-its-rows") {
+            return;
+        }
+        let old = old.map_or(0, |old| row_hash(&key, &old));
         // Only the difference is added, so damage in a bucket that was not checked stays visible.
         let difference = row_hash(&key, &value).wrapping_sub(old);
         self.sum = self.sum.wrapping_add(difference);

@@ -70,7 +70,22 @@ impl<R: Rows> Engine<R> {
             available: purse.is_listed.then(|| purse.worth().saturating_sub(purse.promised)),
             free_entries: purse.entries(),
             queued: purse.queue.len(),
+            pending: purse.pending,
         })
+    }
+
+    /// A listing of this number or a later one shows all that is saved by now.
+    pub fn next_listing(&self) -> u64 {
+        self.lines.listings + 1
+    }
+
+    /// Whether [`Self::funds`] rests on such a listing. If not, one is asked for.
+    pub fn refresh_funds(&mut self, address: Address, listing: u64) -> bool {
+        if self.purse(address).is_listed && mutant("wallet-tells-old-funds") {
+            return true;
+        }
+        self.want_listing(address, listing);
+        self.purse(address).decided >= listing
     }
 
     /// A later task for an id replaces an earlier one.

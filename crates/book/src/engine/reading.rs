@@ -202,7 +202,7 @@ impl<R: Rows> Engine<R> {
         let is_elsewhere = source.scope().is_some_and(|it| it.head != by.head);
         if is_elsewhere
             && by.head == self.memory.head
-            && progress.through > 0
+            && (progress.through > 0 || progress.is_read)
             && self.memory.earlier_settled_ms == 0
         {
             self.memory.earlier_settled_ms = time_ms;

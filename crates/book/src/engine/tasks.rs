@@ -230,8 +230,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn take(&mut self, task: Task) -> io::Result<Reply> {
         let key = task.key;
         if self.has_ended() {
-            let record = self.settled_record(task, self.next_place());
-            self.keep_place();
+            let record = self.fail_as_settled(task)?;
             let record = self.cache.add(key, record)?.0;
             return Ok(Ok(self.report_record(record)));
         }
@@ -265,9 +264,12 @@ impl<R: Rows> Engine<R> {
         self.memory.last_place.max(self.read_through() + 1) + 1
     }
 
-    /// Durable before a list can show it, or a later id could get a place that a reader has passed.
-    fn keep_place(&mut self) {
+    fn fail_as_settled(&mut self, task: Task) -> io::Result<Record> {
+        // The next head needs the date to link the same ending.
+        self.note_date(&task)?;
+        // Durable before a list can show it, or a later id could get a place that a reader has passed.
         (self.memory.last_place, self.save_due_ms) = (self.next_place(), 0);
+        Ok(self.settled_record(task, self.memory.last_place))
     }
 
     /// The wallet has caught up, so it knows what is to become of each pending id.
@@ -288,8 +290,7 @@ impl<R: Rows> Engine<R> {
             } else if let Some(refusal) = self.refuse_to_fail(&task).filter(|_| self.has_ended()) {
                 self.decide(key, Err(refusal));
             } else if self.has_ended() {
-                let record = self.settled_record(task, self.next_place());
-                self.keep_place();
+                let record = self.fail_as_settled(task)?;
                 self.end(key, record)?;
             } else if line != Line::Signed {
                 let verdict = self.verdict_by_date(&task);

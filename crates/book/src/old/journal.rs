@@ -70,7 +70,8 @@ struct Notes {
     unlisted: BTreeSet<Address>,
     _latecomers: BTreeMap<Address, Option<u64>>,
     _dates: [BTreeMap<Address, u64>; 2],
-    _reuses: BTreeMap<Address, BTreeMap<(u64, Address), Reuse>>,
+    /// Each sweep back to an address, by its snapshot and sender.
+    reuses: BTreeMap<Address, BTreeMap<(u64, Address), Reuse>>,
     _partners: BTreeSet<Address>,
     /// The second is how far an address was read on another firm's word, with no audit since.
     skimmed: BTreeMap<Address, [u64; 2]>,
@@ -79,7 +80,16 @@ struct Notes {
     first_endings: BTreeMap<Address, u64>,
 }
 
-type Reuse = (Address, Option<u64>, u64, Option<(Address, u64, bool)>, bool, bool);
+#[derive(BorshDeserialize)]
+struct Reuse {
+    _sender: Address,
+    end: Option<u64>,
+    _last_spend: u64,
+    /// It begins with where the address was swept to.
+    handover: Option<(Address, u64, bool)>,
+    _has_doubted_verdicts: bool,
+    is_served: bool,
+}
 
 #[derive(BorshDeserialize)]
 struct OldRecord {
@@ -238,6 +248,19 @@ impl<R: Rows> Import<R> {
         for (heir, lineage) in lineages.all.iter().filter(|it| is_listed(it.0)) {
             for former in lineage.formers.iter().filter(|it| is_listed(it)) {
                 self.progress(*former).listed_heir = Some(*heir);
+            }
+        }
+        for (address, reuses) in notes.iter().flat_map(|it| &it.reuses).filter(|it| is_listed(it.0))
+        {
+            for ((snapshot, sender), reuse) in reuses {
+                let Progress { memos, listed_heir, .. } = self.progress(*address);
+                memos.is_served |= reuse.is_served;
+                memos
+                    .swept_out
+                    .extend(reuse.end.zip(reuse.handover.map(|it| it.0).or(*listed_heir)));
+                if is_listed(sender) {
+                    self.progress(*sender).memos.swept_out.insert((*snapshot, *address));
+                }
             }
         }
         Ok(())

@@ -20,6 +20,7 @@ const MAGIC: &[u8] = b"\xffw";
 pub(crate) const LATE_RANK: u8 = 2;
 /// Bounds what a thief could have a wallet keep.
 const MAX_MOVES: usize = 64;
+const MAX_SWEEPS: usize = 1024;
 
 /// Kept apart the transfers of two wallets that listed the same entries.
 type Nonce = [u8; 7];
@@ -65,6 +66,12 @@ impl Memo {
     /// Whether this is a loan within a wallet or its return, and so no new money.
     pub fn is_loan(amount: u64, reference: &[u8]) -> bool {
         amount == 1 && matches!(Self::in_reference(reference), Some(Self::Lent | Self::Repaid))
+    }
+
+    /// An address that has only returned loans is still unused.
+    pub fn returns_loan(outputs: &[Output]) -> bool {
+        matches!(outputs, [only] if only.amount == 1 && Self::in_reference(&only.reference) == Some(Self::Repaid))
+            && !mutant("wallet-counts-loans-as-use")
     }
 
     /// That of each output of a spend from `address`. None counts that version 3 would let through.
@@ -121,6 +128,8 @@ pub(crate) struct Memos {
     pub has_lost_held: bool,
     /// The addresses that it was swept to, each with the snapshot of the first sweep.
     pub moved_to: BTreeMap<Address, u64>,
+    /// Every sweep away, by snapshot. There can be several turns, if the firm went back to the address.
+    pub swept_out: BTreeSet<(u64, Address)>,
     /// The sweeps to it from before it first spent, each with the address that it came from.
     pub swept_in: BTreeSet<(TransferId, Address)>,
     pub has_spent: bool,
@@ -145,11 +154,12 @@ impl Memos {
         self.change_fates(Fate::Over, Fate::Unknown);
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
         (self.moved_to, self.is_served, self.was_swept) = Default::default();
-        (self.swept_in, self.has_spent) = Default::default();
+        (self.swept_in, self.swept_out, self.has_spent) = Default::default();
     }
 
     /// From where an older journal has left off.
     pub fn go_on_from(&mut self, moved_to: BTreeMap<Address, u64>, is_served: bool) {
+        self.swept_out.extend(moved_to.iter().map(|(to, snapshot)| (*snapshot, *to)));
         (self.moved_to, self.is_served, self.has_skipped, self.was_swept) =
             (moved_to, is_served, true, true);
     }
@@ -168,7 +178,7 @@ impl Memos {
     pub fn read(&mut self, from: Address, spend: &Spend, turn: u64) -> Vec<(IdHash, Record)> {
         let Spend { snapshot, transfer, ref inputs, ref outputs, first_withdrawal } = *spend;
         let is_late = !self.moved_to.is_empty();
-        self.has_spent = true;
+        self.has_spent |= !Memo::returns_loan(outputs);
         // After a sweep away, the key may have been a thief's.
         let record = |ending| {
             let rank = match ending {
@@ -227,9 +237,13 @@ impl Memos {
             Some(Memo::Earmarked { .. }) => !self.was_swept && !self.has_skipped,
             _ => sent == Some(Memo::Repaid),
         };
-        self.is_served |= is_served && self.moved_to.is_empty();
+        // Also after a sweep away, as the firm may have gone back to this address.
+        self.is_served |= is_served;
         if sent == Some(Memo::Moved) && self.moved_to.len() < MAX_MOVES {
             self.moved_to.entry(spend.outputs[0].address).or_insert(spend.snapshot);
+        }
+        if sent == Some(Memo::Moved) && self.swept_out.len() < MAX_SWEEPS {
+            self.swept_out.insert((spend.snapshot, spend.outputs[0].address));
         }
     }
 }

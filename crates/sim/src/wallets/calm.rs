@@ -1,6 +1,7 @@
 //! The end of a story: every fault is healed, and every id must end.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use headwater_book::*;
 
@@ -16,6 +17,7 @@ impl Story {
         world.trace(|| "calm".into());
         (world.is_calm, world.stalled_until_us) = (true, 0);
         world.wallets.iter_mut().for_each(|it| (it.frozen_until_us, it.is_lied_to) = (0, false));
+        world.wallets.iter().for_each(|it| it.disk.0.borrow_mut().failure = None);
         world.wallets.iter_mut().skip(1).for_each(|it| it.engine = None);
         world.run_us(SECOND_US)?;
         let mut must_restart = world.needs_restart();
@@ -41,15 +43,7 @@ impl Story {
                 && engine.open_tasks(usize::MAX).iter().all(is_withdrawal))
         })?;
         world.pays_out = true;
-        let mut open: Vec<_> = world.invoices.all.keys().cloned().collect();
-        world.await_that("an id never becomes final", |world| {
-            for id in std::mem::take(&mut open) {
-                if !world.insist_on(&id)? {
-                    open.push(id);
-                }
-            }
-            Ok(open.is_empty())
-        })?;
+        world.await_final(0..1, world.invoices.all.keys().cloned().collect())?;
         world.check_wallets_agree(is_whole)
     }
 }
@@ -63,7 +57,7 @@ impl World {
         wallet.engine.is_none() || wallet.is_command || keys(&wallet.signers) != keys(&self.signers)
     }
 
-    fn await_that(
+    pub fn await_that(
         &mut self,
         failure: &str,
         mut holds: impl FnMut(&mut Self) -> Verdict<bool>,
@@ -79,17 +73,39 @@ impl World {
         broken!(W3, "{failure}: {:?} {:?}", engine.standing(), engine.list_pending(1));
     }
 
-    /// True once the first wallet gives a final answer.
-    fn insist_on(&mut self, id: &str) -> Verdict<bool> {
-        let request = self.order_for(0, id, 0);
-        let reply = match self.request(0, request.clone())? {
-            Some(Err(Refusal::HistoryGone { .. })) => {
-                self.request(0, Request { action: Action::Cancel, ..request })?
+    pub fn await_final(&mut self, wallets: Range<usize>, ids: Vec<String>) -> Verdict {
+        let mut open: Vec<_> =
+            ids.iter().flat_map(|id| wallets.clone().map(move |it| (it, id))).collect();
+        self.await_that("an id never becomes final", |world| {
+            for (wallet, id) in std::mem::take(&mut open) {
+                if !world.insist_on(wallet, id)? {
+                    open.push((wallet, id));
+                }
             }
+            Ok(open.is_empty())
+        })
+    }
+
+    /// True once the wallet gives a final answer.
+    fn insist_on(&mut self, wallet: usize, id: &str) -> Verdict<bool> {
+        let request = self.order_for(wallet, id, 0);
+        let with = |action| Request { action, ..request.clone() };
+        let reply = match self.request(wallet, request.clone())? {
+            Some(Err(Refusal::HistoryGone { .. })) => self.request(wallet, with(Action::Cancel))?,
             reply => reply,
         };
         Ok(match reply {
-            Some(Ok(report)) => report.state.is_final(),
+            Some(Ok(report)) if report.state.is_final() => {
+                for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
+                    let seen = self.engine(wallet).request(look).expect("its cache is whole");
+                    require!(
+                        W2,
+                        seen.as_ref() == Ok(&report),
+                        "{id} is {report:?}, and a look gives {seen:?}"
+                    );
+                }
+                true
+            }
             reply => matches!(reply, Some(Err(Refusal::Conflict(_) | Refusal::Settled))),
         })
     }

@@ -25,6 +25,9 @@ pub struct Disk {
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
     pub seal: Option<Option<u128>>,
+    pub writes: u64,
+    /// After so many more writes one fails, and whether its rows are written all the same.
+    pub failure: Option<(usize, bool)>,
 }
 
 impl Disk {
@@ -83,8 +86,16 @@ impl Rows for SharedDisk {
 
     fn write(&mut self, rows: Table, is_durable: bool) -> io::Result<()> {
         let disk = &mut *self.0.borrow_mut();
-        disk.rows.extend(rows.clone());
-        disk.unsynced.push(rows);
+        let failure = disk.failure.take_if(|it| it.0 == 0);
+        disk.failure.iter_mut().for_each(|it| it.0 -= 1);
+        disk.writes += 1;
+        if failure.is_none_or(|it| it.1) {
+            disk.rows.extend(rows.clone());
+            disk.unsynced.push(rows);
+        }
+        if failure.is_some() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         if is_durable {
             disk.synced.extend(disk.unsynced.drain(..).flatten());
         }

@@ -28,6 +28,7 @@ pub struct Applied {
 
 pub struct Head {
     pub id: HeadId,
+    pub max_entries: u64,
     state: State,
     /// The highest time up to each snapshot, from 0 on.
     times_ms: Vec<u64>,
@@ -66,6 +67,7 @@ impl Head {
         let manifest = Manifest { nonce, terms, ..FIRST.with(Clone::clone) };
         Self {
             id: manifest.head_id(),
+            max_entries,
             state: State::new(&manifest, 0),
             times_ms: vec![0],
             headers: vec![Default::default()],
@@ -107,7 +109,10 @@ impl Head {
     }
 
     pub fn pay_out(&mut self) {
-        let count = self.header().withdrawals.count;
+        self.pay_out_below(self.header().withdrawals.count);
+    }
+
+    pub fn pay_out_below(&mut self, count: u64) {
         if std::mem::replace(&mut self.paid_out, count) < count {
             self.events.push(EventKind::WithdrawalsPaid { count });
         }
@@ -232,6 +237,11 @@ impl Head {
         let record = written.map_or(Account::initial(&account), |it| it.1);
         let accounts = self.headers[snapshot as usize].0;
         Proven { record, snapshot, accounts, time_ms: self.time_ms(snapshot) }
+    }
+
+    /// All to which it was ever bound.
+    pub fn books_of(&self, account: Address) -> impl Iterator<Item = Address> {
+        self.records.get(&account).into_iter().flatten().filter_map(|it| it.1.book)
     }
 
     pub fn record(&self, account: Address) -> Account {

@@ -11,9 +11,6 @@ use super::head::{Applied, Head};
 use super::world::World;
 use crate::Verdict;
 
-/// How far past history that is gone a command may doubt an id.
-const COMMAND_MARGIN_MS: u64 = 3_600_000;
-
 #[derive(Default)]
 pub struct Invoice {
     /// A caller may send an id again with another account. Each is from its account's first address.
@@ -27,7 +24,7 @@ pub struct Invoice {
     sendings: u64,
     pub is_cancelled: bool,
     /// Since it was first sent, its address has had less than all open orders need.
-    was_short: bool,
+    pub was_short: bool,
     /// A whole batch has promised it its money.
     is_promised: bool,
     /// A link or a memo of the firm's has ended it.
@@ -36,6 +33,13 @@ pub struct Invoice {
     pub forged: Option<bool>,
     /// A wallet with a replaced key has signed its payment, which nobody can stop.
     pub is_loose: bool,
+}
+
+impl Invoice {
+    /// Whether a thief's ending may be the first that a wallet sees.
+    pub fn may_read_forged(&self, may_lack_history: bool) -> bool {
+        self.forged.is_some_and(|is_first| is_first || may_lack_history)
+    }
 }
 
 pub struct Paid {
@@ -55,6 +59,8 @@ pub struct Invoices {
     pub presents: BTreeMap<Address, Address>,
     /// A wallet may lack history up to this time.
     pub doubted_until_ms: Option<u64>,
+    /// Nobody can read the head before, so its ids may have ended at any time up to their adoption.
+    pub lacks_archive: bool,
     /// Only one wallet spends, and it has its orders.
     pub keeps_promises: bool,
 }
@@ -73,7 +79,7 @@ impl Invoices {
         self.presents.get(&origin.account()).map_or(origin, |it| it.sub_account(origin.number))
     }
 
-    fn at_origin(&self, order: &Order) -> Order {
+    pub fn at_origin(&self, order: &Order) -> Order {
         Order { from: self.origin(order.from), ..order.clone() }
     }
 
@@ -109,6 +115,12 @@ impl Invoices {
             let note = transfer.body.link().and_then(|it| Note::read(&it.note));
             if let Some(Note::Unpaid(key, _)) = note {
                 self.all.get_mut(&self.by_key[&key]).expect("it has a key").has_ended = true;
+            }
+            if let Some(Note::Book { of, .. } | Note::Memos { of, .. }) = note
+                && of.head != head.id
+                && self.lacks_archive
+            {
+                self.excuse_doubt(head.time_ms(head.saved()));
             }
         }
         self.note_shortfalls(head);
@@ -192,70 +204,39 @@ impl World {
                 format!("{state:?}")
             )
         });
-        let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
-        let (invoices, disk) = (&self.invoices, self.wallets[wallet].disk.clone());
-        let (invoice, mut disk) = (&invoices.all[id], disk.0.borrow_mut());
-        let may_lack = invoices.doubted_until_ms.is_some();
-        let is_forged = invoice.forged.is_some_and(|is_first| is_first || may_lack);
+        let (invoice, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.clone());
+        let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
+        let is_forged = invoice.may_read_forged(may_lack);
         match reply {
-            Ok(Report { state: State::Pending(_), .. }) => {
-                require!(W2, !disk.ended.contains(id) || may_lack, "{id} is pending again");
+            Ok(Report { state: State::Pending(delay), .. }) => {
+                require!(
+                    W2,
+                    !disk.borrow().ended.contains(id) || may_lack,
+                    "{id} is pending again"
+                );
+                let is_due = !matches!(delay, Delay::Barred(bar) if !self.is_founded(wallet, *bar));
+                require!(W3, is_due, "{id} waits for no reason: {delay:?}");
             }
-            Ok(report @ Report { state: State::Ended { ending, .. }, .. }) => {
-                // A look takes no id, and leaves nothing in the journal.
-                if !self.wallets[wallet].is_command
-                    && (request.action != Action::Look || disk.taken.contains(id))
-                {
-                    disk.ended.insert(id.clone());
-                    disk.taken.insert(id.clone());
+            Ok(report @ Report { state: State::Ended { ending, payout, .. }, order, .. }) => {
+                // A command's look at a settled head leaves nothing in its journal.
+                if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
+                    disk.borrow_mut().ended.insert(id.clone());
+                    disk.borrow_mut().taken.insert(id.clone());
                 }
+                let is_loot = order.as_ref().is_some_and(|it| it.output.reference != id.as_bytes());
                 match *ending {
-                    Ending::Saved(_)
-                        if is_forged
-                            && report
-                                .order
-                                .as_ref()
-                                .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
+                    Ending::Saved(transfer) if is_forged && is_loot => {
+                        let is_saved = self.heads().any(|it| it.saved_in.contains_key(&transfer));
+                        require!(W2, is_saved, "{id} is said to be saved by no transfer");
+                    }
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
-                    Ending::Unpaid(why) => self.check_verdict(request, why, is_forged)?,
+                    Ending::Unpaid(why) => {
+                        require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
+                        self.check_verdict(wallet, request, why)?
+                    }
                 }
             }
-            Err(Refusal::HistoryGone { until_ms }) => {
-                self.paths.reach("wallet: an order is refused, as history is gone");
-                let is_due =
-                    invoices.doubted_until_ms.is_some_and(|it| it + margin_ms >= *until_ms);
-                require!(W3, is_due, "{id} is refused for history that is there");
-            }
-            Err(Refusal::Conflict(first)) => {
-                self.paths.reach("wallet: an id has another order");
-                let (first, own) = (
-                    invoices.at_origin(first),
-                    request.action.order().map(|it| invoices.at_origin(it)),
-                );
-                let is_stale = self.wallets[wallet]
-                    .signers
-                    .iter()
-                    .any(|it| invoices.present(invoices.origin(it.address)) != it.address);
-                require!(
-                    W2,
-                    invoice.orders.contains(&first) || is_forged,
-                    "{id} is said to have an order that nobody made"
-                );
-                require!(
-                    W2,
-                    Some(first) != own || may_lack || is_stale,
-                    "{id} conflicts with itself"
-                );
-            }
-            Err(Refusal::TooLittle { .. }) => {
-                require!(W2, invoice.was_short, "{id} is refused, and its money is there");
-            }
-            Err(Refusal::Settled) => {
-                let is_newer =
-                    self.head.settled_ms.is_some_and(|it| request.created_at_ms >= Some(it));
-                require!(W3, is_newer, "{id} is left for the next head for no reason");
-            }
-            Err(_) => {}
+            Err(why) => self.check_refusal(wallet, request, why)?,
         }
         Ok(())
     }
@@ -270,13 +251,9 @@ impl World {
             broken!(W2, "{id} is said to be saved by a transfer that did not pay it");
         };
         let order = order.clone().map(|it| Order { from: former.unwrap_or(it.from), ..it });
-        let told = (
-            order.as_ref(),
-            head.unwrap_or(self.head.id),
-            *snapshot,
-            payout.and_then(|it| it.number),
-        );
-        let truth = (Some(&paid.order), paid.head, Some(paid.snapshot), paid.withdrawal);
+        let told =
+            (order.as_ref(), head.unwrap_or(self.head.id), *snapshot, payout.map(|it| it.number));
+        let truth = (Some(&paid.order), paid.head, Some(paid.snapshot), paid.withdrawal.map(Some));
         require!(W2, told == truth, "{id} is told as {told:?}, and was {truth:?}");
         let is_out =
             paid.head != self.head.id || paid.withdrawal.is_none_or(|it| it < self.head.paid_out);
@@ -291,25 +268,25 @@ impl World {
         Ok(())
     }
 
-    fn check_verdict(&mut self, request: &Request, why: Unpaid, is_forged: bool) -> Verdict {
-        let (id, Invoices { all, doubted_until_ms, keeps_promises, .. }) =
-            (&request.id, &mut self.invoices);
+    fn check_verdict(&mut self, wallet: usize, request: &Request, why: Unpaid) -> Verdict {
+        let (id, height) = (&request.id, self.heads().map(|it| it.header().ledger_height).max());
+        let created_at_ms = self.invoices.all[id].created_at_ms;
+        let may_lack = self.may_doubt(wallet, created_at_ms);
+        // A look need not give the date.
+        let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
+        let Invoices { all, keeps_promises, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
+        let is_forged = invoice.may_read_forged(may_lack);
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
-            let is_due = doubted_until_ms.is_some() || invoice.is_loose || is_forged;
-            require!(W3, is_due, "{id} is stopped for history that is there");
+            let is_due = seems_old || invoice.is_loose;
+            require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             return Ok(());
         }
         require!(W2, invoice.paid.is_none(), "{id} is paid, and said to be {why:?}");
-        let height = self
-            .last_head
-            .iter()
-            .map(|it| &it.0)
-            .chain([&self.head])
-            .map(|it| it.header().ledger_height)
-            .max();
+        let is_written = invoice.has_ended || why == Unpaid::Settled;
+        require!(W2, is_written, "{id} is {why:?} before the head shows that");
         let (is_true, path) = match why {
             Unpaid::TooLittle => {
                 let is_broken = invoice.is_promised && *keeps_promises;
@@ -327,13 +304,11 @@ impl World {
         };
         self.paths.reach(path);
         require!(W2, is_true || is_forged, "{id} is {why:?} for no reason");
-        let may_differ = doubted_until_ms.is_some() && invoice.forged.is_some();
+        // No link shows `head_settled` in the old head, so a thief can be first in the next.
+        let is_forestalled = invoice.told == Some(Unpaid::Settled) && invoice.forged == Some(true);
+        let may_differ = is_forestalled || (may_lack && invoice.forged.is_some());
         let told = *invoice.told.get_or_insert(why);
-        require!(
-            W2,
-            told == why || may_differ || self.last_head.is_some(),
-            "{id} was {told:?}, and is {why:?}"
-        );
+        require!(W2, told == why || may_differ, "{id} was {told:?}, and is {why:?}");
         Ok(())
     }
 }

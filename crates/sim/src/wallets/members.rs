@@ -12,7 +12,9 @@ use super::world::World;
 impl World {
     /// Whether it does so this time.
     pub fn lies_to(&mut self, wallet: usize) -> bool {
-        self.wallets[wallet].is_lied_to && self.dice.percent(50)
+        let lies = self.wallets[wallet].is_lied_to && self.dice.percent(50);
+        self.wallets[wallet].has_heard_lies |= lies;
+        lies
     }
 
     pub fn status_for(&mut self, wallet: usize) -> HeadStatus {
@@ -158,7 +160,8 @@ fn spends(head: &Head, address: Address, first: u64, newest: u64, rounds: u64) -
     let all = head.spends.get(&address).into_iter().flatten();
     let spends: Vec<_> =
         all.filter(|it| (first..=through).contains(&it.snapshot)).cloned().collect();
-    let early = first..=spends.first().map_or(through, |it| it.snapshot);
+    let first_use = spends.iter().find(|it| !old::Memo::returns_loan(&it.outputs));
+    let early = first..=first_use.map_or(through, |it| it.snapshot);
     let sweeps = head.sweeps.get(&address).into_iter().flatten();
     let swept_in = sweeps.filter(|it| early.contains(&it.0)).map(|it| (it.1, it.2)).collect();
     Spends { spends, swept_in, through, is_last: through >= newest, ..Spends::default() }

@@ -11,6 +11,9 @@ mod invoices;
 mod members;
 mod operator;
 mod past;
+mod refusals;
+mod rest;
+mod rough;
 #[cfg(test)]
 mod tests;
 mod thief;
@@ -119,7 +122,8 @@ impl Story {
             self.troubles.retain(|it| !matches!(it, Trouble::NarrowCommands | Trouble::StaleFiles));
             self.live()?;
         }
-        self.calm_down()
+        self.calm_down()?;
+        self.world.come_to_rest()
     }
 
     fn live_before_version_3(&mut self) -> Verdict {
@@ -186,6 +190,9 @@ impl Story {
                 world.dice.pick(self.troubles.clone()).filter(|_| world.dice.percent(fault_percent))
             {
                 self.cause(trouble)?;
+            }
+            if self.world.is_rough {
+                self.roughen()?;
             }
             let pause_us = self.world.dice.up_to(longest_pause_us.max(20_000));
             self.world.run_us(pause_us)?;
@@ -258,16 +265,7 @@ impl Story {
                 world.wallets[wallet].disk.0.borrow_mut().rot(&mut world.dice);
                 self.restart(wallet);
             }
-            Trouble::OwnerSpends => {
-                let from = world.any_address();
-                if let Some(coin) = world.dice.pick(world.head.coins(from)) {
-                    let to = if world.dice.percent(50) { from } else { outsider("payee") };
-                    world.submit(witnessed(
-                        Body::new(vec![coin.id], vec![Output::new(coin.amount, to)]),
-                        [owner()],
-                    ));
-                }
-            }
+            Trouble::OwnerSpends => world.spend_as_owner(),
             Trouble::Stalls => world.stalled_until_us = now_us + world.dice.up_to(10 * SECOND_US),
             Trouble::NoRoom => world.take_room()?,
             Trouble::GoneHistory => {
@@ -276,7 +274,9 @@ impl Story {
                     .dice
                     .within(0..=world.head.saved())
                     .max(world.dice.one_of(&[0, 0, world.head.saved()]));
-                world.invoices.excuse_doubt(world.head.time_ms(world.head.gone_through));
+                if world.head.gone_through > 0 {
+                    world.invoices.excuse_doubt(world.head.time_ms(world.head.gone_through));
+                }
                 if world.dice.percent(50) && self.has(Trouble::OtherJournals) {
                     self.cause(Trouble::OtherJournals)?;
                 }
@@ -310,6 +310,17 @@ impl Story {
 }
 
 impl World {
+    fn spend_as_owner(&mut self) {
+        let from = self.any_address();
+        if let Some(coin) = self.dice.pick(self.head.coins(from)) {
+            let to = if self.dice.percent(50) { from } else { outsider("payee") };
+            self.submit(witnessed(
+                Body::new(vec![coin.id], vec![Output::new(coin.amount, to)]),
+                [owner()],
+            ));
+        }
+    }
+
     /// Others fill the list of unpaid withdrawals, which the main ledger then leaves unpaid, or the room
     /// for entries. Or that ends.
     fn take_room(&mut self) -> Verdict {

@@ -111,9 +111,7 @@ impl World {
             invoice.told = is_known.then_some(Unpaid::Settled);
             invoice.is_stopped = false;
         }
-        if !has_archive {
-            self.invoices.excuse_doubt(u64::MAX / 2);
-        }
+        self.invoices.lacks_archive = !has_archive;
         self.last_head = Some((std::mem::replace(&mut self.head, next), has_archive));
         (self.first_disk, self.has_adopted) = (Some(disk.copy()), false);
         for wallet in 0..self.wallets.len() {

@@ -27,6 +27,12 @@ pub struct Past {
     pub files: Vec<Vec<Signer>>,
 }
 
+pub fn with_sum(mut rows: Table) -> Table {
+    let hashes = rows.iter().map(|(key, value)| xxh3_128_with_seed(value, xxh3_64(key)));
+    rows.insert(b"s".into(), encode(&hashes.fold(0, u128::wrapping_add)));
+    rows
+}
+
 impl World {
     /// Spends all that the address has but for `kept` entries: into `outputs`, and then change with `memo`.
     pub(super) fn spend_all(
@@ -56,7 +62,7 @@ impl World {
         }
     }
 
-    fn fund_now(&mut self, address: Address, amount: u64) -> Verdict {
+    pub(super) fn fund_now(&mut self, address: Address, amount: u64) -> Verdict {
         self.deposit(address, amount);
         self.run_round(&[]).map(drop)
     }
@@ -248,10 +254,8 @@ impl World {
             };
             rows.insert(encode(&(b'r', key)), record);
         }
-        let hashes = rows.iter().map(|(key, value)| xxh3_128_with_seed(value, xxh3_64(key)));
-        rows.insert(b"s".into(), encode(&hashes.fold(0, u128::wrapping_add)));
         let (mut old, disk) = (SharedDisk::default(), SharedDisk::default());
-        old.write(rows, true).expect("the disk takes every write");
+        old.write(with_sum(rows), true).expect("the disk takes every write");
         let mut import = Import::new(Cache::open(disk.clone()).expect("it is empty"), self.head.id);
         import.cache(&old).expect("it is whole");
         let tasks = import.open_tasks(tasks).expect("it is whole");
@@ -261,7 +265,7 @@ impl World {
     }
 
     /// The rows of that release that say how far it has read.
-    fn old_memory(&self, past: &Past, release: u8) -> Table {
+    pub(super) fn old_memory(&self, past: &Past, release: u8) -> Table {
         let (mut bookmarks, mut lineages) = (BTreeMap::new(), BTreeMap::new());
         let is_quiet = self
             .signers

@@ -1,16 +1,20 @@
 //! Stories that need an order of events which seeds seldom reach.
 
 mod adopters;
+mod crowds;
+mod endings;
 mod payouts;
+mod reuses;
+mod stops;
 
 use headwater_book::old::{Import, Memo};
 use headwater_book::*;
-use headwater_format::{Address, Body, Link, Output};
+use headwater_format::{Address, Body, Link, Output, TransferId};
 use headwater_mutants::with_mutant;
 
 use super::head::{Head, witnessed};
 use super::invoices::Invoice;
-use super::past::Past;
+use super::past::{Past, with_sum};
 use super::world::{SECOND_US, World, account, outsider, owner};
 use crate::{Promise, Verdict};
 
@@ -67,7 +71,21 @@ impl World {
 
     /// Returns the reply to a resend, a while later.
     fn pay(&mut self, wallet: usize, id: &str, account: usize) -> Verdict<Reply> {
-        let request = self.order_for(wallet, id, account);
+        self.send_twice(wallet, self.order_for(wallet, id, account))
+    }
+
+    fn cancel(&mut self, wallet: usize, id: &str) -> Verdict<Reply> {
+        self.send_twice(
+            wallet,
+            Request { action: Action::Cancel, ..self.order_for(wallet, id, MAIN) },
+        )
+    }
+
+    fn send(&mut self, wallet: usize, id: &str, account: usize) -> Verdict<Reply> {
+        Ok(self.request(wallet, self.order_for(wallet, id, account))?.expect("it runs"))
+    }
+
+    fn send_twice(&mut self, wallet: usize, request: Request) -> Verdict<Reply> {
         self.request(wallet, request.clone())?;
         self.wait(5)?;
         Ok(self.request(wallet, request)?.expect("it runs"))
@@ -84,6 +102,34 @@ impl World {
         self.change_key_as_before(past, account).map(|()| former)
     }
 
+    /// Returns the former address, which keeps its money.
+    fn replace_side_key(&mut self, number: usize) -> Address {
+        let (old, mut next) = (self.signers[SIDE].clone(), account(number));
+        next.formers = [old.formers, vec![old.address]].concat();
+        next.formers.retain(|it| *it != next.address);
+        let origin = self.invoices.origin(old.address);
+        self.invoices.origins.insert(next.address, origin);
+        self.invoices.presents.insert(origin, next.address);
+        self.signers[SIDE] = next;
+        old.address
+    }
+
+    fn move_side_to(&mut self, number: usize) -> Verdict<Address> {
+        let former = self.replace_side_key(number);
+        self.send_all(former, self.address(SIDE), Memo::Moved).map(|_| former)
+    }
+
+    fn send_all(&mut self, from: Address, to: Address, memo: Memo) -> Verdict<TransferId> {
+        let all = Output {
+            reference: memo.reference([0; 7]),
+            ..Output::new(self.head.balance(from), to)
+        };
+        let inputs = self.head.coins(from).iter().map(|it| it.id).collect();
+        let transfer = witnessed(Body::new(inputs, vec![all]), [owner()]);
+        assert!(self.run_now(&transfer)?);
+        Ok(transfer.id())
+    }
+
     fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {
         let (link, last) =
             (Link { book, from: book, note: note.bytes() }, self.head.record(book).last);
@@ -93,6 +139,10 @@ impl World {
         ))?);
         Ok(())
     }
+}
+
+fn is_pending(reply: &Reply) -> bool {
+    matches!(reply, Ok(Report { state: State::Pending(_), .. }))
 }
 
 fn is_saved(reply: &Reply) -> bool {

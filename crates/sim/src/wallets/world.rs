@@ -1,7 +1,7 @@
 //! Wallets, their ways to the head, and virtual time.
 
 use std::collections::BTreeMap;
-
+use std::io;
 use std::sync::Arc;
 
 use headwater_book::order_log;
@@ -72,10 +72,13 @@ pub struct Wallet {
     pub run: Run,
     pub is_command: bool,
     pub signers: Vec<Signer>,
-    commits: u64,
+    pub disowned: Vec<TransferId>,
+    pub stands_by: bool,
+    pub commits: u64,
     pub frozen_until_us: u64,
     /// Its member lies.
     pub is_lied_to: bool,
+    pub has_heard_lies: bool,
     /// Its transfers arrive in order.
     sent_until_us: u64,
     ids: BTreeMap<IdHash, String>,
@@ -119,6 +122,9 @@ pub struct World {
     pub longest_delay_us: u64,
     pub skew_ms: i64,
     pub stalled_until_us: u64,
+    /// Until then, no member answers a question.
+    pub silent_until_us: u64,
+    pub is_rough: bool,
     pub pays_out: bool,
     pub is_calm: bool,
     pub feigns_gaps: bool,
@@ -152,6 +158,8 @@ impl World {
             longest_delay_us: dice.up_to(200_000),
             skew_ms: dice.one_of(&[0, 0, -1500, 1500]),
             stalled_until_us: 0,
+            silent_until_us: 0,
+            is_rough: super::rough::is_rough(seed),
             pays_out: true,
             is_calm: false,
             feigns_gaps: false,
@@ -203,6 +211,9 @@ impl World {
             }
             Step::Tell(run, Event::Answers(_)) if run != self.wallets[run.wallet].run => {}
             Step::Tell(run, event) => self.tell(run.wallet, event)?,
+            Step::Ask(..) if self.agenda.now_us() < self.silent_until_us => {
+                self.agenda.at(self.silent_until_us, step)
+            }
             Step::Ask(run, question) => {
                 let (answer, delay_us) = (self.answer(run.wallet, question), self.delay_us());
                 self.agenda.after(delay_us, Step::Tell(run, answer));
@@ -215,7 +226,11 @@ impl World {
                 self.agenda.after(BLOCK_US, Step::Block);
                 self.head.height += 1;
                 if self.pays_out && self.dice.percent(50) {
-                    self.head.pay_out();
+                    let all = self.head.header().withdrawals.count;
+                    let is_partial = self.is_rough && !self.is_calm;
+                    let count =
+                        if is_partial { self.dice.within(self.head.paid_out..=all) } else { all };
+                    self.head.pay_out_below(count);
                 }
                 self.want_round();
             }
@@ -231,6 +246,7 @@ impl World {
     pub fn start(&mut self, index: usize, role: Role, signers: Vec<Signer>) {
         self.trace(|| format!("wallet {index} starts as {role:?} with {} accounts", signers.len()));
         let (head, disk) = (self.head.id, self.wallets[index].disk.clone());
+        disk.0.borrow_mut().failure = None;
         let mut cache = Cache::open(disk.clone()).unwrap_or_else(|_| {
             self.paths.reach("wallet: a damaged cache is set aside");
             disk.0.borrow_mut().forget_rows();
@@ -261,6 +277,8 @@ impl World {
             ids: tasks.iter().map(|task| (task.key, task.id.clone())).collect(),
             engine: Some(Engine::new(config, cache, tasks).expect("its cache was checked")),
             is_command: role == Role::Command,
+            stands_by: role == Role::Standby,
+            disowned: self.disowned.clone(),
             is_lied_to: old.is_lied_to,
             disk,
             run,
@@ -286,9 +304,33 @@ impl World {
             self.trace(|| format!("wallet {wallet} hears {:.300}", format!("{event:?}")));
         }
         let now_ms = self.agenda.now_us() / 1000;
-        let Some(engine) = &mut self.wallets[wallet].engine else { return Ok(()) };
-        engine.handle(now_ms, event).expect("its cache was checked");
-        self.poll(wallet)
+        if matches!(event, Event::TakeOver | Event::StandBy) {
+            self.wallets[wallet].stands_by = matches!(event, Event::StandBy);
+        }
+        let done = self.work(wallet, |engine| engine.handle(now_ms, event));
+        done.map_or(Ok(()), |((), effects)| self.release(wallet, effects))
+    }
+
+    pub fn engine(&mut self, wallet: usize) -> &mut Engine<SharedDisk> {
+        self.wallets[wallet].engine.as_mut().expect("it runs")
+    }
+
+    /// One batch and its poll. As in the shell, nothing of it leaves if the journal fails.
+    fn work<T>(
+        &mut self,
+        wallet: usize,
+        batch: impl FnOnce(&mut Engine<SharedDisk>) -> io::Result<T>,
+    ) -> Option<(T, Effects)> {
+        let (now_ms, engine) = (self.agenda.now_us() / 1000, self.wallets[wallet].engine.as_mut()?);
+        let done = batch(engine).and_then(|it| Ok((it, engine.poll(now_ms)?)));
+        done.inspect_err(|error| self.stop_for(wallet, error)).ok()
+    }
+
+    pub fn stop_for(&mut self, wallet: usize, error: &io::Error) {
+        assert_eq!(error.kind(), io::ErrorKind::StorageFull, "its cache was checked");
+        self.trace(|| format!("wallet {wallet} cannot write its journal"));
+        self.paths.reach("wallet: its journal refuses a write");
+        self.wallets[wallet].engine = None;
     }
 
     /// None if the wallet is not there to answer.
@@ -297,10 +339,11 @@ impl World {
             return Ok(None);
         }
         self.note_request(wallet, &request);
-        let engine = self.wallets[wallet].engine.as_mut().expect("it runs");
-        let reply = engine.request(request.clone()).expect("its cache was checked");
+        let Some((reply, effects)) = self.work(wallet, |it| it.request(request.clone())) else {
+            return Ok(None);
+        };
         self.check_reply(wallet, &request, &reply)?;
-        self.poll(wallet).map(|()| Some(reply))
+        self.release(wallet, effects).map(|()| Some(reply))
     }
 
     pub fn request_whole(&mut self, wallet: usize, requests: Vec<Request>) -> Verdict {
@@ -308,10 +351,10 @@ impl World {
             return Ok(());
         }
         requests.iter().for_each(|request| self.note_request(wallet, request));
-        let (ticket, Wallet { engine, batches, .. }) = (self.dice.any(), &mut self.wallets[wallet]);
-        batches.insert(ticket, requests.clone());
-        engine.as_mut().expect("it runs").request_whole(ticket, requests);
-        self.poll(wallet)
+        let ticket = self.dice.any();
+        self.wallets[wallet].batches.insert(ticket, requests.clone());
+        self.engine(wallet).request_whole(ticket, requests);
+        self.work(wallet, |_| Ok(())).map_or(Ok(()), |((), effects)| self.release(wallet, effects))
     }
 
     fn note_request(&mut self, wallet: usize, request: &Request) {
@@ -319,11 +362,10 @@ impl World {
         self.invoices.note_request(request, &self.head);
     }
 
-    fn poll(&mut self, index: usize) -> Verdict {
+    fn release(&mut self, index: usize, effects: Effects) -> Verdict {
         let wallet = &mut self.wallets[index];
         let (engine, run) = (wallet.engine.as_mut().expect("it runs"), wallet.run);
-        let Effects { tasks, transfers, questions, decided, batches, notices } =
-            engine.poll(self.agenda.now_us() / 1000).expect("its cache was checked");
+        let Effects { tasks, transfers, questions, decided, batches, notices } = effects;
         let mut disk = wallet.disk.0.borrow_mut();
         disk.is_narrow |= wallet.signers.len() < self.signers.len();
         disk.seal = Some(engine.whole_sum());
@@ -371,6 +413,7 @@ impl World {
             };
             self.check_reply(index, &request, &reply)?;
         }
+        notices.iter().try_for_each(|notice| self.check_notice(index, notice))?;
         notices.into_iter().for_each(|notice| self.note(index, notice));
         Ok(())
     }

@@ -13,7 +13,7 @@ use headwater_http::extract::Query;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Routes, ServiceState, Shared};
 use crate::core::Wallet;
@@ -22,6 +22,7 @@ use crate::{Node, Time, explain_refusal};
 
 /// In a stall no member gives a balance, and the status is wanted all the more.
 pub const BALANCE_PATIENCE: Duration = Duration::from_millis(500);
+const REFRESH_PAUSE: Duration = Duration::from_millis(2);
 const BALANCES_AT_ONCE: usize = 32;
 
 #[derive(Deserialize)]
@@ -95,23 +96,23 @@ async fn ready(State(service): Shared) -> Result<&'static str> {
 }
 
 impl ServiceState {
-    /// While orders are pending, the engine knows best what an address that it pays from has left.
+    /// While an address has pending orders, the engine knows best what it has left.
     /// Otherwise a member does. Nothing is decided by these.
     pub(super) async fn funds(
         &self,
         addresses: &[Address],
         patience: Duration,
     ) -> Result<Vec<Funds>> {
-        let (wanted, deadline) = (addresses.to_vec(), Instant::now() + patience);
-        let look = move |it: &mut Wallet| {
-            (
-                it.summary().pending > 0,
-                Vec::from_iter(wanted.into_iter().map(|of| (of, it.funds(of)))),
-            )
-        };
-        let (is_busy, known) = self.inspect(look).await?;
+        let deadline = Instant::now() + patience;
+        if !patience.is_zero() {
+            let _ = timeout(patience / 2, self.refresh_funds(addresses)).await;
+        }
+        let wanted = addresses.to_vec();
+        let look =
+            move |it: &mut Wallet| Vec::from_iter(wanted.into_iter().map(|of| (of, it.funds(of))));
+        let known = self.inspect(look).await?;
         let complete = |(address, funds): (Address, Funds)| async move {
-            if patience.is_zero() || (is_busy && funds.available.is_some()) {
+            if patience.is_zero() || (funds.pending > 0 && funds.available.is_some()) {
                 return funds;
             }
             let ask = |it: Node| async move { Ok(it.client.balance(&address).await?) };
@@ -124,6 +125,23 @@ impl ServiceState {
             })
         };
         Ok(stream::iter(known).map(complete).buffered(BALANCES_AT_ONCE).collect().await)
+    }
+
+    /// The engine does not hear what others pay in or spend, so it lists those addresses again.
+    async fn refresh_funds(&self, addresses: &[Address]) -> Result<()> {
+        let (mut stale, listing) =
+            (addresses.to_vec(), self.inspect(|it| it.next_listing()).await?);
+        loop {
+            let refresh = move |it: &mut Wallet| {
+                stale.retain(|of| it.funds(*of).pending > 0 && !it.refresh_funds(*of, listing));
+                stale
+            };
+            stale = self.inspect(refresh).await?;
+            if stale.is_empty() {
+                return Ok(());
+            }
+            sleep(REFRESH_PAUSE).await;
+        }
     }
 
     pub(super) async fn status(&self, asks_balances: bool) -> Result<Status> {

@@ -37,6 +37,7 @@ fn rival(seed: u64) -> Verdict<Head> {
 fn a_withdrawal_is_not_final_because_a_rival_chains_is_paid_under_its_number() {
     let story = |seed| {
         let (mut world, mut rival) = (trunk(seed)?, rival(seed)?);
+        world.wallets[0].has_heard_lies = true;
         let mut show_rival = |world: &mut World| {
             std::mem::swap(&mut world.head, &mut rival);
             world.wait(3).map(|()| std::mem::swap(&mut world.head, &mut rival))

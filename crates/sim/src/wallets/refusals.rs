@@ -1,0 +1,128 @@
+//! A wallet refuses, stops and accuses only for a reason that the head's history bears out.
+
+use headwater_book::old::Memo;
+use headwater_book::*;
+use headwater_format::Address;
+
+use super::head::Head;
+use super::world::World;
+use crate::Verdict;
+
+/// How far past history that is gone a command may doubt an id.
+const COMMAND_MARGIN_MS: u64 = 3_600_000;
+
+impl World {
+    pub fn heads(&self) -> impl Iterator<Item = &Head> {
+        self.last_head.iter().map(|it| &it.0).chain([&self.head])
+    }
+
+    /// Whether history that this wallet may lack reaches up to that time.
+    pub fn may_doubt(&self, wallet: usize, time_ms: Option<u64>) -> bool {
+        let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
+        self.invoices.doubted_until_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
+    }
+
+    pub fn check_refusal(&mut self, wallet: usize, request: &Request, why: &Refusal) -> Verdict {
+        let (id, invoices) = (&request.id, &self.invoices);
+        let (invoice, disk) = (&invoices.all[id], self.wallets[wallet].disk.0.borrow());
+        let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
+        let is_due = match why {
+            Refusal::HistoryGone { until_ms } => {
+                self.paths.reach("wallet: an order is refused, as history is gone");
+                request.created_at_ms.min(invoice.created_at_ms) <= Some(*until_ms)
+                    && self.may_doubt(wallet, Some(*until_ms))
+            }
+            Refusal::Conflict(first) => {
+                self.paths.reach("wallet: an id has another order");
+                let first = invoices.at_origin(first);
+                let is_made = invoice.orders.contains(&first) || invoice.may_read_forged(may_lack);
+                require!(W2, is_made, "{id} is said to have an order that nobody made");
+                let mut listed = self.wallets[wallet].signers.iter().map(|it| it.address);
+                let is_stale = listed.any(|it| invoices.present(invoices.origin(it)) != it);
+                // What is gone may be all that ties a former address to its account.
+                let may_miss_heir = may_lack && invoices.present(first.from) != first.from;
+                let differs =
+                    Some(first) != request.action.order().map(|it| invoices.at_origin(it));
+                require!(W2, differs || may_miss_heir || is_stale, "{id} conflicts with itself");
+                true
+            }
+            Refusal::TooLittle { .. } => {
+                require!(W2, invoice.was_short, "{id} is refused, and its money is there");
+                self.wallets[wallet].is_command
+            }
+            Refusal::NotFound => {
+                require!(W2, !disk.ended.contains(id) || may_lack, "{id} had ended, and is lost");
+                request.action == Action::Look
+            }
+            Refusal::Settled => {
+                self.head.settled_ms.is_some_and(|it| request.created_at_ms >= Some(it))
+            }
+            Refusal::Barred(bar) => self.is_founded(wallet, *bar),
+            Refusal::StandingBy => self.wallets[wallet].stands_by,
+            // The calm shows that it ends.
+            Refusal::CatchingUp => true,
+            Refusal::Busy | Refusal::NeedsLedger | Refusal::LongRead | Refusal::Elsewhere(_) => {
+                false
+            }
+        };
+        require!(W3, is_due, "{id} is refused for no reason: {why:?}");
+        Ok(())
+    }
+
+    /// A wallet may not have heard yet that its bar is lifted, so any record of the past counts.
+    pub fn is_founded(&self, wallet: usize, bar: Bar) -> bool {
+        let signers = &self.wallets[wallet].signers;
+        let owns = |address| signers.iter().any(|it| it.address == address);
+        let lists =
+            |address| owns(address) || signers.iter().any(|it| it.formers.contains(&address));
+        let books = || signers.iter().flat_map(|it| self.head.books_of(it.address));
+        let all_sweeps = self.heads().flat_map(|it| &it.sweeps);
+        let mut sweeps = all_sweeps.flat_map(|(to, all)| all.iter().map(|it| (it.2, it.1, *to)));
+        match bar {
+            Bar::Key(account) => {
+                let is_replaced =
+                    |it: &Signer| it.address == account && account.account != Some(it.key.public());
+                owns(account) && self.signers.iter().any(is_replaced)
+            }
+            Bar::UnlistedBook(book) => !owns(book) && books().any(|it| it == book),
+            Bar::OtherBook(account) => {
+                owns(account) && self.head.books_of(account).any(|own| books().any(|it| it != own))
+            }
+            Bar::OpenBook(book) => self.head.links.contains_key(&book),
+            Bar::Moved(to) => !lists(to) && sweeps.any(|it| owns(it.0) && it.2 == to),
+            Bar::UnlistedFormer(from, sweep) => {
+                let counts = !lists(from) && !self.wallets[wallet].disowned.contains(&sweep);
+                counts && sweeps.any(|it| (it.0, it.1) == (from, sweep))
+            }
+            Bar::Served(account) => {
+                self.wallets[wallet].is_command && self.heads().any(|it| shows_service(it, account))
+            }
+        }
+    }
+
+    pub fn check_notice(&self, wallet: usize, notice: &Notice) -> Verdict {
+        let is_due = match notice {
+            Notice::Barred(bar) => self.is_founded(wallet, *bar),
+            Notice::FalseLinks => self.wallets[wallet].has_heard_lies,
+            Notice::Dropped { id } => self.may_doubt(wallet, self.invoices.all[id].created_at_ms),
+            Notice::Corrected(said) => {
+                let is_made_up = said.ending == Ending::Saved(Default::default());
+                require!(W2, is_made_up, "a true ending is taken back: {said:?}");
+                true
+            }
+            _ => true,
+        };
+        require!(W3, is_due, "the operator is alarmed for no reason: {notice:?}");
+        Ok(())
+    }
+}
+
+/// Every command swept before it wrote any other memo.
+fn shows_service(head: &Head, account: Address) -> bool {
+    let outputs = head.spends.get(&account).into_iter().flatten().flat_map(|it| &it.outputs);
+    let mut memos = outputs.filter_map(|it| Memo::in_reference(&it.reference)).enumerate();
+    memos.any(|(at, memo)| match memo {
+        Memo::Sweep { is_service, .. } => is_service,
+        _ => at == 0,
+    })
+}

@@ -1,0 +1,191 @@
+//! Before version 3, an address that was swept away could be used again.
+
+use std::collections::BTreeMap;
+
+use super::*;
+
+impl World {
+    /// Where each former address's feed ends, at a wallet with a new journal.
+    fn former_ends(&mut self) -> Verdict<BTreeMap<Address, Option<u64>>> {
+        self.upgrade()?;
+        self.wallets[0].disk = self.new_disk();
+        self.serve(0)?;
+        let side = self.address(SIDE);
+        Ok(self.engine(0).formers(side).unwrap().into_iter().collect())
+    }
+
+    /// Returns where each address that is now a former one was last given up.
+    fn move_side_along(&mut self, keys: &[usize]) -> Verdict<BTreeMap<Address, Option<u64>>> {
+        let mut ends = BTreeMap::new();
+        for key in keys {
+            ends.insert(self.move_side_to(*key)?, Some(self.head.saved()));
+        }
+        ends.remove(&self.address(SIDE));
+        Ok(ends)
+    }
+
+    fn cancel_as_before(&mut self, id: &str) -> Verdict {
+        self.invoice(id, 5);
+        let invoice = self.invoices.all.get_mut(id).unwrap();
+        (invoice.told, invoice.is_cancelled, invoice.has_ended) =
+            (Some(Unpaid::Cancelled), true, true);
+        let memo = Some(Memo::Cancelled(IdHash::of(id)));
+        assert!(
+            self.spend_all(self.address(SIDE), &Default::default(), Vec::new(), memo)?.is_some()
+        );
+        Ok(())
+    }
+}
+
+#[test]
+fn an_id_that_was_cancelled_at_a_reused_address_is_never_paid() -> Verdict {
+    for later_keys in [&[][..], &[3], &[3, SIDE]] {
+        for case in ["swept back", "not swept back", "gone", "crowded", "unlisted", "old journal"] {
+            let mut world = World::scripted(0, false)?;
+            world.move_side_to(2)?;
+            if case == "old journal" {
+                world.wallets[0].disk = world.old_journal(&Past::default(), 7, false);
+            } else if case == "crowded" {
+                world.sweep_in_strangers(account(SIDE).address)?;
+            }
+            let second = world.replace_side_key(SIDE);
+            match case {
+                "not swept back" => world.fund_now(world.address(SIDE), 100)?,
+                _ => _ = world.send_all(second, world.address(SIDE), Memo::Moved)?,
+            }
+            if case == "gone" {
+                world.lose_history();
+            }
+            world.wait(1)?;
+            world.cancel_as_before("rent")?;
+            world.move_side_along(later_keys)?;
+            world.upgrade()?;
+            if case == "unlisted" {
+                let mut signers = world.signers.clone();
+                signers[SIDE].formers.retain(|it| *it != second);
+                world.start(0, Role::Service, signers);
+                assert!(!is_saved(&world.pay(0, "rent", SIDE)?));
+            }
+            world.serve(0)?;
+            let reply = world.pay(0, "rent", SIDE)?;
+            assert!(has_ended(Unpaid::Cancelled)(&reply), "{case} {later_keys:?}: {reply:?}");
+            world.invoice("large", 5000);
+            assert!(has_ended(Unpaid::TooLittle)(&world.pay(0, "large", SIDE)?));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_command_sees_the_service_of_a_reused_address() -> Verdict {
+    for later_keys in [&[][..], &[4]] {
+        let mut world = World::scripted(0, false)?;
+        world.move_side_along(&[2, 3, SIDE])?;
+        world.sweep_as_before(&mut Past::default())?;
+        world.pay_as_before("rent", MAIN)?;
+        world.move_side_along(later_keys)?;
+        world.upgrade()?;
+        world.start(0, Role::Command, vec![world.signers[SIDE].clone()]);
+        world.wait(2)?;
+        assert!(matches!(world.pay(0, "rent", SIDE)?, Err(Refusal::Barred(Bar::Served(_)))));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_reused_address_keeps_its_feed_up_to_its_last_turn() -> Verdict {
+    for keys in [
+        &[2, SIDE, 3][..],
+        &[2, SIDE, 2],
+        &[2, 3, SIDE, 2],
+        &[2, SIDE, 3, SIDE, 2],
+        &[2, 3, SIDE, 3, 2],
+    ] {
+        let mut world = World::scripted(0, false)?;
+        let ends = world.move_side_along(keys)?;
+        for reader in ["the first", "a later one"] {
+            assert_eq!(world.former_ends()?, ends, "{keys:?} at {reader}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_journal_of_the_last_release_hands_on_the_feed_of_a_second_turn() -> Verdict {
+    let mut world = World::scripted(0, false)?;
+    world.move_side_along(&[2, SIDE, 3])?;
+    let ([reused, sender], end) = ([SIDE, 2].map(|it| account(it).address), world.head.saved());
+    let reuse = (sender, Some(end), 0u64, Some((world.address(SIDE), end, false)), false, true);
+    let reuses = BTreeMap::from([(reused, BTreeMap::from([((end - 1, sender), reuse)]))]);
+    let mut rows = world.old_memory(&Past::default(), 7);
+    rows.insert(b"mn".into(), headwater_format::encode(&([0u8; 24], reuses, [0u8; 21])));
+    let mut old = world.new_disk();
+    old.write(with_sum(rows), true).unwrap();
+    let mut import =
+        Import::new(Cache::open(world.wallets[0].disk.clone()).unwrap(), world.head.id);
+    import.cache(&old).and_then(|()| import.finish()).unwrap();
+    world.lose_history();
+    world.upgrade()?;
+    world.serve(0)?;
+    assert!(world.engine(0).formers(account(3).address).unwrap().contains(&(reused, Some(end))));
+    Ok(())
+}
+
+#[test]
+fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
+    for keys in [&[2, 3][..], &[3, 2, SIDE, 3], &[3, SIDE, 2, 3]] {
+        for (is_emptied, later_keys) in [(false, &[][..]), (true, &[]), (false, &[4])] {
+            let mut world = World::scripted(0, false)?;
+            let mut ends = world.move_side_along(keys)?;
+            let ([first, second], side) =
+                ([SIDE, 2].map(|it| account(it).address), world.address(SIDE));
+            if is_emptied {
+                world.send_all(side, world.address(MAIN), Memo::Moved)?;
+            }
+            world.fund_now(second, 1)?;
+            world.send_all(second, first, Memo::Moved)?;
+            world.fund_now(first, 500)?;
+            let loot = vec![Output::new(500, outsider("thief"))];
+            world.spend_all(first, &Default::default(), loot, None)?;
+            world.send_all(first, side, Memo::Moved)?;
+            ends.extend(world.move_side_along(later_keys)?);
+            assert_eq!(world.former_ends()?, ends, "{keys:?} {later_keys:?}");
+        }
+    }
+    Ok(())
+}
+
+/// The other former address is swept to the next key first, and then a payment comes to the reused one.
+fn is_in_feed_before_a_late_sweep(is_taken_back: bool) -> Verdict<bool> {
+    let mut world = World::scripted(0, false)?;
+    world.move_side_along(&[2, SIDE])?;
+    let (reused, other) = (world.replace_side_key(3), account(2).address);
+    world.fund_now(other, 30)?;
+    world.send_all(other, world.address(SIDE), Memo::Moved)?;
+    world.fund_now(reused, 7)?;
+    let paid_in = world.head.saved();
+    if is_taken_back {
+        world.spend_all(
+            reused,
+            &Default::default(),
+            vec![Output::new(7, outsider("thief"))],
+            None,
+        )?;
+    }
+    world.send_all(reused, world.address(SIDE), Memo::Moved)?;
+    Ok(world.former_ends()?[&reused] >= Some(paid_in))
+}
+
+#[test]
+fn a_late_sweep_brings_no_payment_into_the_feed_that_was_taken_back() {
+    assert!(!is_in_feed_before_a_late_sweep(true).unwrap());
+}
+
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "known issue: a reused address's feed ends at another's sweep")]
+    fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() {
+        let is_in_feed = super::is_in_feed_before_a_late_sweep(false).unwrap();
+        assert!(is_in_feed, "known issue: a reused address's feed ends at another's sweep");
+    }
+}
