@@ -19,7 +19,7 @@ pub fn sample_transfers() -> [Vec<u8>; 3] {
     let (key, head) = (testkit::key("payer", 0), HEAD.manifest.head_id());
     let account = Address::new(key.public(), Some(testkit::key("desk", 0).public()));
     let output = Output { asset: Asset(1), ..Output::new(5, account.sub_account(2)) };
-    let link = Link { book: account, from: account.sub_account(1), note: vec![1, 2, 3] };
+    let link = Link::new(account, account.sub_account(1), vec![1, 2, 3]);
     let link = link.into_body(head, Default::default(), vec![EntryId::default()], vec![output]);
     let rekey = Rekey { account, key: Some(key.public()), book: Some(account) }.into_body(head, 0);
     [sample_transfer(), encode(&link.sign([&key])), encode(&rekey.sign([&key]))]

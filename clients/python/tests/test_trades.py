@@ -81,9 +81,9 @@ def test_cash_is_swapped_for_a_bond(members):
     def fund(output):
         return save(Wallet(client, funds, asset=output.asset).prepare(output)).output_id(0)
 
-    def link(key, address, inputs, outputs):
+    def link(key, address, inputs, outputs, takes=None):
         return save(
-            Link(book=address, payer=address)
+            Link(book=address, payer=address, takes=takes)
             .body(manifest.head_id, "00" * 32, inputs, outputs)
             .sign(key)
         )
@@ -104,7 +104,7 @@ def test_cash_is_swapped_for_a_bond(members):
         Output(amount=9950, asset=euro.asset, address=seller),
         Output(amount=5, asset=bond.asset, address=buyer),
     ]
-    trade = link(buyer_key, buyer, [found.entry, cash], legs)
+    trade = link(buyer_key, buyer, [found.entry, cash], legs, takes=found)
     client.receipt(trade.id).verify(manifest, trade.id)
 
     balance = client.balance(seller, asset=euro.asset)

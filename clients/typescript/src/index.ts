@@ -50,6 +50,7 @@ export {
   type Body,
   type Link,
   type Offer,
+  type Offered,
   type Output,
   type Rekey,
   type Witness,

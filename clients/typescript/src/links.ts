@@ -35,13 +35,13 @@ export function rekeyBody(
 
 /** `last` is the book's newest link. All `inputs` must be at `from`, or offered to it. */
 export function linkBody(
-  { book, from, note = new Uint8Array() }: Omit<Link, "note"> & Partial<Link>,
+  { book, from, note = new Uint8Array(), takes }: Omit<Link, "note"> & Partial<Link>,
   head: string,
   last: string,
   inputs: readonly string[] = [],
   outputs: readonly Output[] = [],
 ): Body {
-  const link = { book: addressIn(book, head), from: addressIn(from, head), note };
+  const link = { book: addressIn(book, head), from: addressIn(from, head), note, ...(takes && { takes }) };
   const tip = tipId(head, link.book, last);
   return { ...PLAIN, inputs: [tip, ...inputs], outputs: [...outputs], operation: { link } };
 }

@@ -26,6 +26,16 @@ export const Offer = z.object({
 /** Sets a link's output aside for `taker`. With a price it is a swap, and else a reservation. */
 export type Offer = z.output<typeof Offer>;
 
+const Offered = z.object({
+  entry: Hex32,
+  maker: z.string(),
+  asset: U32.optional(),
+  amount: Amount,
+  offer: Offer,
+});
+/** An entry that carries an offer, with all of its terms. */
+export type Offered = z.output<typeof Offered>;
+
 export const Output = z.object({
   amount: Amount,
   /** Left out for the coin. */
@@ -41,7 +51,9 @@ const Rekey = z.object({ account: z.string(), key: Hex32.nullable(), book: z.str
 /** Gives an account another key in one head, or none. Only the owner can sign it. */
 export type Rekey = z.output<typeof Rekey>;
 
-const Link = z.object({ book: z.string(), from: z.string(), note: Reference });
+const Link = z.object({ book: z.string(), from: z.string(), note: Reference,
+/** The offer among its inputs. The head checks these terms. */
+takes: Offered.optional() });
 /** Makes a transfer the next in a book. It needs the keys of `book` and of `from`. */
 export type Link = z.output<typeof Link>;
 
@@ -74,19 +86,45 @@ const REKEY = P.struct({
   key: wire.option(wire.KEY),
   book: wire.option(ADDRESS),
 });
-const LINK = P.struct({ book: ADDRESS, from: ADDRESS, note: P.bytes(P.U32LE) });
+const OFFER_FIELDS = P.struct({
+  taker: ADDRESS,
+  price: wire.option(P.struct({ asset: P.U32LE, amount: P.U64LE })),
+  until: wire.option(P.U64LE),
+});
+const OFFER = P.wrap<Offer>({
+  encodeStream(writer, { price, ...offer }) {
+    OFFER_FIELDS.encodeStream(writer, { ...offer, price: price && { ...price, asset: price.asset ?? 0 } });
+  },
+  decodeStream(reader) {
+    const { taker, price = null, until = null } = OFFER_FIELDS.decodeStream(reader);
+    const shown = price && { amount: price.amount, ...(price.asset && { asset: price.asset }) };
+    return { taker, price: shown, until };
+  },
+});
+const LINK = P.struct({
+  book: ADDRESS,
+  from: ADDRESS,
+  note: P.bytes(P.U32LE),
+  takes: wire.option(P.struct({ entry: wire.HASH, maker: ADDRESS, asset: P.U32LE, amount: P.U64LE, offer: OFFER })),
+});
 const OPERATION = P.wrap<Operation | undefined>({
   encodeStream(writer, operation) {
     P.bool.encodeStream(writer, operation !== undefined);
     if (operation === undefined) return;
     writer.byte(operation.rekey ? REKEY_TAG : LINK_TAG);
     if (operation.rekey) REKEY.encodeStream(writer, operation.rekey);
-    else LINK.encodeStream(writer, operation.link);
+    else {
+      const { takes, ...link } = operation.link;
+      LINK.encodeStream(writer, { ...link, takes: takes ? { ...takes, asset: takes.asset ?? 0 } : null });
+    }
   },
   decodeStream(reader) {
     if (!P.bool.decodeStream(reader)) return undefined;
     const tag = reader.byte();
-    if (tag === LINK_TAG) return { link: LINK.decodeStream(reader) };
+    if (tag === LINK_TAG) {
+      const { takes, ...link } = LINK.decodeStream(reader);
+      return { link: { ...link, ...(takes && { takes }) } };
+    }
     if (tag !== REKEY_TAG) throw reader.err("only the main ledger takes that operation");
     const { account, key = null, book = null } = REKEY.decodeStream(reader);
     return { rekey: { account, key, book } };
@@ -100,20 +138,11 @@ const OUTPUT_START = P.struct({
   reference: P.bytes(P.U32LE),
   flags: P.U8,
 });
-const OFFER = P.struct({
-  taker: ADDRESS,
-  price: wire.option(P.struct({ asset: P.U32LE, amount: P.U64LE })),
-  until: wire.option(P.U64LE),
-});
 const OUTPUT = P.wrap<Output>({
   encodeStream(writer, { to_main_ledger, offer, ...start }) {
     const flags = (to_main_ledger ? WITHDRAWAL_FLAG : 0) + (offer ? OFFER_FLAG : 0);
     OUTPUT_START.encodeStream(writer, { ...start, flags });
-    if (offer)
-      OFFER.encodeStream(writer, {
-        ...offer,
-        price: offer.price && { ...offer.price, asset: offer.price.asset ?? 0 },
-      });
+    if (offer) OFFER.encodeStream(writer, offer);
   },
   decodeStream(reader) {
     const { asset, flags, ...start } = OUTPUT_START.decodeStream(reader);
@@ -123,10 +152,7 @@ const OUTPUT = P.wrap<Output>({
       ...(asset && { asset }),
       to_main_ledger: (flags & WITHDRAWAL_FLAG) > 0,
     };
-    if (flags < OFFER_FLAG) return output;
-    const { taker, price = null, until = null } = OFFER.decodeStream(reader);
-    const shown = price && { amount: price.amount, ...(price.asset && { asset: price.asset }) };
-    return { ...output, offer: { taker, price: shown, until } };
+    return flags < OFFER_FLAG ? output : { ...output, offer: OFFER.decodeStream(reader) };
   },
 });
 const BODY = P.struct({

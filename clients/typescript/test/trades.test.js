@@ -73,9 +73,9 @@ test("part of a reservation in euros is captured, and the rest returns", async (
     assert.equal((await client.deliver(transfer)).outcome, "saved");
     return transfer;
   };
-  const link = (key, from, inputs, outputs) => {
+  const link = (key, from, inputs, outputs, takes) => {
     const body = hw.linkBody(
-      { book: from, from },
+      { book: from, from, takes },
       hw.headId(manifest),
       hw.NO_LINK,
       inputs,
@@ -92,7 +92,7 @@ test("part of a reservation in euros is captured, and the rest returns", async (
   hw.verifyReceipt(await client.receipt(made.id), manifest, made.id);
   const { value: found } = await client.offers(hotel).next();
   assert.deepEqual([hw.showAmount(found.amount, found), found.offer], ["50.00 EUR", offer]);
-  await link(hotelKey, hotel, [found.entry], [euros(4200n, hotel), euros(800n, guest)]);
+  await link(hotelKey, hotel, [found.entry], [euros(4200n, hotel), euros(800n, guest)], found);
 
   const { payments } = await client.payments(guest, null, { asset: "all", offers: true });
   assert.deepEqual(

@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 41] = [
+const CODES: [(&str, Answer); 42] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -130,6 +130,7 @@ const CODES: [(&str, Answer); 41] = [
     ("offer_needs_link", not_applied(Invalid::OfferNeedsLink)),
     ("offer_interval", not_applied(Invalid::OfferInterval)),
     ("wrong_price", not_applied(Invalid::WrongPrice)),
+    ("other_terms", not_applied(Invalid::OtherTerms)),
 ];
 
 /// The stable code of a rejection or refusal.

@@ -1,9 +1,12 @@
 //! Reads. Each names the saved snapshot that it is true of.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Certificate, Entry, EntryId, Offer, Page, PublicKey, Unit};
+use headwater_format::{
+    Address, Certificate, Entry, EntryId, Offer, Offered, Page, PublicKey, Unit,
+};
 use serde::{Deserialize, Serialize};
-use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
+use serde_with::formats::CommaSeparator;
+use serde_with::{DisplayFromStr, StringWithSeparator, serde_as, skip_serializing_none};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Barrier {
@@ -130,6 +133,34 @@ pub struct OpenOffer {
     #[serde(flatten)]
     pub unit: Option<Unit>,
     pub offer: Offer,
+}
+
+impl OpenOffer {
+    pub fn offered(&self) -> Offered {
+        let Self { entry, maker, amount, offer, .. } = *self;
+        let asset = self.unit.as_ref().map(|it| it.asset).unwrap_or_default();
+        Offered { entry, maker, asset, amount, offer }
+    }
+}
+
+/// So many fit a URL.
+pub const MAX_NAMED_OFFERS: usize = 100;
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OffersQuery {
+    /// The previous page's `next`.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub after: Option<u128>,
+    pub limit: Option<usize>,
+    /// Lists its sub-accounts' too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sub_accounts: bool,
+    /// Lists only these, in one page.
+    #[serde_as(as = "Option<StringWithSeparator<CommaSeparator, EntryId>>")]
+    pub entries: Option<Vec<EntryId>>,
 }
 
 #[serde_as]

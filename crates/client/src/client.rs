@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    AccountReceipt, Address, Answer, AppliedRound, Asset, Certificate, DepositId, HeadId, Manifest,
-    PublicKey, Receipt, Refusal, TransferId, decode,
+    AccountReceipt, Address, Answer, AppliedRound, Asset, Certificate, DepositId, EntryId, HeadId,
+    Manifest, PublicKey, Receipt, Refusal, TransferId, decode,
 };
 use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
@@ -172,12 +172,17 @@ impl Client {
     }
 
     /// The open offers that the address has made or can take, in every asset.
-    pub async fn offers(
+    pub async fn offers(&self, address: &Address, page: OffersQuery) -> Result<OpenOffers, Error> {
+        self.json(self.get(&format!("/v1/addresses/{address}/offers")).query(&page)).await
+    }
+
+    /// Those of them that are among `entries`.
+    pub async fn named_offers(
         &self,
         address: &Address,
-        page: AccountsQuery,
+        entries: &[EntryId],
     ) -> Result<OpenOffers, Error> {
-        self.json(self.get(&format!("/v1/addresses/{address}/offers")).query(&page)).await
+        self.offers(address, OffersQuery { entries: Some(entries.into()), ..<_>::default() }).await
     }
 
     pub async fn owner_balance(&self, owner: &PublicKey) -> Result<OwnerBalance, Error> {

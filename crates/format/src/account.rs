@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{hex::Hex, serde_as};
 
 use crate::{
-    Address, Body, BodyView, EntryId, HeadId, LinkView, Operation, Output, OutputView, PublicKey,
-    TransferId,
+    Address, Body, BodyView, EntryId, HeadId, LinkView, Offered, Operation, Output, OutputView,
+    PublicKey, TransferId,
 };
 
 /// An account's record in one head. Its sub-accounts share it.
@@ -74,9 +74,22 @@ pub struct Link {
     #[serde_as(as = "Hex")]
     #[serde(default)]
     pub note: Vec<u8>,
+    /// The offer among its inputs. The head checks these terms, so its signer need not trust whoever
+    /// told it of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub takes: Option<Box<Offered>>,
 }
 
 impl Link {
+    /// One that spends no offer.
+    pub fn new(book: Address, from: Address, note: Vec<u8>) -> Self {
+        Self { book, from, note, takes: None }
+    }
+
+    pub fn taking(self, offered: Option<Offered>) -> Self {
+        Self { takes: offered.map(Box::new), ..self }
+    }
+
     /// For a book whose newest link is `last`.
     pub fn into_body(
         self,

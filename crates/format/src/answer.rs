@@ -65,9 +65,11 @@ impl Invalid {
 impl Refusal {
     /// Whether sending the same bytes again can help.
     pub fn can_retry(self) -> bool {
-        use Invalid::{OfferInterval, OfferNeedsLink, OldMemo, WrongPrice};
+        use Invalid::{OfferInterval, OfferNeedsLink, OldMemo, OtherTerms, WrongPrice};
         match self {
-            Self::Invalid(OldMemo | OfferNeedsLink | OfferInterval | WrongPrice) => false,
+            Self::Invalid(OldMemo | OfferNeedsLink | OfferInterval | WrongPrice | OtherTerms) => {
+                false
+            }
             Self::Invalid(reason) => !reason.blames_witnesses(),
             _ => true,
         }

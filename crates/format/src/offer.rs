@@ -5,7 +5,7 @@ use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Address, Asset, BodyView, Entry, Invalid, LinkView, OutputView};
+use crate::{Address, Asset, BodyView, Entry, EntryId, Invalid, LinkView, OutputView};
 
 /// Terms on an entry at its maker's address. Only a link can make it, or spend it.
 #[derive(
@@ -33,11 +33,49 @@ pub struct Price {
     pub amount: u64,
 }
 
+/// An entry that carries an offer, with all of its terms.
+#[serde_as]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Offered {
+    pub entry: EntryId,
+    pub maker: Address,
+    #[serde(default, skip_serializing_if = "Asset::is_coin")]
+    pub asset: Asset,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    pub offer: Offer,
+}
+
+impl Offered {
+    pub fn new(entry: EntryId, Entry { amount, address, asset }: Entry, offer: Offer) -> Self {
+        Self { entry, maker: address, asset, amount, offer }
+    }
+
+    /// Its money, which is at the maker's address.
+    pub fn money(&self) -> Entry {
+        Entry { amount: self.amount, address: self.maker, asset: self.asset }
+    }
+
+    pub fn has_side(&self, address: &Address) -> bool {
+        address.covers(&self.maker) || address.covers(&self.offer.taker)
+    }
+}
+
 /// An unspent output in a head.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HeadEntry {
     pub entry: Entry,
     pub offer: Option<Box<Offer>>,
+}
+
+impl HeadEntry {
+    /// None unless it carries an offer.
+    pub fn offered(&self, id: EntryId) -> Option<Offered> {
+        Some(Offered::new(id, self.entry, **self.offer.as_ref()?))
+    }
 }
 
 impl From<Entry> for HeadEntry {

@@ -9,8 +9,8 @@ use crate::address::{PLAIN_KIND, SUB_ACCOUNT_KIND};
 use crate::transfer::{OFFER_FLAG, WITHDRAWAL_FLAG};
 use crate::transfer_view::Borrowed;
 use crate::{
-    Address, Asset, BodyView, Entry, EntryId, LinkView, Offer, Operation, OutputView, Outputs,
-    PublicKey, TransferView, Witness,
+    Address, Asset, BodyView, Entry, EntryId, LinkView, Offer, Offered, Operation, OutputView,
+    Outputs, PublicKey, TransferView, Witness,
 };
 
 const COUNT_BYTES: usize = 4;
@@ -131,7 +131,9 @@ pub(crate) fn take_output<'a>(rest: &mut &'a [u8]) -> Option<OutputView<'a>> {
 pub(crate) fn take_link<'a>(rest: &mut &'a [u8]) -> Option<LinkView<'a>> {
     let [LINK_TAG] = take(rest)? else { return None };
     let (book, from) = (take_address(rest)?, take_address(rest)?);
-    Some(LinkView { book, from, note: take_list(rest, 1)? })
+    let note = take_list(rest, 1)?;
+    let takes = if take_flag(rest)? { Some(take_encoded::<Offered>(rest)?) } else { None };
+    Some(LinkView { book, from, note, takes: takes.map(Borrowed::Encoded) })
 }
 
 #[inline(always)]

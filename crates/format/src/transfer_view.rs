@@ -6,8 +6,8 @@ use std::borrow::Cow;
 
 use crate::outline::{Outline, take_link, take_output};
 use crate::{
-    Address, Asset, Body, Claim, Domain, Entry, EntryId, Hash, HeadEntry, Offer, Operation, Output,
-    PublicKey, Rekey, Transfer, TransferId, Witness, decode,
+    Address, Asset, Body, Claim, Domain, Entry, EntryId, Hash, HeadEntry, Offer, Offered,
+    Operation, Output, PublicKey, Rekey, Transfer, TransferId, Witness, decode,
 };
 
 const PARSED: &str = "the outline has read these bytes";
@@ -79,7 +79,8 @@ impl<'a> BodyView<'a> {
     pub fn link(&self) -> Option<LinkView<'a>> {
         match self.operation? {
             Borrowed::Decoded(Operation::Link(link)) => {
-                Some(LinkView { book: link.book, from: link.from, note: &link.note })
+                let takes = link.takes.as_deref().map(Borrowed::Decoded);
+                Some(LinkView { book: link.book, from: link.from, note: &link.note, takes })
             }
             Borrowed::Decoded(_) => None,
             Borrowed::Encoded(mut bytes) => take_link(&mut bytes),
@@ -107,11 +108,28 @@ impl<'a> BodyView<'a> {
 }
 
 /// Has the fields of a [`crate::Link`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy)]
 pub struct LinkView<'a> {
     pub book: Address,
     pub from: Address,
     pub note: &'a [u8],
+    pub(crate) takes: Option<Borrowed<'a, Offered>>,
+}
+
+impl LinkView<'_> {
+    pub fn takes(&self) -> Option<Offered> {
+        self.takes.map(Borrowed::get)
+    }
+}
+
+impl<T: Copy + borsh::BorshDeserialize> Borrowed<'_, T> {
+    #[inline]
+    fn get(self) -> T {
+        match self {
+            Self::Decoded(value) => *value,
+            Self::Encoded(bytes) => decode(bytes).expect(PARSED),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -173,10 +191,7 @@ pub struct OutputView<'a> {
 impl OutputView<'_> {
     #[inline]
     pub fn offer(&self) -> Option<Offer> {
-        Some(match self.offer? {
-            Borrowed::Decoded(offer) => *offer,
-            Borrowed::Encoded(bytes) => decode(bytes).expect(PARSED),
-        })
+        self.offer.map(Borrowed::get)
     }
 
     #[inline]

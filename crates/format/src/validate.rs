@@ -10,8 +10,8 @@ use crate::limits::{
     MAX_INPUTS, MAX_NOTE_BYTES, MAX_OUTPUTS, MAX_REFERENCE_BYTES, MAX_TRANSFER_BYTES, MAX_UNPAID,
 };
 use crate::{
-    Account, Address, Asset, BodyView, Entry, EntryId, HeadEntry, HeadId, Operation, Transfer,
-    TransferId, TransferView, VERSION, all_valid, encoded_len,
+    Account, Address, Asset, BodyView, Entry, EntryId, HeadEntry, HeadId, Offered, Operation,
+    Transfer, TransferId, TransferView, VERSION, all_valid, encoded_len,
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,6 +63,8 @@ pub enum Invalid {
     OfferInterval,
     #[error("the first output must pay the offer's maker its price, or give it the whole offer")]
     WrongPrice,
+    #[error("a link's `takes` must be exactly the offer that it spends, with all of its terms")]
+    OtherTerms,
 }
 
 /// A fault in the body itself: no transfer with this id can ever be valid.
@@ -234,7 +236,7 @@ pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
         witnessed = transfer.is_witnessed_by(&rekey.account.owner);
     }
     let (mut given, mut is_at_from) = (Sums::default(), true);
-    let mut offer_verdict = None;
+    let (mut offer_verdict, mut taken) = (None, None);
     for input in body.money_inputs() {
         let HeadEntry { entry, offer } = find(input).ok_or(Invalid::InputMissing)?.into();
         let Entry { amount, address, asset } = entry;
@@ -244,6 +246,7 @@ pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
             None => witnessed &= is_witnessed(&address),
         }
         if let Some(offer) = offer {
+            taken = Some(Offered::new(*input, entry, *offer));
             offer_verdict = Some(match offer_verdict {
                 // One payment must not pass for the price of two offers.
                 Some(_) if !mutant("one-price-for-two-offers") => Err(Invalid::OfferNeedsLink),
@@ -257,6 +260,8 @@ pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
     require(witnessed, Invalid::BadWitness)?;
     offer_verdict.unwrap_or(Ok(()))?;
     if let Some(link) = link {
+        let is_named = link.takes() == taken;
+        require(is_named || mutant("links-name-any-terms"), Invalid::OtherTerms)?;
         let is_free = |account| record(&account).book.is_none_or(|book| book == link.book);
         require(body.accounts().all(is_free), Invalid::OtherBook)?;
     } else if let Some(rekey) = body.rekey().filter(|it| it.book == Some(it.account)) {

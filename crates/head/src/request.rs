@@ -107,6 +107,11 @@ pub enum Request {
         limit: usize,
         sub_accounts: bool,
     },
+    /// Those of them that are among `entries`, with its sub-accounts'.
+    NamedOffers {
+        address: Address,
+        entries: Vec<EntryId>,
+    },
 }
 
 impl Request {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
     Account, Address, Asset, Body, Debit, DepositId, Entry, EntryId, EventKind, Flaw, Hash,
-    HeadEvent, HeadId, Invalid, Manifest, Offer, PublicKey, RecordLeaf, RoundInputs, RoundResults,
-    Seal, SealVersion, Transfer, Venue, check_shape, decode, sealed_version,
+    HeadEvent, HeadId, Invalid, Manifest, Offer, Offered, PublicKey, RecordLeaf, RoundInputs,
+    RoundResults, Seal, SealVersion, Transfer, Venue, check_shape, decode, sealed_version,
 };
 
 use crate::{Owner, Totals};
@@ -150,6 +150,8 @@ impl Model {
         if let Some((id, link)) = offered.first().zip(link) {
             check_offer(self.offers[id], self.entries[id], link.from, body)?;
         }
+        let terms = offered.first().map(|id| Offered::new(**id, self.entries[id], self.offers[id]));
+        require(link.is_none_or(|it| it.takes == terms.map(Box::new)), Invalid::OtherTerms)?;
         let mut books = named.iter().flatten().filter_map(|account| self.record(*account).book);
         require(link.is_none_or(|link| books.all(|it| it == link.book)), Invalid::OtherBook)?;
         let is_closed = |book: Address| {

@@ -132,6 +132,7 @@ impl Budget {
             Question::Accounts { .. }
             | Question::Entries { .. }
             | Question::Offers { .. }
+            | Question::NamedOffers { .. }
             | Question::Records { .. }
             | Question::Account { .. }
             | Question::Holders { .. }

@@ -170,7 +170,7 @@ async fn wallets_statements_and_archives_go_on_across_a_rekey() {
     net.save(member(0), &rekey(&net, desk, 2, 0)).await.unwrap();
     assert!(matches!(open(1).await, Err(WalletError::WrongKey(_))));
     pay(2, 7).await;
-    let link = Link { book: desk, from: desk, note: vec![1] };
+    let link = Link::new(desk, desk, vec![1]);
     let link = link.into_body(manifest(&net).head_id(), TransferId::default(), vec![], vec![]);
     net.save(member(0), &link.sign([&key(2)])).await.unwrap();
 

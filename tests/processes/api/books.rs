@@ -24,7 +24,7 @@ impl<'a> Book<'a> {
     }
 
     fn next(&self, from: Address, inputs: Vec<EntryId>, outputs: Vec<Output>) -> Body {
-        let (link, last) = (Link { book: self.address, from, note: vec![7] }, self.ids.last());
+        let (link, last) = (Link::new(self.address, from, vec![7]), self.ids.last());
         link.into_body(
             manifest(self.net).head_id(),
             last.copied().unwrap_or_default(),

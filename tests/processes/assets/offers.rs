@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use headwater_client::api::{AccountsQuery, PageQuery, PaymentsQuery};
+use headwater_client::api::{OffersQuery, PageQuery, PaymentsQuery};
 use headwater_format::*;
 use serde_json::json;
 
@@ -17,11 +17,11 @@ impl Market {
     async fn link(
         &self,
         at: usize,
-        (offer, asset): (Option<EntryId>, Option<Asset>),
+        (offer, asset): (Option<Offered>, Option<Asset>),
         mut body: Body,
     ) -> (TransferId, Answer) {
         let (client, from) = (self.net.client(member(at)).unwrap(), self.net.address(member(at)));
-        body.inputs.extend(offer);
+        body.inputs.extend(offer.map(|it| it.entry));
         if let Some(asset) = asset {
             let own =
                 client.in_asset(asset).entries(&from, PageQuery::default()).await.unwrap().entries;
@@ -45,7 +45,7 @@ impl Market {
         let Body { inputs, outputs, valid_until, .. } = body;
         let head = self.net.plan().manifests[0].head_id();
         let link =
-            Link { book: from, from, note: Vec::new() }.into_body(head, last, inputs, outputs);
+            Link::new(from, from, Vec::new()).taking(offer).into_body(head, last, inputs, outputs);
         let link =
             Body { valid_until, ..link }.sign([&self.net.plan().member(member(at)).funds_key]);
         let deadline = tokio::time::Instant::now() + Duration::from_secs(120);
@@ -53,12 +53,12 @@ impl Market {
     }
 
     /// From member 0 to member 1.
-    async fn offer(&self, amount: u64, asset: Asset, price: Option<Price>) -> EntryId {
+    async fn offer(&self, amount: u64, asset: Asset, price: Option<Price>) -> Offered {
         let offer = Offer { taker: self.net.address(member(1)), price, until: Some(UNTIL) };
         let output = Output { offer: Some(offer.into()), ..self.output(0, amount, asset) };
-        let (id, answer) = self.link(0, (None, Some(asset)), paying([output])).await;
+        let (id, answer) = self.link(0, (None, Some(asset)), paying([output.clone()])).await;
         assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
-        EntryId::of_output(id, 0)
+        Offered::new(EntryId::of_output(id, 0), output.entry(), offer)
     }
 
     /// Each item's kind and amount, after the deposit. They must add up to the balance.
@@ -88,11 +88,12 @@ async fn a_swap_has_both_legs_in_one_transfer_and_is_taken_once() {
     let [maker, taker] = [0, 1].map(|at| market.net.address(member(at)));
     let offer = market.offer(5, BOND, Some(Price { asset: EUR, amount: 900 })).await;
     let client = market.net.client(member(1)).unwrap();
-    let open = async || client.offers(&taker, AccountsQuery::default()).await.unwrap().offers;
-    assert_eq!(
-        open().await.iter().map(|it| (it.entry, it.maker)).collect::<Vec<_>>(),
-        [(offer, maker)]
-    );
+    let open = async || client.offers(&taker, OffersQuery::default()).await.unwrap().offers;
+    assert_eq!(open().await.iter().map(|it| it.offered()).collect::<Vec<_>>(), [offer]);
+    let named =
+        async |by| client.named_offers(&by, &[EntryId([1; 32]), offer.entry]).await.unwrap();
+    assert_eq!(named(taker).await.offers, open().await);
+    assert_eq!(named(taker.sub_account(1)).await.offers, [], "it is neither side");
     assert_eq!(market.balances(0).await, [DEPOSIT, DEPOSIT, DEPOSIT - 5]);
     let owned = run(
         &market.folder,

@@ -125,7 +125,7 @@ async fn a_stolen_key_can_spend_nothing_and_end_no_id() {
     // Nor can it write into the book, which needs no money.
     let head = firm.net.plan().manifests[0].head_id();
     let last = text(&first["transfer"]).parse().unwrap();
-    let link = Link { book: from, from, note: Vec::new() }.into_body(head, last, vec![], vec![]);
+    let link = Link::new(from, from, Vec::new()).into_body(head, last, vec![], vec![]);
     let answer = client.submit(&encode(&link.sign([&stolen])), Duration::from_secs(30)).await;
     assert_eq!(answer.unwrap(), Answer::for_invalid(Invalid::BadWitness));
     let pay = format!("pay {} 1 --key desk.key --from {from}", firm.payee);

@@ -12,7 +12,7 @@ from .proofs import Certificate, Manifest
 from .receipt import Receipt
 from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Status, Unspent
 from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
-from .transfer import Body, Link, Offer, Output, Price, Rekey, Transfer, check_links
+from .transfer import Body, Link, Offer, Offered, Output, Price, Rekey, Transfer, check_links
 from .units import Unit
 from .wallet import Wallet
 
@@ -33,6 +33,7 @@ __all__ = [
     "Link",
     "Manifest",
     "Offer",
+    "Offered",
     "OpenOffer",
     "Order",
     "Output",

@@ -63,6 +63,18 @@ class Offer(Model):
         require(has_terms, "Offer", "an offer needs a price above 0, or an `until`")
 
 
+class Offered(Model):
+    """An entry that carries an offer, with all of its terms."""
+
+    model_config = ConfigDict(from_attributes=True)
+
+    entry: Hex32
+    maker: AddressField
+    asset: Asset = 0
+    amount: Amount
+    offer: Offer
+
+
 class Output(Model):
     # A misspelt `to_main_ledger` or `reference` must not be dropped silently.
     model_config = ConfigDict(extra="forbid")
@@ -110,6 +122,8 @@ class Link(Model):
     book: AddressField
     payer: AddressField = Field(alias="from")
     note: Reference = b""
+    takes: Offered | None = Field(default=None, exclude_if=lambda it: it is None)
+    """The offer among its inputs. The head checks these terms."""
 
     def body(
         self,

@@ -65,7 +65,10 @@ OUTPUT = c.Struct(
     offer=c.Default(c.If(c.this._flags & _OFFER_FLAG, _OFFER), None),
 )
 _REKEY = c.Struct(account=ADDRESS, key=_option(KEY), book=_option(ADDRESS))
-_LINK = c.Struct("book" / ADDRESS, "from" / ADDRESS, "note" / _BYTES)
+_OFFERED = c.Struct(entry=HASH, maker=ADDRESS, asset=U32, amount=U64, offer=_OFFER)
+_LINK = c.Struct(
+    "book" / ADDRESS, "from" / ADDRESS, note=_BYTES, takes=c.Default(_option(_OFFERED), None)
+)
 # The other operations are the main ledger's.
 _OPERATION = c.Select(
     c.Struct(c.Const(8, c.Byte), rekey=_REKEY), c.Struct(c.Const(9, c.Byte), link=_LINK)

@@ -243,7 +243,7 @@ impl<R: Rows> Engine<R> {
             .tip()
             .unwrap_or(self.sources[Source::Book(self.scope(book))].position.last);
         let note = note.map_or_else(Vec::new, |it| it.bytes());
-        Link { book, from, note }.into_body(self.head(), last, inputs, outputs)
+        Link::new(book, from, note).into_body(self.head(), last, inputs, outputs)
     }
 
     fn launch(

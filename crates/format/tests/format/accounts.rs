@@ -48,11 +48,11 @@ fn pay(coin: usize, to: Address) -> Body {
 fn link(book: Address, from: Address, last: TransferId, coin: Option<usize>) -> Body {
     let Body { inputs, outputs, .. } =
         coin.map_or(Body::new(vec![], vec![]), |coin| pay(coin, fresh().sub_account(1)));
-    Link { book, from, note: b"a note".into() }.into_body(header().head, last, inputs, outputs)
+    Link::new(book, from, b"a note".into()).into_body(header().head, last, inputs, outputs)
 }
 
 fn noted(bytes: usize) -> Body {
-    let link = Link { book: desk(), from: desk(), note: vec![0; bytes] };
+    let link = Link::new(desk(), desk(), vec![0; bytes]);
     link.into_body(header().head, LAST, vec![], vec![])
 }
 

@@ -32,8 +32,9 @@ const LAPSED: usize = 3;
 const ENDLESS: usize = 4;
 const CASH: usize = 5;
 const STOCK: usize = 6;
+const OWNED: usize = 7;
 
-pub fn unspent() -> [(EntryId, Output); 7] {
+pub fn unspent() -> [(EntryId, Output); 8] {
     let outputs = [
         offered(Some(100), Some(UNTIL)),
         offered(Some(100), Some(UNTIL)),
@@ -42,6 +43,7 @@ pub fn unspent() -> [(EntryId, Output); 7] {
         offered(Some(100), None),
         coins(100, 2),
         bonds(5, 1),
+        bonds(5, 2),
     ];
     std::array::from_fn(|at| (EntryId([0xd0 + at as u8; 32]), outputs[at].clone()))
 }
@@ -50,9 +52,19 @@ fn ids(inputs: &[usize]) -> Vec<EntryId> {
     inputs.iter().map(|&at| unspent()[at].0).collect()
 }
 
+fn terms(at: usize) -> Option<Offered> {
+    let (id, output) = &unspent()[at];
+    output.head_entry().offered(*id)
+}
+
+fn naming(terms: Option<Offered>, body: Body) -> Body {
+    let link = body.link().unwrap().clone().taking(terms);
+    Body { operation: Some(Operation::Link(link).into()), ..body }
+}
+
 fn link(owner: u8, inputs: &[usize], outputs: &[Output]) -> Body {
     let (from, last) = (address(owner, None), TransferId::default());
-    let link = Link { book: from, from, note: Vec::new() };
+    let link = Link::new(from, from, Vec::new()).taking(inputs.iter().find_map(|&at| terms(at)));
     let body = link.into_body(header().head, last, ids(inputs), outputs.into());
     Body { valid_until: Some(UNTIL), ..body }
 }
@@ -71,6 +83,7 @@ pub fn cases() -> Vec<Case<Transfer, Invalid>> {
     let reclaim = |offer, from| within(link(1, &[offer], &[bonds(5, 1)]), from, None);
     let make = |output| link(1, &[STOCK], &[output]);
     let (swap, out) = (offered(Some(100), Some(UNTIL)), |it| Output { to_main_ledger: true, ..it });
+    let as_swap = |at: usize| Some(Offered { entry: unspent()[at].0, ..terms(SWAP)? });
     let to_self = Offer { taker: address(1, None), price: None, until: Some(UNTIL) };
     vec![
         case("a swap is offered", make(swap.clone()), Ok(())),
@@ -95,6 +108,9 @@ pub fn cases() -> Vec<Case<Transfer, Invalid>> {
         case("the price comes second", take(SWAP, &[bonds(5, 2), coins(100, 1)]), Err(WrongPrice)),
         case("the price is withdrawn", take(SWAP, &[out(coins(100, 1)), bonds(5, 2)]), Err(WrongPrice)),
         case("part of a swap is declined", link(2, &[SWAP], &[bonds(4, 1), bonds(1, 2)]), Err(WrongPrice)),
+        case("the link names no offer", naming(None, take(SWAP, &swapped)), Err(OtherTerms)),
+        case("a reservation is passed off as a swap", naming(as_swap(RESERVATION), take(RESERVATION, &swapped)), Err(OtherTerms)),
+        case("the taker's own money is passed off as a swap", naming(as_swap(OWNED), take(OWNED, &swapped)), Err(OtherTerms)),
         case("one asset pays for another", take(SWAP, &[coins(105, 1)]), Err(Unbalanced)),
         case("the taker's link has no end", within(take(SWAP, &swapped), None, None), Err(OfferInterval)),
         case("the taker's link outlasts it", take(LAPSED, &swapped), Err(OfferInterval)),

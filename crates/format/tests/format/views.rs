@@ -41,8 +41,12 @@ prop_compose! {
 
 fn operation() -> impl Strategy<Value = Operation> {
     prop_oneof![
-        (address(), address(), vec(any::<u8>(), 0..20))
-            .prop_map(|(book, from, note)| Operation::Link(Link { book, from, note })),
+        (address(), address(), vec(any::<u8>(), 0..20)).prop_map(|(book, from, note)| {
+            let offer = Offer { taker: from, price: None, until: Some(7) };
+            let takes = (note.len() % 2 == 1)
+                .then(|| Offered::new(EntryId([1; 32]), Entry::new(5, book), offer));
+            Operation::Link(Link::new(book, from, note).taking(takes))
+        }),
         (address(), address(), option::of(address())).prop_map(|(account, other, book)| {
             Operation::Rekey(Rekey { account, key: other.account, book })
         }),

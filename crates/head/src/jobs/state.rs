@@ -127,7 +127,9 @@ pub(crate) fn read_cost(request: &Request) -> usize {
         Request::Accounts { limit, .. }
         | Request::Entries { limit, .. }
         | Request::Offers { limit, .. } => page_size(limit),
-        Request::Holders { ref entries } => entries.len().max(1),
+        Request::Holders { ref entries } | Request::NamedOffers { ref entries, .. } => {
+            entries.len().max(1)
+        }
         Request::Records { ref addresses } => addresses.len().max(1),
         Request::Account { .. } => PROOF_COST,
         Request::Page { .. } => headwater_format::limits::PAGE_OWNERS,
@@ -156,6 +158,16 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         Request::Offers { address, after, limit, sub_accounts } => {
             let (offers, next) = state.offers(&address, sub_accounts, after, page_size(limit));
             ReadValue::Offers { offers, next }
+        }
+        Request::NamedOffers { address, ref entries } => {
+            let open = entries.iter().filter_map(|id| state.entry(id)?.offered(*id));
+            let own = open.filter(|it| it.has_side(&address));
+            let offers = own.map(|it| headwater_state::OpenOffer {
+                id: it.entry,
+                entry: it.money(),
+                offer: it.offer,
+            });
+            ReadValue::Offers { offers: offers.collect(), next: None }
         }
         Request::Holders { ref entries } => ReadValue::Holders(
             entries.iter().map(|id| Some(state.entry(id)?.entry.address)).collect(),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, OpenOffer, OpenOffers, OwnerBalance, PageQuery, Unspent,
+    HorizonQuery, MAX_NAMED_OFFERS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance, PageQuery,
+    Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Reply, Request};
@@ -82,7 +83,7 @@ async fn offers(
     State(app): Shared,
     Extension(grant): Extension<Arc<Grant>>,
     PathAddress(address): PathAddress,
-    Query(AccountsQuery { after, limit, sub_accounts }): Query<AccountsQuery>,
+    Query(OffersQuery { after, limit, sub_accounts, entries }): Query<OffersQuery>,
 ) -> Result<Json<OpenOffers>> {
     let seal = grant.accounts().map(|_| Seal { key: &app.backend.cursor_key, address });
     let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
@@ -91,7 +92,18 @@ async fn offers(
         let unit = app.backend.manifest.unit(entry.asset).unless_coin();
         OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
     };
-    app.read(Request::Offers { address, after, limit, sub_accounts }, |snapshot, value| {
+    let request = match entries {
+        None => Request::Offers { address, after, limit, sub_accounts },
+        Some(entries) if entries.len() <= MAX_NAMED_OFFERS => {
+            Request::NamedOffers { address, entries }
+        }
+        Some(_) => {
+            return Err(Problem::bad_request(format!(
+                "`entries` has at most {MAX_NAMED_OFFERS} ids"
+            )));
+        }
+    };
+    app.read(request, |snapshot, value| {
         let ReadValue::Offers { offers, next } = value else { return None };
         let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
         Some(Json(OpenOffers { snapshot, offers: offers.into_iter().map(shown).collect(), next }))

@@ -26,7 +26,7 @@ fn new_bytes() -> [Vec<u8>; 4] {
     let key = SecretKey::from_seed([9; 32]);
     let (account, head) = (Address::owner_only(key.public()), HeadId([1; 32]));
     let paying = |output| Body::new(vec![EntryId([1; 32])], vec![output]);
-    let link = Link { book: account, from: account, note: Vec::new() };
+    let link = Link::new(account, account, Vec::new());
     let bodies = [
         paying(Output::new(1, account.sub_account(1))),
         paying(Output { asset: Asset(1), ..Output::new(1, account) }),

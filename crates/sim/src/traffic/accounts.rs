@@ -24,7 +24,7 @@ impl Wallets<'_> {
             let Body { inputs, outputs, .. } =
                 spent.map_or(Body::new(Vec::new(), Vec::new()), |spent| self.body(&[spent]));
             let from = spent.map_or(book, |(_, entry)| entry.address);
-            let link = Link { book, from, note: self.dice.any().to_le_bytes().into() };
+            let link = Link::new(book, from, self.dice.any().to_le_bytes().into());
             let body = link.into_body(self.snapshot.header.head, last, inputs, outputs);
             let signers = [book, from].map(|it| self.snapshot.record(it).key.unwrap_or(it.owner));
             let link = body.sign(signers.map(|key| self.cast.secret(key)));

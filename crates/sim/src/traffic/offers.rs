@@ -1,6 +1,6 @@
 //! Makers and takers of offers, who race each other and try every way to cheat.
 
-use headwater_format::{Address, Body, Entry, Link, Offer, Output, Price, encode};
+use headwater_format::{Address, Body, Entry, Link, Offer, Offered, Output, Price, encode};
 
 use super::{Coin, Wallets};
 
@@ -89,10 +89,19 @@ impl Wallets<'_> {
         }
     }
 
+    /// As from a member, which may lie.
+    fn terms_told_of(&mut self, body: &Body) -> Option<Offered> {
+        let id = *body.inputs.first()?;
+        let truth =
+            Offered::new(id, *self.snapshot.entries.get(&id)?, *self.snapshot.offers.get(&id)?);
+        Some(Offered { amount: truth.amount + u64::from(self.dice.percent(10)), ..truth })
+    }
+
     fn link_from(&mut self, from: Address, body: Body) -> Vec<u8> {
         let book = self.snapshot.record(from).book.unwrap_or(from.account());
         let (head, last) = (self.snapshot.header.head, self.snapshot.record(book).last);
-        let link = Link { book, from, note: self.dice.any().to_le_bytes().into() };
+        let link = Link::new(book, from, self.dice.any().to_le_bytes().into());
+        let link = link.taking(self.terms_told_of(&body));
         let Body { inputs, outputs, valid_from, valid_until, .. } = body;
         let body = Body { valid_from, valid_until, ..link.into_body(head, last, inputs, outputs) };
         let signers = [book, from].map(|it| self.snapshot.record(it).key.unwrap_or(it.owner));

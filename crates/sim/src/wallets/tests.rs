@@ -131,8 +131,7 @@ impl World {
     }
 
     fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {
-        let (link, last) =
-            (Link { book, from: book, note: note.bytes() }, self.head.record(book).last);
+        let (link, last) = (Link::new(book, book, note.bytes()), self.head.record(book).last);
         assert!(self.run_now(&witnessed(
             link.into_body(self.head.id, last, Vec::new(), Vec::new()),
             [owner()]

@@ -60,7 +60,7 @@ impl World {
             .pick(ids.filter(|it| !it.1.is_loose).map(|it| it.0.clone()).collect::<Vec<_>>());
         let id =
             id.filter(|_| self.has_adopted && self.first_disk.is_none() && self.dice.percent(60));
-        let mut link = Link { book, from, note: Vec::new() };
+        let mut link = Link::new(book, from, Vec::new());
         let Some(id) = id else {
             link.note = self.false_adoption()?;
             let transfer = self.link_with(&thief.keys, link, None, Vec::new());
@@ -127,7 +127,7 @@ impl World {
         } else {
             vec![201]
         };
-        let link = Link { book, from: book, note };
+        let link = Link::new(book, book, note);
         self.run_now(&self.link_with(&[key("thief", 0).public()], link, None, Vec::new())).map(drop)
     }
 }

@@ -18,7 +18,7 @@ fn desk(world: &World) -> Address {
 fn links(world: &World, count: usize, note: u8, key: usize) -> Vec<Transfer> {
     let (head, book, mut last) = (&world.heads[0], desk(world), TransferId::default());
     let next = || {
-        let link = Link { book, from: book, note: vec![note] };
+        let link = Link::new(book, book, vec![note]);
         let body = link.into_body(head.id, last, Vec::new(), Vec::new());
         last = body.id();
         body.sign([head.cast.secret(head.cast.desk_keys[key])])

@@ -93,6 +93,7 @@ fn each_rule_of_offers_is_needed() {
         "offers-never-lapse",
         "one-price-for-two-offers",
         "price-can-be-withdrawn",
+        "links-name-any-terms",
     ] {
         assert_seeds_from_catch(FIRST_TRADE_SEED, rule);
     }

@@ -52,7 +52,7 @@ impl Head {
     fn link(&self, book: Address, from: Address, last: TransferId, coin: Option<usize>) -> Body {
         let Body { inputs, outputs, .. } =
             coin.map_or(Body::new(vec![], vec![]), |it| self.payment(it));
-        Link { book, from, note: Vec::new() }.into_body(self.id, last, inputs, outputs)
+        Link::new(book, from, Vec::new()).into_body(self.id, last, inputs, outputs)
     }
 
     /// Judges each behind those before it, and then runs those that passed.
@@ -176,7 +176,7 @@ fn a_limited_token_covers_its_accounts_sub_accounts_and_nothing_above_its_own() 
 
 fn binding(head: HeadId, number: u64, last: TransferId) -> Body {
     let book = Address::owner_only(made_up_key(number));
-    Link { book, from: book, note: Vec::new() }.into_body(head, last, vec![], vec![])
+    Link::new(book, book, Vec::new()).into_body(head, last, vec![], vec![])
 }
 
 #[test]

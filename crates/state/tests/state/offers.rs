@@ -17,9 +17,9 @@ fn offers_stay_in_the_image_of_their_round_and_their_taker_alone_can_see_them() 
     let bond = |address| Entry { amount: 2, address, asset: BOND };
     let bonds = credit(&mut state, vec![bond(maker); OFFERS]);
     let cash = credit(&mut state, vec![Entry::new(9, taker); OFFERS]);
-    let link = |from: Address, last: &mut TransferId, inputs, outputs| {
+    let link = |from: Address, last: &mut TransferId, takes, inputs, outputs| {
         let body =
-            Link { book: from, from, note: Vec::new() }.into_body(head, *last, inputs, outputs);
+            Link::new(from, from, Vec::new()).taking(takes).into_body(head, *last, inputs, outputs);
         *last = body.id();
         unsigned(body, [from.owner])
     };
@@ -27,11 +27,12 @@ fn offers_stay_in_the_image_of_their_round_and_their_taker_alone_can_see_them() 
     let (mut made, mut taken, mut tips) = (Vec::new(), Vec::new(), [TransferId::default(); 2]);
     for (given, price) in bonds.into_iter().zip(cash) {
         let output = Output { offer: Some(offer.into()), ..bond(maker).into() };
-        made.push(link(maker, &mut tips[0], vec![given], vec![output]));
+        made.push(link(maker, &mut tips[0], None, vec![given], vec![output]));
         let inputs = vec![EntryId::of_output(tips[0], 0), price];
         taken.push(link(
             taker,
             &mut tips[1],
+            Some(Offered::new(inputs[0], bond(maker), offer)),
             inputs,
             vec![Output::new(9, maker), bond(taker).into()],
         ));

@@ -194,7 +194,10 @@ impl Traffic {
                     (last.address, last.offer) = (from, self.offer(coins, height));
                 }
             }
-            let link = Link { book, from, note: vec![1] };
+            let taken = self.offers.iter().find(|it| body.inputs.contains(&it.0));
+            let taken = taken.map(|&(id, entry, offer)| Offered::new(id, entry, offer));
+            let link =
+                Link::new(book, from, vec![1]).taking(taken.filter(|_| self.rng.random_bool(0.95)));
             body = link.into_body(head, record(book).last, body.inputs, body.outputs);
             signers = vec![book, from];
         }

@@ -19,7 +19,7 @@ impl Book {
 
     fn link(&mut self, inputs: Vec<EntryId>, outputs: Vec<Output>) -> Transfer {
         let (book, last) = (address(self.owner), self.ids.last().copied().unwrap_or_default());
-        let link = Link { book, from: book, note: vec![7; 17] };
+        let link = Link::new(book, book, vec![7; 17]);
         let body = link.into_body(MANIFEST.head_id(), last, inputs, outputs);
         self.ids.push(body.id());
         body.sign([&key(self.owner)])
