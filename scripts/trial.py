@@ -48,14 +48,14 @@ def workload(
     for for_s, first_rate in [(RAMP_S, rate / 4), *((span_s, rate) for span_s in spans_s)]:
         text += f"[[phases]]\nfor_s = {for_s}\nrate = [{first_rate}, {rate}]\n{shapes}\n"
         text += "deposits = 0\nwithdrawals = 0\np99_ms = 0\n"
-    for at_s in kills_s:
-        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0\nkind = "kill"\nvalue = 0\n'
-        text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 0\n"
     text += f'[expect]\nfinal = "open"\nsaved_until_s = {0 if overload else end_s}\n'
     text += "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
     for setting in [f"duration_s={end_s + 1}", *settings]:
         field, value = setting.split("=")
         text = re.sub(rf"(?m)^{field} = .*", f"{field} = {value}", text)
+    for at_s in kills_s:
+        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0\nkind = "kill"\nvalue = 0\n'
+        text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 8000\n"
     return text
 
 
@@ -202,9 +202,8 @@ def main() -> None:
 
     with bench(args.binary, text, watch, *args.options) as (report, folder):
         print(summary(report, machine, args.form, args.series))
-        for at_s in args.kill:
-            wait_ms = max(second["max_ms"] for second in report["seconds"][at_s - 1 : at_s + 2])
-            print(f"killed at {at_s} s: longest wait {wait_ms:.0f} ms")
+        for recovery in report["recoveries"]:
+            print("killed at {at_s} s: saving again in {saving_again_ms} ms".format_map(recovery))
         if args.stages:
             print(stages(folder, start_us))
         if args.perf:
