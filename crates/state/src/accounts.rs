@@ -12,9 +12,8 @@ use headwater_format::{
 use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
 
-use self::tree::Tree;
+use self::tree::{Leaves, Tree};
 use crate::image::{Pieces, damaged};
-use crate::shared::Slots;
 
 /// In every piece of an image but the last. So many fit in the size of the other pieces.
 const PIECE_RECORDS: u32 = 256;
@@ -68,7 +67,7 @@ pub struct Accounts {
 /// The records of a frozen image.
 pub struct FrozenRecords {
     records: Records,
-    leaves: Slots<RecordLeaf>,
+    leaves: Leaves,
     listed: u32,
 }
 
@@ -79,7 +78,8 @@ impl FrozenRecords {
 
     pub fn next_piece(&mut self) -> Option<Vec<u8>> {
         let end = self.count().0.min(self.listed + PIECE_RECORDS);
-        let leaves = (std::mem::replace(&mut self.listed, end)..end).map(|at| &self.leaves[at]);
+        let leaves =
+            (std::mem::replace(&mut self.listed, end)..end).map(|at| &self.leaves[at as usize]);
         let piece: Vec<_> = leaves.map(|it| (it, self.records.0[&it.account].0)).collect();
         (!piece.is_empty()).then(|| encode(&piece))
     }

@@ -41,22 +41,57 @@ fn split(hash: u64) -> (usize, u32) {
     (hash as usize % SHARDS, (hash >> 32) as u32 | 1)
 }
 
-impl Index {
-    pub fn with_capacity(keys: usize) -> Self {
-        let mut shards = Box::new(std::array::from_fn(|_| Shard::default()));
-        if keys >= SHARDS {
-            for (number, shard) in shards.iter_mut().enumerate() {
-                shard.resize(staggered(keys / SHARDS * 11 / 10 / MAX_LOAD + 1, number));
-            }
-        }
-        Self { shards }
-    }
+/// Each shard's tags and slots. Built from these one at a time, a shard stays in the cache.
+pub struct Unplaced(Vec<Vec<(u32, u32)>>);
 
+impl Default for Unplaced {
+    fn default() -> Self {
+        Self(vec![Vec::new(); SHARDS])
+    }
+}
+
+impl Unplaced {
+    pub fn push(&mut self, hash: u64, slot: u32) {
+        let (number, tag) = split(hash);
+        self.0[number].push((tag, slot));
+    }
+}
+
+impl From<Unplaced> for Index {
+    fn from(unplaced: Unplaced) -> Self {
+        let mut index = Self::default();
+        for (number, cells) in unplaced.0.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
+            let shard = &mut index.shards[number];
+            shard.used = cells.len();
+            shard.resize(staggered(cells.len() * 21 / 20 / MAX_LOAD + 1, number));
+            cells.into_iter().for_each(|(tag, slot)| shard.place(tag, slot));
+        }
+        index
+    }
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self { shards: Box::new(std::array::from_fn(|_| Shard::default())) }
+    }
+}
+
+impl Index {
     /// Starts loading the buckets of all these hashes.
     pub fn prefetch(&self, hashes: &[u64]) {
         for (number, tag) in hashes.iter().copied().map(split) {
             let shard = &self.shards[number];
             shard.buckets.get(shard.home(tag)).inspect(|it| prefetch(*it));
+        }
+    }
+
+    /// For new keys whose buckets have arrived: starts loading the next after each that is full.
+    pub fn prefetch_overflows(&self, hashes: &[u64]) {
+        for (number, tag) in hashes.iter().copied().map(split) {
+            let (shard, home) = (&self.shards[number], self.shards[number].home(tag));
+            let is_full =
+                shard.buckets.get(home).is_some_and(|it| it.cells(EMPTY).next().is_none());
+            shard.buckets.get(home + usize::from(is_full)).inspect(|it| prefetch(*it));
         }
     }
 
@@ -166,7 +201,7 @@ mod tests {
     #[test]
     fn keys_that_all_want_the_last_bucket_are_found_until_they_are_removed() {
         let hash = |slot: u32| u64::from(u32::MAX - slot % 5) << 32;
-        let (mut index, mut present) = (Index::with_capacity(0), [false; 101]);
+        let (mut index, mut present) = (Index::default(), [false; 101]);
         for slot in (0..1_000u32).map(|step| (step * step / 7) % 101) {
             match std::mem::replace(&mut present[slot as usize], false) {
                 true => index.remove(hash(slot), slot),

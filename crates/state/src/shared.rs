@@ -63,32 +63,49 @@ pub fn prefetch<T>(value: &T) {
     prefetch_index(std::slice::from_ref(value), 0);
 }
 
-/// An array that grows without moving. A clone is the same array.
-pub struct Slots<T>(Arc<AppendOnlyVec<T>>);
+/// Blank values are made so many at a time, as each single one would cost two locked instructions.
+const BLANKS: usize = 32;
+
+/// An array that grows without moving. A clone shares the values that there were by then, and must
+/// not grow.
+pub struct Slots<T> {
+    values: Arc<AppendOnlyVec<T>>,
+    len: u32,
+}
 
 impl<T> Default for Slots<T> {
     fn default() -> Self {
-        Self(Arc::default())
+        Self { values: Arc::default(), len: 0 }
     }
 }
 
 impl<T> Clone for Slots<T> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self { values: self.values.clone(), len: self.len }
     }
 }
 
 impl<T> Slots<T> {
     pub fn len(&self) -> u32 {
-        self.0.len() as u32
+        self.len
     }
 
     pub fn get(&self, slot: u32) -> Option<&T> {
-        (slot < self.len()).then(|| &self[slot])
+        (slot < self.len).then(|| &self[slot])
     }
+}
 
-    pub fn push(&mut self, value: T) -> u32 {
-        self.0.push(value) as u32
+impl<T: Default> Slots<T> {
+    /// Adds a blank value, and returns its slot.
+    pub fn grow(&mut self) -> u32 {
+        if self.len as usize == self.values.len() {
+            match Arc::get_mut(&mut self.values) {
+                Some(values) => (0..BLANKS).for_each(|_| _ = values.push_mut(T::default())),
+                None => _ = self.values.push(T::default()),
+            }
+        }
+        self.len += 1;
+        self.len - 1
     }
 }
 
@@ -96,6 +113,6 @@ impl<T> Index<u32> for Slots<T> {
     type Output = T;
 
     fn index(&self, slot: u32) -> &T {
-        &self.0[slot as usize]
+        &self.values[slot as usize]
     }
 }

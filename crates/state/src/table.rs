@@ -9,14 +9,12 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{Ordering, fence};
 
 pub use self::frozen::FrozenTable;
-use crate::index::Index;
+use crate::index::{Index, Unplaced};
 use crate::records::{List, NO_SLOT, Record};
 use crate::shared::Slots;
 
 /// One record in this many has a signpost, from which its list can be walked.
 const SIGNPOST_SPACING: u64 = 256;
-/// A restore prefetches the index for so many records at a time.
-const RESTORE_GROUP: usize = 64;
 /// Above every slot. A record that has gone is marked with this and the count of freezes till then.
 const GONE: u32 = 3 << 30;
 
@@ -64,7 +62,7 @@ impl<T: Record> Table<T> {
     /// Finds nothing until [`Self::build_index`].
     pub fn of_slots(slots: Slots<T>, free: Vec<u32>, last_sequence: u64) -> Self {
         free.iter().for_each(|&slot| slots[slot].link().previous.set(GONE));
-        let (index, (held, frozen_through, signposts)) = (Index::with_capacity(0), <_>::default());
+        let (index, (held, frozen_through, signposts)) = (Index::default(), <_>::default());
         Self { slots, index, free, held, frozen_through, mark: GONE, last_sequence, signposts }
     }
 
@@ -98,7 +96,7 @@ impl<T: Record> Table<T> {
 
     /// The same for a record from an image, which is not found until [`Self::build_index`].
     pub fn append(&mut self, list: &List, sequence: u64, fill: impl FnOnce(&T)) -> u32 {
-        let slot = self.free.pop().unwrap_or_else(|| self.slots.push(T::default()));
+        let slot = self.free.pop().unwrap_or_else(|| self.slots.grow());
         assert!(slot < GONE, "a table has run out of slots");
         let (record, last) = (&self.slots[slot], list.last.get());
         record.link().sequence.set(sequence);
@@ -173,24 +171,35 @@ impl<T: Record> Table<T> {
         all.filter(|(_, it)| !(GONE..NO_SLOT).contains(&it.link().previous.get()))
     }
 
-    /// Calls `hash` once for each record.
-    pub fn build_index(&mut self, mut hash: impl FnMut(&T) -> u64) {
-        let mut index = Index::with_capacity(self.len() as usize);
-        let (mut all, mut signposts) = (self.all().peekable(), Vec::new());
-        let (mut hashes, mut slots) = (Vec::new(), Vec::new());
-        while all.peek().is_some() {
-            for (slot, record) in all.by_ref().take(RESTORE_GROUP) {
-                let hash = hash(record);
-                if has_signpost(hash) {
-                    signposts.push(((record.parent(), record.link().sequence.get()), slot));
-                }
-                hashes.push(hash);
-                slots.push(slot);
-            }
-            index.prefetch(&hashes);
-            hashes.drain(..).zip(slots.drain(..)).for_each(|(hash, slot)| index.insert(hash, slot));
+    /// Takes each record's hash and slot.
+    pub fn build_index(&mut self, keys: Keys) {
+        let signpost = |slot| {
+            let record: &T = &self.slots[slot];
+            ((record.parent(), record.link().sequence.get()), slot)
+        };
+        self.signposts = keys.signposts.into_iter().map(signpost).collect();
+        self.index = keys.unplaced.into();
+    }
+}
+
+/// What an index is built from, noted while each record is at hand.
+#[derive(Default)]
+pub struct Keys {
+    unplaced: Unplaced,
+    signposts: Vec<u32>,
+}
+
+impl Keys {
+    pub fn push(&mut self, hash: u64, slot: u32) {
+        self.unplaced.push(hash, slot);
+        if has_signpost(hash) {
+            self.signposts.push(slot);
         }
-        drop(all);
-        (self.index, self.signposts) = (index, signposts.into_iter().collect());
+    }
+
+    pub fn of<T: Record>(table: &Table<T>, hash: impl Fn(&T) -> u64) -> Self {
+        let mut keys = Self::default();
+        table.all().for_each(|(slot, record)| keys.push(hash(record), slot));
+        keys
     }
 }

@@ -1,17 +1,22 @@
 //! The Merkle tree over the records, as `docs/format.md` defines it. Leaves change, and never go.
 
+use std::sync::Arc;
+
+use append_only_vec::AppendOnlyVec;
 use headwater_format::{Account, AccountFork, Address, Hash, RecordLeaf, fork_hash, goes_right};
 
-use crate::shared::Slots;
 use crate::slab::Slab;
 
 const ROOT: u32 = 0;
+
+/// A checkpoint reads them while more are added.
+pub type Leaves = Arc<AppendOnlyVec<RecordLeaf>>;
 
 pub struct Tree {
     /// A node comes after its parent, and right after its left sibling.
     nodes: Slab<Node>,
     /// Oldest first.
-    pub leaves: Slots<RecordLeaf>,
+    pub leaves: Leaves,
     /// Each leaf's node.
     places: Slab<u32>,
 }
@@ -39,17 +44,17 @@ impl Default for Tree {
     fn default() -> Self {
         let mut nodes = Slab::default();
         nodes.push(Node::default());
-        Self { nodes, leaves: Slots::default(), places: Slab::default() }
+        Self { nodes, leaves: Leaves::default(), places: Slab::default() }
     }
 }
 
 impl Tree {
     pub fn len(&self) -> u32 {
-        self.leaves.len()
+        self.places.len()
     }
 
     pub fn leaf(&self, number: u32) -> &RecordLeaf {
-        &self.leaves[number]
+        &self.leaves[number as usize]
     }
 
     /// Its account must have no leaf yet. Returns its number.
@@ -63,8 +68,8 @@ impl Tree {
             self.place(older, left + u32::from(goes_right(&salt, &self.leaf(older).account)));
             (depth, at) = (depth + 1, left + u32::from(goes_right(&salt, &leaf.account)));
         }
-        let number = self.leaves.push(leaf);
-        self.places.push(at);
+        self.leaves.push(leaf);
+        let number = self.places.push(at);
         self.place(number, at);
         number
     }

@@ -83,6 +83,7 @@ impl Item {
     }
 
     /// Moves `place` on from that of the item before. None unless an item starts here.
+    #[inline]
     pub fn read(bytes: &mut &[u8], place: &mut Place) -> Option<Self> {
         let tag = *bytes.split_off_first()?;
         let step = read_number(bytes).filter(|&step| step > 0)?;
@@ -121,6 +122,7 @@ fn write_number(number: u64, bytes: &mut Vec<u8>) {
     bytes.truncate(start + length);
 }
 
+#[inline]
 fn read_number(bytes: &mut &[u8]) -> Option<u64> {
     let (number, length) = u64::decode_var(bytes)?;
     *bytes = &bytes[length..];

@@ -10,7 +10,9 @@ use super::{Book, OpenOffer, address_of};
 use crate::image::{Pieces, damaged};
 use crate::owner_tree::OwnerTree;
 use crate::records::{AccountRecord, EntryRecord, List, OTHERS, OwnerRecord};
-use crate::table::Table;
+use crate::table::{Keys, Table};
+
+pub const WRONG_TOTALS: &str = "its totals are not those of its header";
 
 impl Book {
     pub fn load(&mut self, contents: Contents, pieces: &mut Pieces) -> io::Result<()> {
@@ -20,15 +22,21 @@ impl Book {
         self.entries = Table::after(newest.entry);
         self.all_owners = List::default();
         let (mut place, mut count) = (Place::default(), 0);
+        let mut keys = Keys::default();
         while count < items {
             let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
             while !bytes.is_empty() {
                 let item =
                     Item::read(&mut bytes, &mut place).filter(|_| place.is_as_old_as(newest));
-                self.append(place, item.ok_or_else(|| damaged("an item is malformed"))?);
+                self.append(
+                    place,
+                    item.ok_or_else(|| damaged("an item is malformed"))?,
+                    &mut keys,
+                )?;
                 count += 1;
             }
         }
+        self.entries.build_index(keys);
         Ok(())
     }
 
@@ -50,7 +58,7 @@ impl Book {
     }
 
     /// An item belongs to the last owner and the last account.
-    fn append(&mut self, place: Place, item: Item) {
+    fn append(&mut self, place: Place, item: Item, keys: &mut Keys) -> io::Result<()> {
         match item {
             Item::Owner { key, leaf, asset } => {
                 let fill = |it: &OwnerRecord| it.fill(&key, Asset(asset), leaf, &self.members);
@@ -67,39 +75,41 @@ impl Book {
                 let slot = self.accounts.len() - 1;
                 let account = &self.accounts.slots[slot];
                 let fill = |it: &EntryRecord| it.fill(&id, amount, slot, charge);
-                self.entries.append(&account.entries, place.entry, fill);
+                keys.push(
+                    self.hasher.key(&id),
+                    self.entries.append(&account.entries, place.entry, fill),
+                );
+                self.charges[charge.0 as usize] += 1;
                 account.balance.add(amount);
                 self.sub_accounts.count(account, amount, 1);
-                self.owners.slots[account.owner.get()].total.add(amount);
+                let total = &self.owners.slots[account.owner.get()].total;
+                total.set(total.get().checked_add(amount).ok_or_else(|| damaged(WRONG_TOTALS))?);
             }
         }
+        Ok(())
     }
 
     /// Rebuilds all that an image leaves out, and checks that it gives the payouts of `header`.
     pub fn finish_loading(&mut self, header: &Header) -> io::Result<()> {
-        let (hasher, mut held) = (&self.hasher, 0);
-        self.owners.build_index(|owner| hasher.owner(&owner.key.get(), owner.asset.get()));
-        self.accounts.build_index(|account| {
+        let hasher = &self.hasher;
+        let keys = Keys::of(&self.owners, |it| hasher.owner(&it.key.get(), it.asset.get()));
+        self.owners.build_index(keys);
+        self.accounts.build_index(Keys::of(&self.accounts, |account| {
             let owner = &self.owners.slots[account.owner.get()];
             hasher.address(&address_of(account, owner), owner.asset.get())
-        });
-        self.entries.build_index(|entry| {
-            held += u128::from(entry.amount.get());
-            self.charges[entry.charge.get() as usize] += 1;
-            hasher.key(&entry.id.get())
-        });
+        }));
         for (OpenOffer { entry, .. }, _) in self.offers.all.values() {
             let maker = self.find_owner(&entry.address.owner, entry.asset);
             let maker = maker.ok_or_else(|| damaged("it lacks an owner"))?;
             self.owners.slots[maker].total.add(entry.amount);
-            held += u128::from(entry.amount);
         }
-        let (owners, mut others) = (&self.owners.slots, Vec::new());
+        let (owners, mut others, mut held) = (&self.owners.slots, Vec::new(), 0);
         for (slot, owner) in self.owners.all() {
             if owner.asset.get() != 0 && header.version_number() < 3 {
                 return Err(damaged("it has an asset that its header cannot have"));
             }
             self.totals.add(owner, owner.total.get());
+            held += u128::from(owner.total.get());
             others.extend((owner.member.get() == OTHERS).then_some(slot));
         }
         self.tree =
@@ -109,7 +119,7 @@ impl Book {
         self.write_root(&mut rebuilt);
         let due = header.all_totals().map(|it| it.deposited.wrapping_sub(it.withdrawn));
         if rebuilt != *header || held != due.fold(0, u128::wrapping_add) {
-            return Err(damaged("its totals are not those of its header"));
+            return Err(damaged(WRONG_TOTALS));
         }
         Ok(())
     }

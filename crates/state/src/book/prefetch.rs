@@ -37,13 +37,14 @@ impl Book {
 
         let inputs = load(inputs.iter().filter_map(|&hash| self.entries.likely(hash)));
         let payees = load(payees.iter().filter_map(|&hash| self.accounts.likely(hash)));
+        self.entries.index.prefetch_overflows(&made);
         load(self.entries.cold_slots().take(made.len()));
 
+        let payers = load(inputs.iter().map(|it| &self.accounts.slots[it.parent()]));
         let neighbours = inputs.iter().flat_map(|it| [&it.link.previous, &it.link.next]);
         let neighbours = neighbours.chain(payees.iter().map(|it| &it.entries.last));
         load(neighbours.filter_map(|slot| self.entries.slots.get(slot.get())));
-        load(inputs.iter().map(|it| &self.accounts.slots[it.parent()]));
-        load(payees.iter().map(|it| &self.owners.slots[it.parent()]));
+        load(payees.iter().chain(&payers).map(|it| &self.owners.slots[it.parent()]));
     }
 }
 

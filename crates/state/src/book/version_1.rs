@@ -8,10 +8,11 @@ use borsh::BorshDeserialize;
 use headwater_format::Asset;
 
 use super::Book;
+use super::load::WRONG_TOTALS;
 use crate::image::{Pieces, damaged};
 use crate::records::{AccountRecord, Charge, EntryRecord, NO_SLOT, OwnerRecord, Record};
 use crate::shared::Slots;
-use crate::table::Table;
+use crate::table::{Keys, Table};
 
 const PIECE_RECORDS: u32 = 2048;
 
@@ -68,9 +69,10 @@ impl Shape {
             let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
             for _ in 0..PIECE_RECORDS.min(self.slots - slots.len()) {
                 let stored = Stored::deserialize(&mut bytes).map_err(|_| wrong_size())?;
-                let (record, is_live) = (T::default(), stored.sequence != 0);
+                let slot = slots.grow();
+                let (record, is_live): (&T, _) = (&slots[slot], stored.sequence != 0);
                 if !self.contains([stored.previous, stored.next])
-                    || (is_live && !fill(&record, &stored))
+                    || (is_live && !fill(record, &stored))
                 {
                     return Err(damaged("a link leads nowhere"));
                 }
@@ -78,7 +80,6 @@ impl Shape {
                 record.link().previous.set(stored.previous);
                 record.link().next.set(stored.next);
                 live += u32::from(is_live);
-                slots.push(record);
             }
             if !bytes.is_empty() {
                 return Err(wrong_size());
@@ -122,6 +123,12 @@ impl Book {
             it.fill(&stored.key, stored.amount, account, Charge(charge));
             account < accounts.slots && Charge(charge) == Charge::NONE
         })?;
+        let held: u128 = self.entries.all().map(|(_, it)| u128::from(it.amount.get())).sum();
+        if held != self.owners.all().map(|(_, it)| u128::from(it.total.get())).sum::<u128>() {
+            return Err(damaged(WRONG_TOTALS));
+        }
+        self.charges[Charge::NONE.0 as usize] = self.entries.len().into();
+        self.entries.build_index(Keys::of(&self.entries, |it| self.hasher.key(&it.id.get())));
         Ok(())
     }
 }
