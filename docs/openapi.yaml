@@ -101,10 +101,14 @@ paths:
       parameters:
         - $ref: "#/components/parameters/address"
         - $ref: "#/components/parameters/subAccounts"
+        - $ref: "#/components/parameters/lastSaved"
       responses:
         "200":
           description: The balance
-          content: { application/json: { schema: { $ref: "#/components/schemas/Balance" } } }
+          content:
+            application/json:
+              schema:
+                oneOf: [{ $ref: "#/components/schemas/Balance" }, { $ref: "#/components/schemas/SavedBalance" }]
         default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/entries:
     get:
@@ -183,10 +187,14 @@ paths:
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/lastSaved"
       responses:
         "200":
           description: The total
-          content: { application/json: { schema: { $ref: "#/components/schemas/OwnerBalance" } } }
+          content:
+            application/json:
+              schema:
+                oneOf: [{ $ref: "#/components/schemas/OwnerBalance" }, { $ref: "#/components/schemas/SavedBalance" }]
         default: { $ref: "#/components/responses/Error" }
   /v1/owners/{owner}/accounts:
     get:
@@ -489,6 +497,11 @@ components:
       in: query
       description: How long to wait if there is nothing yet.
       schema: { type: integer, minimum: 0, maximum: 60000, default: 0 }
+    lastSaved:
+      name: last_saved
+      in: query
+      description: Answers from the last snapshot that this member knows to be saved, and asks no peer.
+      schema: { type: boolean, default: false }
     subAccounts:
       name: sub_accounts
       in: query
@@ -657,6 +670,13 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         entries: { $ref: "#/components/schemas/Count" }
+    SavedBalance:
+      type: object
+      required: [snapshot, amount, may_be_outdated]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        may_be_outdated: { const: true }
     OwnerBalance:
       type: object
       required: [snapshot, owner, amount]

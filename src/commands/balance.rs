@@ -33,6 +33,10 @@ pub struct Args {
     /// Look on the main ledger, not in the head.
     #[arg(long)]
     on_ledger: bool,
+    /// Take the last snapshot that this member knows to be saved. It works while another firm is
+    /// down, and may be outdated.
+    #[arg(long, conflicts_with_all = ["owner", "on_ledger"])]
+    last_saved: bool,
     /// A key file, only to work out its address.
     #[arg(long, env = "HEADWATER_KEY_FILE", value_name = "FILE")]
     key: Option<PathBuf>,
@@ -60,19 +64,26 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         });
     }
     let client = args.node.client()?;
-    let balance = super::block_on(async {
+    super::block_on(async {
         let manifest = client.manifest().await?;
         let address = address.in_head(manifest.head_id())?;
         let client = client.in_asset(args.asset.among(&manifest.units())?.asset);
-        Ok(match args.sub_accounts {
+        if args.last_saved {
+            let balance = client.saved_balance(&address, args.sub_accounts).await?;
+            let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
+            let snapshot = balance.snapshot;
+            out.result(&balance, format_args!("{amount} (snapshot: {snapshot}, may be outdated)"));
+            return Ok(());
+        }
+        let balance = match args.sub_accounts {
             true => client.account_balance(&address).await?,
             false => client.balance(&address).await?,
-        })
-    })?;
-    let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
-    let (entries, snapshot) = (balance.entries, balance.snapshot);
-    out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
-    Ok(())
+        };
+        let amount = balance.unit.clone().unwrap_or_default().show(balance.amount);
+        let (entries, snapshot) = (balance.entries, balance.snapshot);
+        out.result(&balance, format_args!("{amount} (entries: {entries}, snapshot: {snapshot})"));
+        Ok(())
+    })
 }
 
 async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) -> Result<()> {

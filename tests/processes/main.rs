@@ -27,6 +27,7 @@ mod reconcile;
 mod restarts;
 mod revoking;
 mod room;
+mod saved_balances;
 mod statements;
 mod support;
 mod upgrade;

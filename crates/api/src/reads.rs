@@ -75,6 +75,31 @@ pub struct BalanceQuery {
     /// Adds the account's sub-accounts' money to its own.
     #[serde(default)]
     pub sub_accounts: bool,
+    /// Asks for a [`SavedBalance`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub last_saved: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OwnerBalanceQuery {
+    /// Asks for a [`SavedBalance`].
+    #[serde(default)]
+    pub last_saved: bool,
+}
+
+/// A balance in the last snapshot that the member knows to be saved. It has asked no peer.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedBalance {
+    pub snapshot: u64,
+    #[serde_as(as = "DisplayFromStr")]
+    pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
+    /// Always set: other members may have saved later snapshots.
+    pub may_be_outdated: bool,
 }
 
 #[serde_as]

@@ -157,7 +157,7 @@ impl Client {
 
     /// The account's money together with its sub-accounts'.
     pub async fn account_balance(&self, account: &Address) -> Result<Balance, Error> {
-        let query = BalanceQuery { sub_accounts: true };
+        let query = BalanceQuery { sub_accounts: true, last_saved: false };
         self.json(self.get_in_asset(&format!("/v1/addresses/{account}/balance")).query(&query))
             .await
     }
@@ -183,6 +183,23 @@ impl Client {
         entries: &[EntryId],
     ) -> Result<OpenOffers, Error> {
         self.offers(address, OffersQuery { entries: Some(entries.into()), ..<_>::default() }).await
+    }
+
+    /// Works while the head is stalled, and so may be outdated.
+    pub async fn saved_balance(
+        &self,
+        address: &Address,
+        sub_accounts: bool,
+    ) -> Result<SavedBalance, Error> {
+        let query = BalanceQuery { sub_accounts, last_saved: true };
+        self.json(self.get_in_asset(&format!("/v1/addresses/{address}/balance")).query(&query))
+            .await
+    }
+
+    /// Likewise.
+    pub async fn saved_owner_balance(&self, owner: &PublicKey) -> Result<SavedBalance, Error> {
+        let query = OwnerBalanceQuery { last_saved: true };
+        self.json(self.get_in_asset(&format!("/v1/owners/{owner}/balance")).query(&query)).await
     }
 
     pub async fn owner_balance(&self, owner: &PublicKey) -> Result<OwnerBalance, Error> {

@@ -29,6 +29,13 @@ pub struct Outline {
 impl Outline {
     #[inline]
     pub fn of(bytes: &[u8]) -> Option<Self> {
+        let (outline, rest) = Self::at_start(bytes)?;
+        rest.is_empty().then_some(outline)
+    }
+
+    /// Of the transfer that `bytes` start with. Also returns what follows it.
+    #[inline(always)]
+    pub fn at_start(bytes: &[u8]) -> Option<(Self, &[u8])> {
         let length = u32::try_from(bytes.len()).ok()?;
         let (rest, offset) = (&mut &*bytes, |rest: &[u8]| length - rest.len() as u32);
         let [_version] = take(rest)?;
@@ -47,7 +54,7 @@ impl Outline {
         }
         let body_end = offset(rest);
         take_list(rest, size_of::<Witness>())?;
-        rest.is_empty().then_some(Self { inputs_end, outputs_end, body_end })
+        Some((Self { inputs_end, outputs_end, body_end }, *rest))
     }
 
     #[inline]

@@ -228,6 +228,12 @@ impl Reads {
         if horizon.settled || (is_caught_up && from.executed >= self.floor) {
             self.evaluate(from, out);
         }
+        self.waiting.retain_mut(|read| {
+            let needs_no_barrier = |it: &mut (_, _)| matches!(it.1, ReadValue::Executed { .. });
+            let Some((round, value)) = read.value.take_if(needs_no_barrier) else { return true };
+            out.reply(read.ticket, Reply::Executed { round, value });
+            false
+        });
         if horizon.settled || mutant("read-without-peer") {
             self.barrier.on_vouched(u64::MAX);
         }

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::{Horizon, Status};
 use headwater_format::{
     Account, AccountProof, AccountReceipt, Address, Answer, Asset, Certificate, Entry, EntryId,
-    Page, PublicKey, Receipt, TransferId,
+    Hash, Page, PublicKey, Receipt, TransferId,
 };
 use headwater_state::OpenOffer;
+use headwater_store::Party;
 
 /// Chosen by the caller, and returned with the answer or reply.
 pub type Ticket = u64;
@@ -112,6 +113,11 @@ pub enum Request {
         address: Address,
         entries: Vec<EntryId>,
     },
+    /// On the newest round that has run, saved or not. It passes no barrier, and needs no peer.
+    ExecutedBalance {
+        party: Party,
+        asset: Asset,
+    },
 }
 
 impl Request {
@@ -145,6 +151,11 @@ pub enum Reply {
     AcceptedForNow,
     /// None if the headers that prove it are not at hand.
     Account(Option<Box<AccountReceipt>>),
+    /// No `Read`, as that round may never be saved.
+    Executed {
+        round: u64,
+        value: ReadValue,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -171,6 +182,11 @@ pub enum ReadValue {
     Offers {
         offers: Vec<OpenOffer>,
         next: Option<u64>,
+    },
+    /// With the hash of that round's header. The round may never be saved.
+    Executed {
+        amount: u64,
+        header: Hash,
     },
 }
 

@@ -22,9 +22,11 @@ fn make(mut options: ServerOptions, days: f64, entries: u64) -> Result<()> {
     let mut coins: VecDeque<_> =
         (0..entries).map(|at| (EntryId::of_genesis(LEDGER_ID, at), GRANT)).collect();
     let witnesses = Body::new(vec![coins[0].0], Vec::new()).sign([&payer]).witnesses;
-    let mut deposits = Vec::new();
+    let (mut deposits, mut refunds) = (Vec::new(), Vec::new());
     let block = |height| {
         let mut lapsed = std::mem::take(&mut deposits);
+        let due = lapsed.iter().copied().map(EntryId::of_refund).collect();
+        let mut refunded = std::mem::replace(&mut refunds, due);
         let transfer = |at| {
             let deposit = || {
                 let (head, entries) = (HeadId::default(), vec![Entry::new(1, address)]);
@@ -34,8 +36,9 @@ fn make(mut options: ServerOptions, days: f64, entries: u64) -> Result<()> {
             let recovery = || lapsed.pop().map(|deposit| Operation::Recover { deposit });
             let operation = is_deposit.then(deposit).or_else(recovery).map(Box::new);
             let (coin, amount) = coins.pop_front().expect("each transfer gives one back");
-            let change = amount - 1 - u64::from(is_deposit);
-            let body = Body::new(vec![coin], vec![Output::new(change, address)]);
+            let inputs: Vec<_> = [coin].into_iter().chain(refunded.pop()).collect();
+            let change = amount + inputs.len() as u64 - 2 - u64::from(is_deposit);
+            let body = Body::new(inputs, vec![Output::new(change, address)]);
             let body = Body { fee: 1, operation, ..body };
             let transfer = Transfer { body, witnesses: witnesses.clone() };
             let id = transfer.id();

@@ -13,6 +13,7 @@ mod source;
 mod statement;
 mod table;
 mod verify;
+mod walk;
 
 pub use archive::Archive;
 pub use archiver::{Archiver, Saved};

@@ -4,20 +4,15 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::api::{
-    Condition, ErrorCode, HeadMark, LedgerStatus, MAX_LIMIT, PaymentsQuery, SnapshotsQuery,
-};
+use headwater_client::api::{Condition, ErrorCode, LedgerStatus, MAX_LIMIT, SnapshotsQuery};
 use headwater_client::{Client, Error};
 use headwater_format::{AppliedRound, Certificate, Header, Manifest};
-use headwater_store::{Cursor, Party};
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, chain::Chain};
 
 /// For a round that is saved, and whose certificate the member is about to have.
 const GAP_WAIT_MS: u64 = 5000;
-/// Rounds this close together are read in one request, with those between them.
-const NEAR_ROUNDS: u64 = 32;
 
 /// For a member that has just restarted, or a short stall.
 pub(crate) const CURRENT_PATIENCE: Duration = Duration::from_secs(10);
@@ -86,92 +81,12 @@ impl Source {
         Ok((rounds[0].header.clone(), backing.map(|certificate| Backing { links, certificate })))
     }
 
-    /// Visits the party's rounds after `from`, up to number `last`, each once it has passed its
-    /// checks. It may visit others too.
-    pub(crate) async fn walk(
-        &self,
-        manifest: &Manifest,
-        party: Party,
-        from: &Header,
-        last: u64,
-        mut visit: impl FnMut(&AppliedRound) -> Result<()>,
-    ) -> Result<()> {
-        let (mut chain, mut visited) = (Chain::resume(manifest, from.clone()), from.number);
-        let mut visit_wanted =
-            |round: &AppliedRound| if round.header.number <= last { visit(round) } else { Ok(()) };
-        while visited < last {
-            let (stretches, through) = self.stretches(party, visited, last).await?;
-            for (first, end) in stretches.into_iter().map(RangeInclusive::into_inner) {
-                if chain.after() + 1 < first {
-                    chain = Chain::new(manifest, first - 1);
-                }
-                self.follow(&mut chain, end, &mut visit_wanted).await?;
-            }
-            visited = through.max(chain.after());
-        }
-        Ok(())
-    }
-
-    /// Visits the rounds after the chain's last, up to the first certificate from `last` on.
-    async fn follow(
-        &self,
-        chain: &mut Chain,
-        last: u64,
-        mut visit: impl FnMut(&AppliedRound) -> Result<()>,
-    ) -> Result<()> {
-        while chain.after() < last {
-            let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
-            chain.extend(&rounds)?;
-            rounds.iter().try_for_each(&mut visit)?;
-        }
-        Ok(())
-    }
-
-    /// Some rounds above `after` that have all of the party's movements up to the number returned.
-    /// A member's feed names them, so that a statement costs what the party did.
-    async fn stretches(
-        &self,
-        party: Party,
-        after: u64,
-        last: u64,
-    ) -> Result<(Vec<RangeInclusive<u64>>, u64)> {
-        let from = Some((after + 1).to_string());
-        let sub_accounts = !matches!(party, Party::Address(_));
-        let query = PaymentsQuery {
-            from,
-            limit: Some(MAX_LIMIT),
-            sub_accounts,
-            wait_ms: None,
-            all_assets: true,
-            offers: true,
-        };
-        let page = match (self, party) {
-            (Self::Member(client), Party::Address(it) | Party::Account(it)) => {
-                once_here(|| client.payments(&it, &query)).await?
-            }
-            (Self::Member(client), Party::Owner(it)) => {
-                once_here(|| client.owner_payments(&it, &query)).await?
-            }
-            _ => return Ok((vec![after + 1..=last], last)),
-        };
-        let mut stretches: Vec<RangeInclusive<u64>> = Vec::new();
-        for snapshot in page.payments.iter().map(|it| it.snapshot).filter(|it| *it <= last) {
-            let near = stretches.pop_if(|near| snapshot <= near.end() + NEAR_ROUNDS);
-            stretches.push(near.map_or(snapshot, |near| *near.start())..=snapshot);
-        }
-        let (_, next) = HeadMark::take_off_cursor(&page.next);
-        let next: Cursor = next.parse().map_err(anyhow::Error::msg)?;
-        let through = next.snapshot.saturating_sub(1);
-        ensure!(
-            through > after || !stretches.is_empty(),
-            "snapshot {} is not saved yet",
-            after + 1
-        );
-        Ok((stretches, through))
-    }
-
     /// Never empty.
-    async fn rounds_after(&self, after: u64, wanted: Option<u64>) -> Result<Vec<AppliedRound>> {
+    pub(crate) async fn rounds_after(
+        &self,
+        after: u64,
+        wanted: Option<u64>,
+    ) -> Result<Vec<AppliedRound>> {
         let rounds = match self {
             Self::Member(client) => fetch_rounds(client, after, wanted, true).await?,
             Self::Archive(archive) => archive.rounds_after(after)?,
@@ -194,7 +109,7 @@ pub async fn fetch_rounds(
 }
 
 /// Asks again for as long as the member may be fetching that history.
-async fn once_here<T, Asking: Future<Output = Result<T, Error>>>(
+pub(crate) async fn once_here<T, Asking: Future<Output = Result<T, Error>>>(
     ask: impl Fn() -> Asking,
 ) -> Result<T, Error> {
     let deadline = Instant::now() + STORE_PATIENCE;

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::Horizon;
+use headwater_client::api::{Horizon, PaymentKind};
 use headwater_format::{HeadId, Header, Manifest, Unit};
 use headwater_store::Party;
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
@@ -17,10 +17,13 @@ use tokio::time::{Instant, sleep};
 
 use crate::edge::{Edge, member_of};
 use crate::holder::{Holder, Holding};
-use crate::lines::{Line, lines};
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
 use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
+use crate::walk::Feed;
+
+/// Summing this many snapshots takes no longer than asking for a balance.
+const FEW_SNAPSHOTS: u64 = 256;
 
 /// One end of a statement: the state just after a snapshot, or just before a time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -174,15 +177,21 @@ impl Statement {
             edge(first, first_backing, opening)?,
         )?;
         let (mut balance, mut count) = (opening, 0);
-        let walking = self.source.walk(&self.manifest, party, first, last.number, |round| {
-            for line in lines(round, party, self.unit.asset) {
-                let is_own = holder.can_spend(&line);
-                balance.add(is_own, line.amount);
-                count += 1;
-                sheet.line(&round.header, &line, is_own, balance)?;
-            }
-            check(balance)
-        });
+        let walking = self.source.walk(
+            &self.manifest,
+            (party, self.unit.asset),
+            first,
+            last.number,
+            |header, lines| {
+                for line in lines {
+                    let is_own = holder.can_spend(&line);
+                    balance.add(is_own, line.amount);
+                    count += 1;
+                    sheet.line(header, &line, is_own, balance)?;
+                }
+                check(balance)
+            },
+        );
         walking.await?;
         sheet.close(party, last, edge(last, last_backing, balance)?)?;
         Ok(Totals {
@@ -202,14 +211,27 @@ impl Statement {
         if stated == Some(0) {
             return Ok((sum, Basis::Certificate));
         }
-        if *self.source.snapshots().await?.start() == 0 {
-            let first = Header::first(&self.manifest);
-            let add = |_, line: &Line| sum.add(holder.can_spend(line), line.amount);
-            self.changes(party, &first, opening.number, add).await?;
-            return Ok((sum, Basis::History));
+        // It is counted from the nearer end, so a recent period costs the same at any age of the head.
+        let (first, last) = self.source.snapshots().await?.into_inner();
+        let is_late = opening.number > FEW_SNAPSHOTS.max(last / 2);
+        if let Source::Member(client) = &self.source
+            && if first == 0 { is_late } else { given.own.is_none() }
+        {
+            match self.count_back(client, holder).await {
+                // A member that can give no balance may still have all its history.
+                Err(_) if first == 0 => {}
+                counted => return Ok((counted?, Basis::Member)),
+            }
         }
-        if let (Source::Member(client), None) = (&self.source, given.own) {
-            return Ok((self.count_back(client, holder).await?, Basis::Member));
+        if first == 0 {
+            let (first, of) = (Header::first(&self.manifest), (party, self.unit.asset));
+            let walking =
+                self.source.walk(&self.manifest, of, &first, opening.number, |_, lines| {
+                    lines.iter().for_each(|line| sum.add(holder.can_spend(line), line.amount));
+                    Ok(())
+                });
+            walking.await?;
+            return Ok((sum, Basis::History));
         }
         let lacks = |option| {
             format!(
@@ -227,32 +249,45 @@ impl Statement {
         Ok((Holding { own, others }, Basis::Given))
     }
 
-    /// The member's present balances, each less the movements up to its own snapshot.
-    async fn count_back(&self, client: &Client, holder: &Holder) -> Result<Holding> {
-        let client = client.in_asset(self.unit.asset);
+    /// The member's last saved balances, each less the movements up to its own snapshot.
+    async fn count_back(&self, member: &Client, holder: &Holder) -> Result<Holding> {
+        let client = member.in_asset(self.unit.asset);
         let (mut own, mut read_at) = (0, HashMap::new());
         for address in holder.own() {
-            let now = match holder.counts_sub_accounts() {
-                true => client.account_balance(address).await?,
-                false => client.balance(address).await?,
-            };
+            let now = client.saved_balance(address, holder.counts_sub_accounts()).await?;
             own += i128::from(now.amount);
             read_at.insert(address, now.snapshot);
         }
         let last = read_at.values().copied().max().unwrap_or(0);
         let (mut total, total_at) = match holder.party() {
-            Party::Owner(owner) => {
-                client.owner_balance(&owner).await.map(|now| (now.amount.into(), now.snapshot))?
-            }
+            Party::Owner(owner) => client
+                .saved_owner_balance(&owner)
+                .await
+                .map(|now| (now.amount.into(), now.snapshot))?,
             _ => (own, last),
         };
-        let undo = |number, line: &Line| {
-            let (change, listed) = (line.amount, holder.own_entry(&line.address));
-            let at = listed.filter(|_| !line.is_of_offers).and_then(|own| read_at.get(own));
-            own -= if at.is_some_and(|at| number <= *at) { change } else { 0 };
-            total -= if number <= total_at { change } else { 0 };
-        };
-        self.changes(holder.party(), &self.opening.0, last.max(total_at), undo).await?;
+        let opening = self.opening.0.number;
+        let is_past = read_at.values().chain([&total_at]).all(|at| *at >= opening);
+        ensure!(is_past, "the member's balances are from before snapshot {opening}: try again");
+        let mut feed = Feed::new(member, holder.party(), opening, last.max(total_at));
+        while let Some(page) = feed.next_page().await? {
+            for payment in page.iter().filter(|it| it.unit == self.unit.unless_coin()) {
+                let (change, number) = (payment.change(), payment.snapshot);
+                let at = holder.own_entry(&payment.address).and_then(|own| read_at.get(own));
+                own -= if at.is_some_and(|at| number <= *at) { change } else { 0 };
+                // Only an owner's total counts its open offers.
+                let is_owner = matches!(holder.party(), Party::Owner(_));
+                let counts = |maker| is_owner && maker == payment.address;
+                let in_offers = match payment.kind {
+                    PaymentKind::Offered { maker, .. } if counts(maker) => payment.amount.into(),
+                    PaymentKind::OfferEnded { maker, .. } if counts(maker) => {
+                        -i128::from(payment.amount)
+                    }
+                    _ => 0,
+                };
+                total -= if number <= total_at { change + in_offers } else { 0 };
+            }
+        }
         Ok(Holding { own, others: total - own })
     }
 
@@ -262,23 +297,6 @@ impl Statement {
         let total = total
             .and_then(|member| header.totals(self.unit.asset).member_totals.get(member).copied());
         total.or((header.number == 0).then_some(0)).map(i128::from)
-    }
-
-    /// Visits each change of a balance, with its snapshot's number.
-    async fn changes(
-        &self,
-        party: Party,
-        from: &Header,
-        last: u64,
-        mut visit: impl FnMut(u64, &Line),
-    ) -> Result<()> {
-        let walking = self.source.walk(&self.manifest, party, from, last, |round| {
-            lines(round, party, self.unit.asset)
-                .iter()
-                .for_each(|it| visit(round.header.number, it));
-            Ok(())
-        });
-        walking.await
     }
 }
 

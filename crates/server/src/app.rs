@@ -18,6 +18,7 @@ use crate::limited::SetKeys;
 use crate::metrics::Metrics;
 use crate::pace::{self, Pace};
 use crate::problem::{Problem, Result};
+use crate::subscriptions::Subscriptions;
 use crate::{Backend, Call, Limits};
 
 /// The member fails a stalled read well before this.
@@ -40,6 +41,7 @@ pub struct App {
     pub admission: Admission,
     pub gauge: Gauge,
     pub set_keys: SetKeys,
+    pub subscriptions: Subscriptions,
     pace: Arc<Pace>,
     stopping: watch::Sender<bool>,
 }
@@ -51,6 +53,7 @@ impl App {
             head: backend.manifest.head_id(),
             admission: Admission::new(backend.tuning, Instant::now()),
             gauge: Gauge::new(backend.db.clone(), backend.data_dir.clone()),
+            subscriptions: Subscriptions::start(backend.db.clone(), backend.saved.clone()),
             backend,
             limits,
             access: server.access().clone(),

@@ -127,6 +127,7 @@ impl Budget {
         match question {
             Question::Barrier
             | Question::Balance { .. }
+            | Question::ExecutedBalance { .. }
             | Question::AccountBalance { .. }
             | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
             Question::Accounts { .. }

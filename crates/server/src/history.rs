@@ -8,9 +8,9 @@ use axum::response::{IntoResponse, Response};
 use borsh::BorshSerialize;
 use headwater_api::{ApiError, BINARY, ErrorCode, History, SavedRound, Snapshots};
 use headwater_format::{Certificate, encode};
-use headwater_store::{Database, HistoryError};
+use headwater_store::{Database, HistoryError, Topic};
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::app::App;
 use crate::problem::{Problem, Result};
@@ -19,8 +19,6 @@ use crate::problem::{Problem, Result};
 const MAX_HISTORY_IDS: usize = 50_000;
 /// Past this, the head is stalled, and a feed serves what it has without claiming that it is all.
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A waiting reader looks at a busy head's snapshots in batches, not one by one.
-const RESCAN_PAUSE: Duration = Duration::from_millis(5);
 const GAP_WAIT: Duration = Duration::from_secs(5);
 const DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
 const DOWNLOAD_POLL: Duration = Duration::from_millis(20);
@@ -105,10 +103,9 @@ impl App {
         self.patiently(read, is_lacking).await?.map_err(lack)
     }
 
-    /// For a feed that has read all before snapshot `next`.
-    pub async fn wait_for_more(&self, next: u64, wait: Duration) {
-        sleep(RESCAN_PAUSE).await;
-        self.wait_past(next.saturating_sub(1), wait).await;
+    /// For a feed that has read all before snapshot `next`. Returns the snapshot to read on from.
+    pub async fn wait_for_more(&self, topics: Vec<Topic>, next: u64, wait: Duration) -> u64 {
+        self.subscriptions.wait(topics, next, timeout(wait, self.stopped())).await
     }
 
     /// In Borsh, if the request asks for that.

@@ -13,9 +13,11 @@ mod limited;
 mod metrics;
 mod pace;
 mod routes;
+mod saved_balance;
 mod stream;
 mod submit;
 mod submit_one;
+mod subscriptions;
 
 use std::sync::Arc;
 

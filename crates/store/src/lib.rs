@@ -28,6 +28,7 @@ mod skipped;
 mod sorting;
 mod spans;
 mod stand_ins;
+mod topics;
 mod unread;
 mod unsure;
 mod upkeep;
@@ -50,6 +51,7 @@ pub use record::{Postponement, Record, Stall, Summary, Vouched};
 pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use stand_ins::FetchedRound;
+pub use topics::Topic;
 pub use upkeep::Usage;
 pub use verdict::{Horizon, LoggedAt};
 

@@ -1,7 +1,7 @@
 //! A book's links, in order. The index leads to its slices, so others' traffic costs it nothing.
 
 use headwater_api::{MAX_LINKS, SavedLink};
-use headwater_format::{Address, AppliedTransfer, EntryId, encoded_len};
+use headwater_format::{Address, AppliedTransfer, EntryId, PublicKey, encoded_len};
 
 use crate::history::Key;
 use crate::movement::Walk;
@@ -69,6 +69,10 @@ impl Sieve for Book {
 
     fn keys(&self) -> Vec<Key> {
         vec![Key::Book(self.book)]
+    }
+
+    fn telltale(&self) -> Option<PublicKey> {
+        Some(self.book.account.unwrap_or(self.book.owner))
     }
 
     fn sift(

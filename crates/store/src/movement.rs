@@ -2,6 +2,7 @@
 
 use std::{cell::LazyCell, fmt, slice, str::FromStr};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Address, AppliedRound, AppliedTransfer, Asset, Body, Debit, Entry, EntryId, EventKind,
     HeadEvent, Header, Offer, Output, PublicKey, Transfer, TransferId,
@@ -54,7 +55,7 @@ impl FromStr for Cursor {
 }
 
 /// Whose movements are wanted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Party {
     /// Exactly this address: an account without its sub-accounts, or one sub-account.
     Address(Address),

@@ -1,6 +1,6 @@
 //! The feed of payments. The index leads to a party's slices, so others' traffic costs it nothing.
 
-use headwater_format::AppliedTransfer;
+use headwater_format::{AppliedTransfer, PublicKey};
 
 use crate::history::Key;
 use crate::movement::Walk;
@@ -47,6 +47,14 @@ impl Sieve for Party {
             Self::Account(account) => vec![Key::Address(account), Key::SubAccounts(account)],
             Self::Owner(owner) => vec![Key::Owner(owner)],
             Self::Everyone => Vec::new(),
+        }
+    }
+
+    fn telltale(&self) -> Option<PublicKey> {
+        match *self {
+            Self::Address(it) | Self::Account(it) => Some(it.account.unwrap_or(it.owner)),
+            Self::Owner(owner) => Some(owner),
+            Self::Everyone => None,
         }
     }
 

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use headwater_format::AppliedTransfer;
+use headwater_format::{AppliedTransfer, PublicKey};
+use memchr::memmem::Finder;
 
 use crate::history::{Key, Outline, Place};
 use crate::movement::{Walk, count_withdrawals};
@@ -18,6 +19,9 @@ pub(crate) trait Sieve {
 
     /// Each slice that has an item has one of these. With none, all slices are read.
     fn keys(&self) -> Vec<Key>;
+
+    /// Each transfer that gives an item has this among its bytes, or those of its debits.
+    fn telltale(&self) -> Option<PublicKey>;
 
     /// One slice's items, in order. The first slice of a round also stands for its deposits.
     fn sift(
@@ -41,6 +45,7 @@ pub(crate) struct Bounds {
 struct Page<'a, S: Sieve> {
     db: &'a Database,
     sieve: S,
+    telltale: Option<Finder<'static>>,
     bounds: Bounds,
     found: Vec<S::Item>,
     /// All before this is found.
@@ -65,7 +70,9 @@ impl Database {
             return Err(self.lack_of(from.snapshot));
         }
         let (found, work, weight, outline) = Default::default();
-        let mut page = Page { db: self, sieve, bounds, found, next: from, work, weight, outline };
+        let telltale = sieve.telltale().map(|key| Finder::new(&key.0).into_owned());
+        let mut page =
+            Page { db: self, sieve, telltale, bounds, found, next: from, work, weight, outline };
         match page.fill(at.saved + 1) {
             Err(error) if page.next == from => Err(error),
             _ => Ok((page.found, page.next)),
@@ -123,8 +130,13 @@ impl<S: Sieve> Page<'_, S> {
         if place.slice() < outline.slice_of(walk.transfer_at(from)) {
             return Ok(true);
         }
-        let transfers = db.slice(outline, place.slice())?;
+        let mut transfers = match &self.telltale {
+            Some(key) => db.slice_with(outline, place.slice(), key)?,
+            None => db.slice(outline, place.slice())?,
+        };
+        // Their numbers depend on everyone's.
         if count_withdrawals(&transfers) > 0 {
+            transfers = db.slice(outline, place.slice())?;
             for slice in outline.slices().skip(place.slice()) {
                 walk.count_back(count_withdrawals(&db.slice(outline, slice)?));
             }

@@ -11,7 +11,7 @@ use headwater_api::LaneRoom;
 use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
 use headwater_state::{Checked, Image, Room, State};
 use headwater_step::{CheckedChunk, Executed};
-use headwater_store::Database;
+use headwater_store::{Database, Party};
 use parking_lot::RwLock;
 
 use super::checkpoint::Pieces;
@@ -124,6 +124,7 @@ fn page_size(limit: usize) -> usize {
 pub(crate) fn read_cost(request: &Request) -> usize {
     match *request {
         Request::Balance { .. } | Request::OwnerTotal { .. } | Request::AccountBalance { .. } => 1,
+        Request::ExecutedBalance { .. } => 1,
         Request::Accounts { limit, .. }
         | Request::Entries { limit, .. }
         | Request::Offers { limit, .. } => page_size(limit),
@@ -142,6 +143,15 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         Request::Balance { address, asset } => {
             let (amount, entries) = state.balance(&address, asset);
             ReadValue::Balance { amount, entries }
+        }
+        Request::ExecutedBalance { party, asset } => {
+            let amount = match party {
+                Party::Address(address) => state.balance(&address, asset).0,
+                Party::Account(account) => state.account_balance(&account, asset).0,
+                Party::Owner(owner) => state.owner_total(&owner, asset),
+                Party::Everyone => return ReadValue::Barrier,
+            };
+            ReadValue::Executed { amount, header: state.header().hash() }
         }
         Request::OwnerTotal { owner, asset } => {
             ReadValue::OwnerTotal(state.owner_total(&owner, asset))

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, MAX_NAMED_OFFERS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance, PageQuery,
-    Unspent,
+    HorizonQuery, MAX_NAMED_OFFERS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance,
+    OwnerBalanceQuery, PageQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_head::{ReadValue, Reply, Request};
+use headwater_store::Party;
 
 use crate::access::Grant;
 use crate::addresses::PathAddress;
@@ -50,14 +52,20 @@ async fn balance(
     State(app): Shared,
     PathAddress(address): PathAddress,
     InAsset(unit, query): InAsset<BalanceQuery>,
-) -> Result<Json<Balance>> {
-    let request = match query.sub_accounts && !address.is_sub_account() {
+) -> Result<Response> {
+    let is_whole = query.sub_accounts && !address.is_sub_account();
+    if query.last_saved {
+        let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
+        return Ok(Json(app.saved_balance(party, unit).await?).into_response());
+    }
+    let request = match is_whole {
         true => Request::AccountBalance { account: address, asset: unit.asset },
         false => Request::Balance { address, asset: unit.asset },
     };
     app.read(request, |snapshot, value| {
         let ReadValue::Balance { amount, entries } = value else { return None };
-        Some(Json(Balance { snapshot, address, amount, unit: unit.unless_coin(), entries }))
+        let balance = Balance { snapshot, address, amount, unit: unit.unless_coin(), entries };
+        Some(Json(balance).into_response())
     })
     .await
 }
@@ -120,11 +128,17 @@ fn open_cursor(after: Option<u128>, seal: Option<&Seal>) -> Result<Option<u64>> 
 async fn owner_balance(
     State(app): Shared,
     Path(owner): Path<PublicKey>,
-    InAsset(unit, _): InAsset,
-) -> Result<Json<OwnerBalance>> {
+    InAsset(unit, query): InAsset<OwnerBalanceQuery>,
+) -> Result<Response> {
+    if query.last_saved {
+        return Ok(Json(app.saved_balance(Party::Owner(owner), unit).await?).into_response());
+    }
     app.read(Request::OwnerTotal { owner, asset: unit.asset }, |snapshot, value| {
         let ReadValue::OwnerTotal(amount) = value else { return None };
-        Some(Json(OwnerBalance { snapshot, owner, amount, unit: unit.unless_coin() }))
+        Some(
+            Json(OwnerBalance { snapshot, owner, amount, unit: unit.unless_coin() })
+                .into_response(),
+        )
     })
     .await
 }

@@ -62,17 +62,19 @@ async fn page(app: &App, book: Address, query: LinksQuery) -> Result<Links> {
         if from.is_none() {
             from = locate(app, book, query.after.unwrap_or_default(), current, at).await?;
         }
-        let LinkPage { links, next } = match from {
+        let LinkPage { links, mut next } = match from {
             Some(from) => app.read_history(move |db| db.links(book, from, limit, at)).await?,
             None => LinkPage { links: Vec::new(), next: at.saved + 1 },
         };
         if !links.is_empty() || left().is_zero() || app.is_stopping() {
             return Ok(Links { links, caught_up: current.is_some() && next > at.saved });
         }
-        from = from.map(|from| Bookmark { snapshot: next, ..from });
         if next > at.saved {
-            app.wait_for_more(next, left()).await;
+            // A link that is yet to be located may turn up in history at any time.
+            let topic = from.map(|_| app.backend.db.topic_of_book(book));
+            next = app.wait_for_more(Vec::from_iter(topic), next, left()).await;
         }
+        from = from.map(|from| Bookmark { snapshot: next, ..from });
     }
 }
 

@@ -112,7 +112,9 @@ async fn feed(
         }
         from = place(found.next);
         if found.caught_up {
-            app.wait_for_more(from.cursor.snapshot, left).await;
+            let topics = app.backend.db.topics_of_party(party);
+            let next = app.wait_for_more(topics, from.cursor.snapshot, left).await;
+            from.cursor = from.cursor.max(Cursor::start_of(next));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use axum::{extract::State, routing::get};
 use headwater_api::SnapshotsQuery;
-use headwater_format::{encode, encoded_len};
+use headwater_format::encode;
 use headwater_store::{HistoryError, MOST_UNCERTIFIED};
 
 use super::snapshots::await_range;
@@ -27,12 +27,11 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
         let (mut rounds, mut certified, mut bytes) = (Vec::new(), 0, 0);
         for number in numbers(after, saved) {
             // Without a certificate there is nothing to give yet, so a hole is then an error.
-            let round = match db.proven_round(number) {
+            let (round, is_certified) = match db.encoded_proven_round(number) {
                 Err(_) if certified > 0 => break,
                 read => read?,
             };
-            let is_certified = round.certificate.is_some();
-            bytes += encoded_len(&round);
+            bytes += round.len();
             rounds.push(round);
             if is_certified {
                 certified = rounds.len();
@@ -46,7 +45,8 @@ async fn rounds(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Resu
                 }
             }
         }
-        Ok(encode(&rounds[..certified]))
+        rounds.insert(0, encode(&(certified as u32)));
+        Ok(rounds[..=certified].concat())
     })
     .await
 }

@@ -5,7 +5,10 @@
 use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{AppliedRound, AppliedTransfer, Certificate, Hash, HeadEvent, Header};
+use headwater_format::{
+    AppliedRound, AppliedTransfer, Certificate, Debit, Hash, HeadEvent, Header,
+};
+use memchr::memmem::Finder;
 use zstd::bulk::Compressor;
 
 use super::kept::KeptRound;
@@ -87,7 +90,7 @@ pub struct Slice<'a> {
     bytes: &'a [u8],
 }
 
-impl Slice<'_> {
+impl<'a> Slice<'a> {
     pub fn byte_len(self) -> usize {
         self.bytes.len()
     }
@@ -97,15 +100,49 @@ impl Slice<'_> {
         BorshDeserialize::deserialize(&mut self.bytes)
     }
 
-    pub fn transfers(mut self) -> io::Result<Vec<AppliedTransfer>> {
+    /// How many transfers it has, and their bytes.
+    pub fn encoded_transfers(mut self) -> io::Result<(u32, &'a [u8])> {
         if self.place.slice() == 0 {
             <(Outline, Option<Certificate>)>::deserialize(&mut self.bytes)?;
         }
-        if u32::deserialize(&mut { self.bytes })? as usize > SLICE_TRANSFERS {
+        let count = u32::deserialize(&mut self.bytes)?;
+        if count as usize > SLICE_TRANSFERS {
             return Err(damaged("a slice of history has too many transfers"));
         }
-        borsh::from_slice(self.bytes)
+        Ok((count, self.bytes))
     }
+
+    pub fn transfers(self) -> io::Result<Vec<AppliedTransfer>> {
+        let (count, mut bytes) = self.encoded_transfers()?;
+        let transfers = (0..count).map(|_| AppliedTransfer::deserialize(&mut bytes)).collect();
+        if bytes.is_empty() { transfers } else { Err(malformed()) }
+    }
+
+    /// Only those that have `key` among their bytes. The others are not decoded.
+    pub fn transfers_with(self, key: &Finder) -> io::Result<Vec<AppliedTransfer>> {
+        let (mut rest, mut found) = (self.encoded_transfers()?.1, Vec::new());
+        while let Some(at) = key.find(rest) {
+            let (from_key, mut transfer) = (rest.len() - at, rest);
+            while rest.len() >= from_key {
+                (transfer, rest) = (rest, after_transfer(rest).ok_or_else(malformed)?);
+            }
+            found.push(AppliedTransfer::deserialize(&mut transfer)?);
+        }
+        Ok(found)
+    }
+}
+
+fn malformed() -> io::Error {
+    damaged("a slice of history is malformed")
+}
+
+/// What follows the [`AppliedTransfer`] that `bytes` start with.
+fn after_transfer(bytes: &[u8]) -> Option<&[u8]> {
+    let (_, mut rest) = headwater_format::Outline::at_start(bytes.get(size_of::<u32>()..)?)?;
+    for _ in 0..u32::deserialize(&mut rest).ok()? {
+        Debit::deserialize(&mut rest).ok()?;
+    }
+    Some(rest)
 }
 
 /// Slices, each after its place and its length.

@@ -11,7 +11,8 @@ use rangemap::RangeSet;
 use super::History;
 use super::block::Place;
 use super::holdings::{covers, with};
-use super::keys::{HASH_BITS, Key, Posting};
+use super::kept::KeptRound;
+use super::keys::{HASH_BITS, Key, Posting, post};
 use super::run::{Run, RunWriter, file_name, run_id};
 use crate::sorting::sorted_by_hash;
 use crate::{Database, Disk, is_damage};
@@ -106,6 +107,10 @@ fn find(run: &Arc<Run>, hash: u64, places: Range<Place>, most: usize) -> io::Res
 impl History {
     pub(super) fn index(&self) -> Arc<Index> {
         self.index.lock().clone()
+    }
+
+    pub(crate) fn hash_of(&self, key: Key) -> u64 {
+        key.hash(self.index().secret)
     }
 
     /// Every place that may have a transfer's id or a spent entry, and the rounds searched.
@@ -216,6 +221,14 @@ impl History {
 }
 
 impl Database {
+    pub(crate) fn logged_postings(&self, number: u64) -> Option<Vec<Posting>> {
+        let (round, mut postings) = (self.logged_round(number).ok()??, Vec::new());
+        let kept = KeptRound::of_logged(&round, None);
+        let ids = kept.transfers.iter().map(|it| round.results.ids[it.position as usize]);
+        post(self.history().index().secret, &kept, &ids.collect::<Vec<_>>(), &mut postings);
+        Some(postings)
+    }
+
     /// `postings` are all those of `rounds`.
     pub(super) fn add_run(
         &self,

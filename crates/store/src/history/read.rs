@@ -2,8 +2,11 @@
 
 use std::{io, num::NonZero, ops::Range, sync::Arc};
 
-use headwater_format::{AppliedRound, AppliedTransfer, Certificate, Header, Round, TransferId};
+use headwater_format::{
+    AppliedRound, AppliedTransfer, Certificate, Header, Round, TransferId, encode,
+};
 use lru::LruCache;
+use memchr::memmem::Finder;
 
 use super::block::{Block, Outline, Place, ROUND_LIMIT, SLICE_TRANSFERS, Slice};
 use super::foreign::head_of;
@@ -14,7 +17,7 @@ use crate::{Database, DiskFile, damaged, is_damage};
 
 const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
 /// Whoever reads on from a place reads the same block again.
-const CACHED_BLOCKS: NonZero<usize> = NonZero::new(16).unwrap();
+const CACHED_BLOCKS: NonZero<usize> = NonZero::new(32).unwrap();
 
 /// Under heavy traffic, the newest parts that the system is left to cache.
 const PARTS_IN_MEMORY: usize = 8;
@@ -127,6 +130,42 @@ impl Database {
         })
     }
 
+    /// At least those of a slice's transfers that name an address with this key.
+    pub(crate) fn slice_with(
+        &self,
+        outline: &Outline,
+        slice: usize,
+        key: &Finder,
+    ) -> Result<Vec<AppliedTransfer>> {
+        let number = outline.header.number;
+        match self.source(number, slice)? {
+            Source::Log(_) => self.slice(outline, slice),
+            Source::Part(block) => {
+                Ok(slice_in(&block, Place::new(number, slice))?.transfers_with(key)?)
+            }
+        }
+    }
+
+    /// [`Self::applied_round`] in Borsh, which costs far less than decoding it, and whether it has a certificate.
+    pub(super) fn encoded_round(&self, number: u64) -> Result<(Vec<u8>, bool)> {
+        let (certificate, outline) = (self.saved_certificate(number)?, self.outline(number)?);
+        let mut bytes = encode(&(&outline.header, &certificate, &outline.events, 0u32));
+        let (start, mut count) = (bytes.len(), 0);
+        for slice in outline.slices() {
+            let Source::Part(block) = self.source(number, slice)? else {
+                return self
+                    .applied_round(number)
+                    .map(|it| (encode(&it), it.certificate.is_some()));
+            };
+            let (more, transfers) =
+                slice_in(&block, Place::new(number, slice))?.encoded_transfers()?;
+            bytes.extend_from_slice(transfers);
+            count += more;
+        }
+        bytes[start - size_of::<u32>()..start].copy_from_slice(&count.to_le_bytes());
+        Ok((bytes, certificate.is_some()))
+    }
+
     /// Memory first, and then a local part, as the log is read a whole round at a time.
     fn source(&self, number: u64, slice: usize) -> Result<Source> {
         let from_part = |may_download| self.history().block_with(number, slice, may_download);
@@ -147,7 +186,7 @@ impl Database {
         }
     }
 
-    fn logged_round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
+    pub(super) fn logged_round(&self, number: u64) -> io::Result<Option<Arc<Round>>> {
         self.if_logged(number, || self.round(number))
     }
 

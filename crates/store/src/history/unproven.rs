@@ -74,10 +74,16 @@ impl Database {
 
     /// As [`Self::applied_round`], for a reader who relies on its payers.
     pub fn proven_round(&self, number: u64) -> Result<AppliedRound, HistoryError> {
-        match self.history().unproven().contains(&number) {
-            true => Err(self.lack_of(number)),
-            false => self.applied_round(number),
-        }
+        self.require_proven(number).and_then(|()| self.applied_round(number))
+    }
+
+    /// The same in Borsh, and whether it has a certificate.
+    pub fn encoded_proven_round(&self, number: u64) -> Result<(Vec<u8>, bool), HistoryError> {
+        self.require_proven(number).and_then(|()| self.encoded_round(number))
+    }
+
+    fn require_proven(&self, number: u64) -> Result<(), HistoryError> {
+        if self.history().unproven().contains(&number) { Err(self.lack_of(number)) } else { Ok(()) }
     }
 
     /// For the status.

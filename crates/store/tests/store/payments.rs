@@ -132,3 +132,31 @@ fn a_feed_never_jumps_a_hole() {
     assert!(matches!(read(6), Err(HistoryError::NotHereYet)));
     assert!(read(7).unwrap().caught_up && read(u64::MAX).unwrap().caught_up);
 }
+
+#[test]
+fn a_round_has_the_topic_of_each_party_that_it_moves_and_of_no_stranger() {
+    let head = busy_head();
+    let owners = [ALICE, BOB, 50, 77].map(|it| Party::Owner(key(it).public()));
+    for party in owners.into_iter().chain([Party::Address(desk()), Party::Account(desk())]) {
+        let (topics, moved) = (head.db.topics_of_party(party), read_all(&head, party, 1000, 6));
+        for number in 1..=6 {
+            let is_named = head.db.topics_in(number).unwrap().any(|it| topics.contains(&it));
+            assert_eq!(is_named, moved.iter().any(|it| it.cursor.snapshot == number));
+        }
+    }
+}
+
+#[test]
+fn a_part_gives_the_same_movements_and_bytes_as_the_log() {
+    let mut head = busy_head();
+    let read = |head: &Head| {
+        let parties = [address(ALICE), address(BOB), desk(), address(50)].map(Party::Address);
+        let rounds: Vec<_> = (1..=6).map(|it| head.db.encoded_proven_round(it).unwrap()).collect();
+        (parties.map(|party| read_all(head, party, 2, 6)), rounds)
+    };
+    let logged = read(&head);
+    head.db.flush_history().unwrap();
+    head.restart();
+    assert_eq!(read(&head), logged);
+    assert_eq!(logged.1[2].0, encode(&head.db.applied_round(3).unwrap()));
+}

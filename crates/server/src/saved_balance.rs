@@ -1,0 +1,64 @@
+//! A balance that needs no peer: that of the last snapshot which this member knows to be saved.
+//!
+//! The member has only its newest state, so the rounds that are not saved yet are taken back out.
+
+use std::time::Duration;
+
+use headwater_api::{ErrorCode, SavedBalance};
+use headwater_format::{AppliedRound, Asset, Hash, Unit};
+use headwater_head::{ReadValue, Reply, Request};
+use headwater_store::{Database, Lens, Party};
+use tokio::time::sleep;
+
+use crate::app::App;
+use crate::problem::{Problem, Result};
+
+/// For a round that has run to reach the log.
+const LOG_PAUSE: Duration = Duration::from_millis(5);
+const LOG_TRIES: usize = 200;
+
+impl App {
+    pub async fn saved_balance(&self, party: Party, unit: Unit) -> Result<SavedBalance> {
+        let asset = unit.asset;
+        let pick = |reply| match reply {
+            Reply::Executed { round, value: ReadValue::Executed { amount, header } } => {
+                Some((round, header, amount))
+            }
+            _ => None,
+        };
+        let (round, header, amount) =
+            self.ask(Request::ExecutedBalance { party, asset }, pick).await?;
+        for _ in 0..LOG_TRIES {
+            let snapshot = self.saved().min(round);
+            let unsaved =
+                move |db: &Database| change_since(db, party, asset, snapshot, (round, header));
+            if let Some(change) = self.with_db(unsaved).await? {
+                let amount = (i128::from(amount) - change).try_into().expect("it was a balance");
+                let unit = unit.unless_coin();
+                return Ok(SavedBalance { snapshot, amount, unit, may_be_outdated: true });
+            }
+            sleep(LOG_PAUSE).await;
+        }
+        Err(Problem::new(ErrorCode::NotReady, "the member's log lacks its newest round: ask again"))
+    }
+}
+
+/// What the rounds after `saved` have added, up to that header. None unless the log has just those.
+fn change_since(
+    db: &Database,
+    party: Party,
+    asset: Asset,
+    saved: u64,
+    (last, mut header): (u64, Hash),
+) -> Result<Option<i128>> {
+    let mut change = 0;
+    for number in (saved + 1..=last).rev() {
+        let Some(round) = db.round(number)?.filter(|it| it.header.hash() == header) else {
+            return Ok(None);
+        };
+        let applied = AppliedRound::new(&round, None);
+        change += Lens::of(asset).movements(&applied, party).map(|it| it.change()).sum::<i128>();
+        header = round.header.previous;
+    }
+    Ok(Some(change))
+}
