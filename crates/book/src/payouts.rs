@@ -88,6 +88,8 @@ impl Payouts {
             || record.withdrawal.is_some_and(|number| number < self.marks.final_below)
             || record.snapshot.unwrap_or(1) <= self.marks.final_through
             || mutant("wallet-calls-withdrawals-final");
-        record.is_withdrawn().then_some(Payout { number: record.withdrawal, is_final })
+        let has_payout =
+            record.is_withdrawn() || (record.is_paid() && mutant("wallet-gives-payments-a-payout"));
+        has_payout.then_some(Payout { number: record.withdrawal, is_final })
     }
 }

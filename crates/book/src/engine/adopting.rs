@@ -119,6 +119,7 @@ impl<R: Rows> Engine<R> {
                 .filter(|_| self.owns(account) && !mutant("wallet-pays-after-moving"));
             let is_served =
                 memos.is_served && self.is_command && !mutant("wallet-command-pays-for-a-service");
+            let is_served = is_served || (self.is_command && mutant("wallet-bars-any-command"));
             let served =
                 (is_served && !(vouched.accounts && has_all)).then_some(Bar::Served(account));
             // One sweep can take many transfers.

@@ -107,7 +107,8 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn doubt(&self, created_at_ms: Option<u64>) -> Option<Refusal> {
         let until_ms = self.gone_until_ms()?;
-        (created_at_ms <= Some(until_ms)).then_some(Refusal::HistoryGone { until_ms })
+        let is_old = created_at_ms <= Some(until_ms) || mutant("wallet-doubts-every-date");
+        is_old.then_some(Refusal::HistoryGone { until_ms })
     }
 
     /// What the book is to show of an id that is not to be paid.

@@ -204,7 +204,10 @@ impl<R: Rows> Engine<R> {
         if is_durable {
             (self.saved_sum, self.save_due_ms) = (self.cache.sum(), self.now_ms + SAVE_INTERVAL_MS);
         }
-        self.cache.write(is_durable)
+        match self.cache.write(is_durable) {
+            Err(_) if mutant("wallet-ignores-failed-writes") => Ok(()),
+            written => written,
+        }
     }
 
     pub fn cache(&self) -> &Cache<R> {

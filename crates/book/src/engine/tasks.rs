@@ -39,7 +39,9 @@ impl<R: Rows> Engine<R> {
             } else {
                 Err(self.refusal_to_wait())
             }
-        } else if self.memory.has_hearsay {
+        } else if self.memory.has_hearsay
+            || (mutant("wallet-makes-looks-wait") && request.action == Action::Look)
+        {
             Err(self.refusal_to_wait())
         } else if let Some(record) = self.cache.record(key)? {
             let created_at_ms = self.first_date(key, request)?;

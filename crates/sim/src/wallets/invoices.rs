@@ -21,6 +21,8 @@ pub struct Invoice {
     /// The unpaid ending that a caller was told, other than `stopped`.
     pub told: Option<Unpaid>,
     pub is_stopped: bool,
+    /// A command doubts more, and a service may go on with its journal.
+    is_stopped_by_command: bool,
     sendings: u64,
     pub is_cancelled: bool,
     /// Since it was first sent, its address has had less than all open orders need.
@@ -31,15 +33,10 @@ pub struct Invoice {
     pub has_ended: bool,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
+    /// When the address had been swept away at which a thief wrote a memo for it.
+    pub forged_after_ms: Option<u64>,
     /// A wallet with a replaced key has signed its payment, which nobody can stop.
     pub is_loose: bool,
-}
-
-impl Invoice {
-    /// Whether a thief's ending may be the first that a wallet sees.
-    pub fn may_read_forged(&self, may_lack_history: bool) -> bool {
-        self.forged.is_some_and(|is_first| is_first || may_lack_history)
-    }
 }
 
 pub struct Paid {
@@ -206,7 +203,7 @@ impl World {
         });
         let (invoice, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.clone());
         let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
-        let is_forged = invoice.may_read_forged(may_lack);
+        let is_forged = self.may_read_forged(wallet, id);
         match reply {
             Ok(Report { state: State::Pending(delay), .. }) => {
                 require!(
@@ -272,16 +269,17 @@ impl World {
         let (id, height) = (&request.id, self.heads().map(|it| it.header().ledger_height).max());
         let created_at_ms = self.invoices.all[id].created_at_ms;
         let may_lack = self.may_doubt(wallet, created_at_ms);
+        let is_forged = self.may_read_forged(wallet, id);
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         let Invoices { all, keeps_promises, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
-        let is_forged = invoice.may_read_forged(may_lack);
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
-            let is_due = seems_old || invoice.is_loose;
+            let is_due = seems_old || invoice.is_loose || invoice.is_stopped_by_command;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
+            invoice.is_stopped_by_command |= self.wallets[wallet].is_command;
             return Ok(());
         }
         require!(W2, invoice.paid.is_none(), "{id} is paid, and said to be {why:?}");

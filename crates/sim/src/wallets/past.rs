@@ -191,7 +191,10 @@ impl World {
             } else {
                 (Vec::new(), Memo::TooLittle(key))
             };
-            self.invoices.all.get_mut(&id).expect("it was picked").forged = Some(false);
+            let swept_ms = past.moved_to[&former].values().map(|it| self.head.time_ms(*it));
+            let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
+            invoice.forged_after_ms = swept_ms.chain(invoice.forged_after_ms).min();
+            invoice.forged = Some(false);
             return self.spend_all(former, &kept, outputs, Some(memo)).map(drop);
         }
         // A standby that nobody has given the new key signs a payment.

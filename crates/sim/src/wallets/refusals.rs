@@ -19,7 +19,20 @@ impl World {
     /// Whether history that this wallet may lack reaches up to that time.
     pub fn may_doubt(&self, wallet: usize, time_ms: Option<u64>) -> bool {
         let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
-        self.invoices.doubted_until_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
+        let is_unbounded =
+            self.invoices.lacks_archive && self.first_disk.is_some() && !self.has_adopted;
+        is_unbounded
+            || self.invoices.doubted_until_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
+    }
+
+    /// A thief's ending stands if it came first, or if what shows it to be late may be gone.
+    pub fn may_read_forged(&self, wallet: usize, id: &str) -> bool {
+        let it = &self.invoices.all[id];
+        let may_miss_sweep =
+            it.forged_after_ms.is_some() && self.may_doubt(wallet, it.forged_after_ms);
+        it.forged.is_some_and(|is_first| {
+            is_first || may_miss_sweep || self.may_doubt(wallet, it.created_at_ms)
+        })
     }
 
     pub fn check_refusal(&mut self, wallet: usize, request: &Request, why: &Refusal) -> Verdict {
@@ -35,7 +48,7 @@ impl World {
             Refusal::Conflict(first) => {
                 self.paths.reach("wallet: an id has another order");
                 let first = invoices.at_origin(first);
-                let is_made = invoice.orders.contains(&first) || invoice.may_read_forged(may_lack);
+                let is_made = invoice.orders.contains(&first) || self.may_read_forged(wallet, id);
                 require!(W2, is_made, "{id} is said to have an order that nobody made");
                 let mut listed = self.wallets[wallet].signers.iter().map(|it| it.address);
                 let is_stale = listed.any(|it| invoices.present(invoices.origin(it)) != it);
@@ -51,7 +64,9 @@ impl World {
                 self.wallets[wallet].is_command
             }
             Refusal::NotFound => {
-                require!(W2, !disk.ended.contains(id) || may_lack, "{id} had ended, and is lost");
+                // Only the journal has `head_settled`, so damage can lose it.
+                let must_know = disk.ended.contains(id) && invoice.has_ended && !may_lack;
+                require!(W2, !must_know, "{id} had ended, and is lost");
                 request.action == Action::Look
             }
             Refusal::Settled => {
@@ -107,7 +122,8 @@ impl World {
             Notice::Dropped { id } => self.may_doubt(wallet, self.invoices.all[id].created_at_ms),
             Notice::Corrected(said) => {
                 let is_made_up = said.ending == Ending::Saved(Default::default());
-                require!(W2, is_made_up, "a true ending is taken back: {said:?}");
+                let is_forged = said.id.as_ref().is_some_and(|id| self.may_read_forged(wallet, id));
+                require!(W2, is_made_up || is_forged, "a true ending is taken back: {said:?}");
                 true
             }
             _ => true,
