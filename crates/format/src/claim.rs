@@ -11,6 +11,8 @@ use crate::{Domain, Hash, PublicKey, Signature};
 
 /// How many claims are checked together again after a larger batch fails.
 const RETRY_BATCH: usize = 16;
+/// The most that one false claim has checked again, where some are expected.
+const SIFTED_BATCH: usize = 512;
 
 /// A signature to check: the claim that `key` signed `hash` for `domain`.
 #[derive(Debug, Clone, Copy)]
@@ -50,6 +52,11 @@ pub fn all_valid(claims: &[Claim]) -> bool {
 /// The positions of the invalid claims, in order.
 pub fn invalid_claims(claims: &[Claim]) -> Vec<usize> {
     Verifier::fastest().invalid_claims(claims)
+}
+
+/// As [`invalid_claims`], and cheaper for thousands of claims of which a few may be false.
+pub fn sift_claims(claims: &[Claim]) -> Vec<usize> {
+    Verifier::fastest().sift_claims(claims)
 }
 
 /// A library that checks signatures. Each works on every processor, and they differ only in speed.
@@ -93,12 +100,29 @@ impl Verifier {
         }
     }
 
-    /// However many are invalid, this costs little more than one batch and one check of each.
+    /// A large batch is cheap mainly because it handles each key once. Small batches in the order of
+    /// the keys do that too, and a false claim spoils only its own.
+    pub fn sift_claims(self, claims: &[Claim]) -> Vec<usize> {
+        if claims.len() <= SIFTED_BATCH {
+            return self.invalid_claims(claims);
+        }
+        let mut invalid = Vec::new();
+        for (positions, batch) in split_by_key(claims, SIFTED_BATCH) {
+            invalid.extend(self.invalid_claims(&batch).into_iter().map(|at| positions[at]));
+        }
+        invalid.sort_unstable();
+        invalid
+    }
+
+    /// However many are invalid, this costs little more than two batches and one check of each.
     pub fn invalid_claims(self, claims: &[Claim]) -> Vec<usize> {
         let is_batch = |claims: &[Claim]| claims.len() >= self.smallest_batch();
         let mut positions = Vec::new();
         if is_batch(claims) && self.all_valid(claims) {
             return positions;
+        }
+        if claims.len() > SIFTED_BATCH {
+            return self.sift_claims(claims);
         }
         let (mut passed, mut failed) = (0, 0);
         for (group, start) in claims.chunks(RETRY_BATCH).zip((0..).step_by(RETRY_BATCH)) {
@@ -123,6 +147,19 @@ impl Verifier {
             Self::Zebra | Self::CachedZebra => 2,
         }
     }
+}
+
+/// Equal batches of at `most` so many, with their positions. A key's claims stay together.
+fn split_by_key(claims: &[Claim], most: usize) -> impl Iterator<Item = (Vec<usize>, Vec<Claim>)> {
+    let start_of =
+        |claim: &Claim| claim.key.0.first_chunk().map_or(0, |it| u32::from_le_bytes(*it));
+    let mut order: Vec<_> = claims.iter().map(start_of).zip(0u32..).collect();
+    order.sort_unstable_by_key(|it| it.0);
+    let batches = claims.len().div_ceil(most);
+    (0..batches).map(move |batch| {
+        let own = &order[batch * order.len() / batches..(batch + 1) * order.len() / batches];
+        own.iter().map(|&(_, at)| (at as usize, claims[at as usize])).unzip()
+    })
 }
 
 fn commonware_batch(claims: &[Claim]) -> bool {

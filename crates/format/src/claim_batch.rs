@@ -3,13 +3,13 @@
 //! Without AVX-512, decompressing the key is about a fifth of a check, and `ed25519-zebra` does it
 //! for every batch. The tests hold this to the same verdicts as both libraries.
 
-use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
 use curve25519_dalek::{EdwardsPoint, Scalar};
+use foldhash::{HashMap, HashMapExt};
 use quick_cache::sync::Cache;
 use sha2::{Digest, Sha512};
 
@@ -28,7 +28,8 @@ pub fn all_valid(claims: &[Claim]) -> bool {
 /// None if a point or a scalar is badly encoded.
 fn weighted_sum(claims: &[Claim]) -> Option<EdwardsPoint> {
     let mut terms = Vec::with_capacity(2 * claims.len() + 1);
-    let (mut base_weight, mut key_weights) = (Scalar::ZERO, BTreeMap::<_, Scalar>::new());
+    let (mut base_weight, mut key_weights) =
+        (Scalar::ZERO, HashMap::<_, Scalar>::with_capacity(claims.len()));
     for claim in claims {
         let (r, s) = (claim.signature.0.first_chunk()?, claim.signature.0.last_chunk()?);
         let s = Scalar::from_canonical_bytes(*s).into_option()?;

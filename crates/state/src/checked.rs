@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use headwater_format::{
     Chunk, EntryId, Flaw, Invalid, Outline, OutputView, RoundInputs, TransferId, TransferView,
-    Venue, check_shape_of, invalid_claims,
+    Venue, check_shape_of, invalid_claims, sift_claims,
 };
 use headwater_mutants::mutant;
 use smallvec::SmallVec;
@@ -106,7 +106,7 @@ impl Checked {
         self.bytes.iter().step_by(64).take(8).chain(self.bytes.last()).for_each(prefetch);
     }
 
-    pub(crate) fn is_forged(&self) -> bool {
+    pub fn is_forged(&self) -> bool {
         matches!(self.outcome, Outcome::Forged)
     }
 
@@ -156,14 +156,32 @@ fn read(transfers: &mut [Checked]) {
     }
 }
 
-/// Checks the transfers' shapes, and all their signatures in one batch.
-pub fn check_shared(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> {
+/// Decides how signatures are batched, and so what they cost. It changes no verdict.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Forgeries {
+    Unlikely,
+    Likely,
+}
+
+/// Checks the transfers' shapes, and all their signatures.
+pub fn check_shared(
+    transfers: impl IntoIterator<Item = Bytes>,
+    forgeries: Forgeries,
+) -> Vec<Checked> {
     let mut checked = by_shape_alone(transfers);
-    let (positions, claims): (Vec<_>, Vec<_>) = (checked.iter().enumerate())
-        .filter_map(|(position, one)| Some((position, one.transfer()?.claims(one.id))))
-        .flat_map(|(position, claims)| claims.map(move |claim| (position, claim)))
-        .unzip();
-    for claim in invalid_claims(&claims).into_iter().filter(|_| !mutant("no-signature-check")) {
+    let mut positions = Vec::with_capacity(checked.len());
+    let mut claims = Vec::with_capacity(checked.len());
+    for (position, one) in checked.iter().enumerate() {
+        if let Some(transfer) = one.transfer() {
+            claims.extend(transfer.claims(one.id));
+            positions.resize(claims.len(), position);
+        }
+    }
+    let invalid = match forgeries {
+        Forgeries::Unlikely => invalid_claims(&claims),
+        Forgeries::Likely => sift_claims(&claims),
+    };
+    for claim in invalid.into_iter().filter(|_| !mutant("no-signature-check")) {
         checked[positions[claim]].mark_forged();
     }
     checked
@@ -171,7 +189,7 @@ pub fn check_shared(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> 
 
 /// [`check_shared`] of a copy of each.
 pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec<Checked> {
-    check_shared(transfers.into_iter().map(Bytes::copy_from_slice))
+    check_shared(transfers.into_iter().map(Bytes::copy_from_slice), Forgeries::Unlikely)
 }
 
 /// What [`check_shared`] found when this round first ran, taken on the word of `inputs.forged`.

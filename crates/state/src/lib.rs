@@ -31,7 +31,7 @@ use headwater_format::{
 use crate::accounts::Accounts;
 use crate::book::Book;
 pub use crate::book::OpenOffer;
-pub use crate::checked::{Checked, check_shared, check_transfers, recall_checks};
+pub use crate::checked::{Checked, Forgeries, check_shared, check_transfers, recall_checks};
 pub use crate::excerpt::Excerpt;
 use crate::funding::Funding;
 pub use crate::image::Image;

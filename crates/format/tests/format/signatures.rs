@@ -242,6 +242,20 @@ fn batches_of_every_size_pass_and_notice_their_last_claim() {
     }
 }
 
+#[test]
+fn sorting_a_large_batch_by_key_finds_the_same_claims() {
+    let honest = honest_claims(1_300, 90);
+    for one_in in [1, 7, 650, 1_299, 2_000] {
+        let (mut claims, damaged) = (honest.clone(), Vec::from_iter((0..1_300).step_by(one_in)));
+        damaged.iter().for_each(|&at| claims[at].hash.0[0] ^= 1);
+        for verifier in VERIFIERS {
+            assert_eq!(verifier.sift_claims(&claims), damaged);
+        }
+        assert_eq!(invalid_claims(&claims), damaged);
+    }
+    assert!(sift_claims(&honest).is_empty());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 

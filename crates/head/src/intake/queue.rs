@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::Address;
-use headwater_state::Checked;
+use headwater_state::{Checked, Forgeries};
 use headwater_step::{RoundSize, STREAMS_PER_ROUND, weight};
 
 use crate::jobs::Task;
@@ -16,8 +16,8 @@ use crate::request::Ticket;
 
 /// Fewer submissions than this wait for the check that is running.
 const SECOND_BATCH: usize = 256;
-/// Clients' signatures can be false, and one that is has its whole batch checked again.
-const LARGEST_BATCH: usize = 512;
+/// One large batch pays only if about three in four pass.
+const CLEAN_BATCHES: usize = 8;
 
 pub(crate) type Submission = (Ticket, Bytes);
 /// With the only addresses at which it may spend, if its sender is limited.
@@ -37,6 +37,8 @@ pub(super) struct CheckQueue {
     first_batch: u64,
     transfers: usize,
     weight: usize,
+    /// How many have been checked since the last forgery.
+    clean_run: usize,
 }
 
 impl CheckQueue {
@@ -55,7 +57,7 @@ impl CheckQueue {
     }
 
     pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
-        let full_batch = round_size.share(STREAMS_PER_ROUND).clamp(SECOND_BATCH, LARGEST_BATCH);
+        let full_batch = round_size.share(STREAMS_PER_ROUND).max(SECOND_BATCH);
         // While one check runs, the next batch grows, and larger batches are cheaper.
         while self.unchecked.len() >= full_batch
             || (self.checking.is_empty() && !self.unchecked.is_empty())
@@ -67,11 +69,15 @@ impl CheckQueue {
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { submissions, checked: None });
             let is_light = round_size.is_light(count, transfers.iter().map(Bytes::len).sum());
-            out.run(Task::CheckSubmissions { batch, transfers, is_light });
+            let is_clean = self.clean_run >= CLEAN_BATCHES * count;
+            let forgeries = if is_clean { Forgeries::Unlikely } else { Forgeries::Likely };
+            out.run(Task::CheckSubmissions { batch, transfers, forgeries, is_light });
         }
     }
 
     pub fn on_checked(&mut self, batch: u64, checked: Vec<Checked>) {
+        let after_forgery = checked.iter().rev().position(Checked::is_forged);
+        self.clean_run = after_forgery.unwrap_or(self.clean_run.saturating_add(checked.len()));
         self.checking[(batch - self.first_batch) as usize].checked = Some(checked);
     }
 

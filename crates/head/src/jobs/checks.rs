@@ -2,7 +2,7 @@
 
 use headwater_format::Hash;
 use headwater_mutants::mutant;
-use headwater_state::check_shared;
+use headwater_state::{Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 
 /// None for bytes that are not the announced ones. They cost no check of a signature.
@@ -13,8 +13,10 @@ pub(super) fn check_chunks(chunks: &[Unchecked]) -> Vec<(ChunkId, Option<Checked
     };
     let hashed: Vec<_> = chunks.iter().map(|it| (it, hash_if_true(it))).collect();
     let true_ones = hashed.iter().filter(|(_, hash)| hash.is_some());
+    // An honest member streams no forgery.
     let mut checked =
-        check_shared(true_ones.flat_map(|it| it.0.chunk.shared_transfers())).into_iter();
+        check_shared(true_ones.flat_map(|it| it.0.chunk.shared_transfers()), Forgeries::Unlikely)
+            .into_iter();
     let split = |(it, hash): (&Unchecked, Option<Hash>)| {
         let transfers = checked.by_ref().take(it.chunk.count());
         (it.id, hash.map(|hash| CheckedChunk { hash, transfers: transfers.collect() }))

@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
-use headwater_state::{Checked, check_shared};
+use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 use headwater_store::{Database, Horizon, SkippedTransfer};
 
@@ -65,6 +65,7 @@ pub(crate) enum Task {
     CheckSubmissions {
         batch: u64,
         transfers: Vec<Bytes>,
+        forgeries: Forgeries,
         is_light: bool,
     },
     CheckChunks {
@@ -261,8 +262,8 @@ impl Job {
 
     pub fn run(self, db: &Database) -> Done {
         let finished = match self.0 {
-            Task::CheckSubmissions { batch, transfers, .. } => {
-                let checked = check_shared(transfers);
+            Task::CheckSubmissions { batch, transfers, forgeries, .. } => {
+                let checked = check_shared(transfers, forgeries);
                 Finished::Submissions { batch, checked }
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
