@@ -32,19 +32,27 @@ impl Chunk {
         enough_bytes: usize,
         transfers: impl IntoIterator<Item = &'a [u8]>,
     ) -> Vec<Self> {
-        let (mut chunks, mut bytes, mut count) = (Vec::new(), Vec::new(), 0);
+        let (mut chunks, mut next, mut bytes) = (Vec::new(), Vec::new(), 0);
         for transfer in transfers {
-            let fits = bytes.len() + LENGTH_BYTES + transfer.len() <= MAX_CHUNK_BYTES;
-            if count > 0 && (!fits || bytes.len() >= enough_bytes) {
-                chunks.push(Self { bytes: std::mem::take(&mut bytes).into(), count });
-                count = 0;
+            let fits = bytes + LENGTH_BYTES + transfer.len() <= MAX_CHUNK_BYTES;
+            if !next.is_empty() && (!fits || bytes >= enough_bytes) {
+                chunks.push(Self::of(&next, std::mem::take(&mut bytes)));
+                next.clear();
             }
-            bytes.extend((transfer.len() as u32).to_le_bytes());
-            bytes.extend(transfer);
-            count += 1;
+            next.push(transfer);
+            bytes += LENGTH_BYTES + transfer.len();
         }
-        chunks.extend((count > 0).then(|| Self { bytes: bytes.into(), count }));
+        chunks.extend((!next.is_empty()).then(|| Self::of(&next, bytes)));
         chunks
+    }
+
+    fn of(transfers: &[&[u8]], byte_len: usize) -> Self {
+        let mut bytes = Vec::with_capacity(byte_len);
+        for transfer in transfers {
+            bytes.extend((transfer.len() as u32).to_le_bytes());
+            bytes.extend_from_slice(transfer);
+        }
+        Self { bytes: bytes.into(), count: transfers.len() }
     }
 
     /// None unless they are whole transfers, at least one, and not too many bytes.

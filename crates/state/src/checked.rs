@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use headwater_format::{
     Chunk, EntryId, Flaw, Invalid, Outline, OutputView, RoundInputs, TransferId, TransferView,
-    Venue, check_shape_of, invalid_claims, sift_claims,
+    Venue, Witness, check_shape_of, invalid_claims, sift_claims,
 };
 use headwater_mutants::mutant;
 use smallvec::SmallVec;
@@ -67,6 +67,12 @@ impl Checked {
         &self.bytes
     }
 
+    /// Takes a copy of its bytes in their place, so that it no longer keeps their buffer in memory.
+    pub fn move_to(&mut self, copy: Bytes) {
+        debug_assert_eq!(self.bytes, copy);
+        self.bytes = copy;
+    }
+
     /// Why no state could accept these bytes.
     pub fn fault(&self) -> Option<Invalid> {
         self.outline().err()
@@ -82,6 +88,12 @@ impl Checked {
     #[inline]
     pub fn inputs(&self) -> &[EntryId] {
         self.outline().map_or(&[], |outline| outline.inputs(&self.bytes))
+    }
+
+    /// Empty if it has a fault.
+    #[inline]
+    pub fn witnesses(&self) -> &[Witness] {
+        self.outline().map_or(&[], |outline| outline.witnesses(&self.bytes))
     }
 
     /// One for each output, withdrawals too. Empty if it has a fault.

@@ -1,5 +1,7 @@
 //! Judges a client's transfer before a member streams it, by the rules that will execute it.
 
+use std::collections::VecDeque;
+
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
@@ -7,18 +9,31 @@ use headwater_format::{
     check_spend_in_head,
 };
 use headwater_mutants::mutant;
+use smallvec::SmallVec;
 
-use crate::{Checked, Excerpt, Room};
+use crate::{Checked, Excerpt, FifoMap, Room};
 
 /// What the transfers in a member's own lane will do, until they are executed.
 pub struct OwnLane {
     member: usize,
-    spent: HashMap<EntryId, TransferId>,
-    made: HashMap<EntryId, HeadEntry>,
+    shares: VecDeque<Share>,
+    spent: FifoMap<EntryId, TransferId>,
+    made: FifoMap<EntryId, HeadEntry>,
     /// The newest `Rekey` of each account.
     rekeyed: HashMap<Address, (TransferId, Rekey)>,
     /// The newest link that names each account, and that link's book.
     linked: HashMap<Address, (TransferId, Address)>,
+    /// The accounts that each link and `Rekey` names, oldest first.
+    named: VecDeque<(Address, TransferId)>,
+    room: Room,
+}
+
+/// How much of each list belongs to one transfer.
+#[derive(Default)]
+struct Share {
+    spent: u16,
+    made: u16,
+    named: u16,
     room: Room,
 }
 
@@ -37,8 +52,8 @@ pub enum Objection {
 
 impl OwnLane {
     pub fn new(member: usize) -> Self {
-        let (spent, made, rekeyed, linked, room) = Default::default();
-        Self { member, spent, made, rekeyed, linked, room }
+        let (shares, spent, made, rekeyed, linked, named, room) = Default::default();
+        Self { member, shares, spent, made, rekeyed, linked, named, room }
     }
 
     /// Whether the transfer would be applied after those in the lane, if no other lane had any.
@@ -61,36 +76,32 @@ impl OwnLane {
         let is_hidden = |address: &Address| {
             only_at.is_some_and(|listed| !listed.iter().any(|it| it.covers(address)))
         };
-        if body
-            .chained_account()
-            .into_iter()
-            .chain(body.link().map(|it| it.from))
-            .any(|it| is_hidden(&it))
+        let chained = body.chained_account();
+        if chained.is_some_and(|it| is_hidden(&it))
+            || body.link().is_some_and(|it| is_hidden(&it.from))
         {
             return Err(Objection::Invalid(Invalid::InputMissing));
         }
-        let inputs = || body.money_inputs().iter().zip(excerpt.inputs_of(index));
-        let entry = |(id, in_state): (&EntryId, &Option<HeadEntry>)| {
-            in_state.as_ref().or_else(|| self.made.get(id)).cloned()
+        let is_free = |input| self.spent.get(input).map_or(Ok(()), |&it| Err(Objection::Rival(it)));
+        chained.and(body.inputs.first()).map_or(Ok(()), is_free)?;
+        let is_shown = |HeadEntry { entry, offer }: &HeadEntry| {
+            !is_hidden(&entry.address) || offer.as_ref().is_some_and(|it| !is_hidden(&it.taker))
         };
-        let is_shown = |HeadEntry { entry, offer }| {
-            !is_hidden(&entry.address) || offer.is_some_and(|it| !is_hidden(&it.taker))
-        };
-        let is_seen = |input| entry(input).is_none_or(is_shown);
-        let seen = || inputs().filter(|input| is_seen(*input));
-        let chained = body.chained_account().and(body.inputs.first());
-        let mut spends = chained.into_iter().chain(seen().map(|(id, _)| id));
-        if let Some(&rival) = spends.find_map(|id| self.spent.get(id)) {
-            return Err(Objection::Rival(rival));
+        let (mut entries, mut is_any_in_state) = (SmallVec::<[_; 4]>::new(), false);
+        for (id, in_state) in body.money_inputs().iter().zip(excerpt.inputs_of(index)) {
+            let entry = in_state.as_ref().or_else(|| self.made.get(id));
+            let is_seen = entry.is_none_or(is_shown);
+            if is_seen {
+                is_free(id)?;
+                is_any_in_state |= in_state.is_some();
+            }
+            entries.push(entry.filter(|_| is_seen));
         }
         // The lane's links may have lost to another lane's, so the state's own tip comes first.
         let follows_state = excerpt.records.is_next(excerpt.header().head, body);
-        let is_unknown = || {
-            !follows_state && seen().all(|(_, it)| it.is_none()) && !mutant("reject-by-own-outputs")
-        };
-        let entries = inputs().map(|input| entry(input).filter(|_| is_seen(input)));
+        let is_unknown = || !follows_state && !is_any_in_state && !mutant("reject-by-own-outputs");
         let record = |account: &Address| self.record(excerpt, account, follows_state);
-        let checked = self.check(excerpt, entries, record, transfer, final_height);
+        let checked = self.check(excerpt, &entries, record, transfer, final_height);
         checked.map_err(|objection| match objection {
             // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
             Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
@@ -116,17 +127,17 @@ impl OwnLane {
     fn check(
         &self,
         excerpt: &Excerpt,
-        entries: impl Iterator<Item = Option<HeadEntry>> + Clone,
+        entries: &[Option<&HeadEntry>],
         record: impl Fn(&Address) -> Account,
         transfer: &TransferView,
         final_height: u64,
     ) -> Result<(), Objection> {
         let (header, soonest) = (excerpt.header(), transfer.body.valid_from.unwrap_or(0));
         let height = soonest.min(final_height).max(header.ledger_height);
-        let mut unread = entries.clone();
-        check_spend_in_head(*transfer, header.head, height, |_| unread.next()?, record)
+        let mut unread = entries.iter();
+        check_spend_in_head(*transfer, header.head, height, |_| unread.next()?.cloned(), record)
             .map_err(Objection::Invalid)?;
-        let payers = entries.flatten().map(|it| it.entry.address);
+        let payers = entries.iter().flatten().map(|it| it.entry.address);
         if transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address)) {
             return Err(Objection::Invalid(Invalid::OldMemo));
         }
@@ -162,35 +173,47 @@ impl OwnLane {
         }
     }
 
-    /// Call for each transfer that enters the lane, whether it was judged or not.
-    pub fn add(&mut self, one: &Checked) {
-        let Ok(sound) = one.sound() else { return };
-        for input in sound.transfer.body.inputs {
-            self.spent.entry(*input).or_insert(one.id);
-        }
-        self.made.extend(sound.staying().map(|(id, output)| (*id, output.head_entry())));
-        let body = &sound.transfer.body;
-        self.rekeyed.extend(body.rekey().map(|rekey| (rekey.account, (one.id, rekey))));
-        if let Some(link) = body.link() {
-            self.linked.extend(body.accounts().map(|account| (account, (one.id, link.book))));
-        }
-        self.room += Room::needed_by(&sound.transfer);
+    /// Starts loading what judging and adding it will touch.
+    pub fn prefetch(&self, one: &Checked) {
+        one.inputs().iter().for_each(|id| self.spent.prefetch(id));
+        one.output_ids().iter().for_each(|id| self.made.prefetch(id));
     }
 
-    /// Call once for each [`Self::add`], when the state has executed it or it leaves the lane.
-    pub fn remove(&mut self, one: &Checked) {
-        let Ok(sound) = one.sound() else { return };
-        for input in sound.transfer.body.inputs {
-            if let Some(other) = self.spent.remove(input).filter(|by| *by != one.id) {
-                self.spent.insert(*input, other);
+    /// Call for each transfer that enters the lane, whether it was judged or not.
+    pub fn add(&mut self, one: &Checked) {
+        let mut share = Share::default();
+        if let Ok(sound) = one.sound() {
+            let body = &sound.transfer.body;
+            for input in body.inputs {
+                self.spent.push(*input, one.id);
+                share.spent += 1;
             }
+            for (id, output) in sound.staying() {
+                self.made.push(*id, output.head_entry());
+                share.made += 1;
+            }
+            for account in body.accounts() {
+                self.rekeyed.extend(body.rekey().map(|rekey| (account, (one.id, rekey))));
+                self.linked.extend(body.link().map(|link| (account, (one.id, link.book))));
+                self.named.push_back((account, one.id));
+                share.named += 1;
+            }
+            share.room = Room::needed_by(&sound.transfer);
         }
-        sound.output_ids.iter().for_each(|id| _ = self.made.remove(id));
-        for account in sound.transfer.body.accounts() {
-            forget(&mut self.rekeyed, account, one.id);
-            forget(&mut self.linked, account, one.id);
+        self.room += share.room;
+        self.shares.push_back(share);
+    }
+
+    /// Call once for each [`Self::add`], when the state has executed that transfer.
+    pub fn remove_oldest(&mut self) {
+        let Share { spent, made, named, room } = self.shares.pop_front().expect("it was added");
+        (0..spent).for_each(|_| _ = self.spent.pop());
+        (0..made).for_each(|_| _ = self.made.pop());
+        for (account, id) in self.named.drain(..usize::from(named)) {
+            forget(&mut self.rekeyed, account, id);
+            forget(&mut self.linked, account, id);
         }
-        self.room -= Room::needed_by(&sound.transfer);
+        self.room -= room;
     }
 }
 

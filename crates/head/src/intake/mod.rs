@@ -36,6 +36,8 @@ use crate::request::{Sender, Ticket};
 
 /// A client that keeps within its share may go this far past the limits, which others have filled.
 const SHARE_HEADROOM: usize = 2;
+/// Judging so many takes longer than a load from memory.
+const PREFETCH_AHEAD: usize = 3;
 
 /// What a transfer is told if it is not taken.
 #[derive(Clone, Copy)]
@@ -148,22 +150,19 @@ impl Intake {
 
     /// Has new submissions checked, and judges those that have been.
     fn advance(&mut self, round_size: RoundSize, evidence: Evidence, out: &mut Outbox) {
-        let (mut candidates, mut replies) = (Vec::new(), Replies::default());
-        for (((ticket, bytes), only_at), checked) in self.queue.release() {
-            match checked.fault().map(Answer::for_invalid) {
-                None if checked.needs_version_3() && !evidence.is_upgraded => {
-                    let why = if evidence.is_state_current {
-                        Refusal::Upgrading
-                    } else {
-                        Refusal::CatchingUp
-                    };
-                    self.refuse((ticket, bytes), why, &mut replies)
+        let (mut candidates, mut replies) = (self.queue.release(), Replies::default());
+        candidates.retain(|it| {
+            match it.checked.fault().map(Answer::for_invalid) {
+                None if !it.checked.needs_version_3() || evidence.is_upgraded => return true,
+                None if evidence.is_state_current => {
+                    self.refuse(it.submission(), Refusal::Upgrading, &mut replies)
                 }
-                None => candidates.push(Candidate::new(ticket, bytes, checked, only_at)),
-                Some(Answer::Refused(why)) => self.refuse((ticket, bytes), why, &mut replies),
-                Some(answer) => replies.answers.push((ticket, answer)),
+                None => self.refuse(it.submission(), Refusal::CatchingUp, &mut replies),
+                Some(Answer::Refused(why)) => self.refuse(it.submission(), why, &mut replies),
+                Some(answer) => replies.answers.push((it.ticket, answer)),
             }
-        }
+            false
+        });
         self.queue.check(round_size, out);
         self.judge(candidates, evidence, &mut replies, out);
         self.reply(replies, evidence, out);
@@ -184,7 +183,12 @@ impl Intake {
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
         let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
         let mut passed = Vec::with_capacity(candidates.len());
-        for (at, candidate) in candidates.into_iter().enumerate() {
+        let (mut candidates, mut places) = (candidates.into_iter(), 0..);
+        while let Some((candidate, at)) = candidates.next().zip(places.next()) {
+            if let Some(coming) = candidates.as_slice().get(PREFETCH_AHEAD) {
+                self.screen.prefetch(&coming.checked);
+                self.resends.prefetch(&coming.checked);
+            }
             if self.join(&candidate, out) {
                 continue;
             }
@@ -203,14 +207,16 @@ impl Intake {
                 }
             };
             match screened {
-                Screened::Passed(Candidate { ticket, bytes, checked, .. }) => {
-                    self.resends.add_first_copy(ticket, &checked);
-                    passed.push((ticket, bytes, checked));
+                Screened::Passed(Candidate { ticket, checked, .. }) => {
+                    self.resends.enter_lane(ticket, &checked);
+                    passed.push((ticket, checked));
                 }
                 Screened::Waiting => {}
                 Screened::Failed(it, Invalid::InputMissing) => {
                     let reason = self.logged.why_missing(it.checked.id);
-                    replies.questions.push((it.ticket, Question::ran(&it.bytes, Some(reason))));
+                    replies
+                        .questions
+                        .push((it.ticket, Question::ran(it.checked.bytes(), Some(reason))));
                 }
                 // Any other reason shows that an input is unspent, so history has nothing to add.
                 Screened::Failed(it, reason) => {
@@ -218,7 +224,7 @@ impl Intake {
                     self.logged.on_unlogged(&it.checked, answer);
                     replies.answers.push((it.ticket, answer))
                 }
-                Screened::Undecided(it, why) => self.refuse((it.ticket, it.bytes), why, replies),
+                Screened::Undecided(it, why) => self.refuse(it.submission(), why, replies),
             }
         }
         self.outcomes.add(passed, Waiting::Clients, out.now_us());
@@ -226,11 +232,11 @@ impl Intake {
 
     /// Returns false unless the lane or the log has a copy already, whose outcome will be this one's.
     fn join(&mut self, candidate: &Candidate, out: &mut Outbox) -> bool {
-        let Candidate { ticket, bytes, checked, .. } = candidate;
+        let Candidate { ticket, checked, .. } = candidate;
         if self.resends.join(*ticket, checked, out) {
             return true;
         }
-        let is_logged = self.logged.claim(*ticket, bytes);
+        let is_logged = self.logged.claim(*ticket, checked.bytes());
         if is_logged {
             self.resends.add_first_copy(*ticket, checked);
             self.resends.answer(vec![(*ticket, Answer::Pending)], out);
@@ -243,9 +249,14 @@ impl Intake {
         let (Progress { saved_us, gives_up, .. }, horizon) = (progress, evidence.horizon);
         self.verdicts.ask_again(gives_up, evidence, out);
         let (is_over, mut replies) = (gives_up || horizon.settled, Replies::default());
-        self.outcomes.finish((horizon.saved, is_over), &mut self.logged, &mut replies);
+        self.outcomes.finish(
+            (horizon.saved, is_over),
+            &mut self.logged,
+            &mut self.resends,
+            &mut replies,
+        );
         let wait_us = self.identity.tuning.pending_after_ms.saturating_mul(1000);
-        self.outcomes.log_if_stalled((saved_us, wait_us), &mut self.logged, out);
+        self.outcomes.log_if_stalled((saved_us, wait_us), &mut self.logged, &mut self.resends, out);
         self.logged.tell_pending(out);
         self.logged.write_ends(out);
         replies.answers.extend(self.logged.take_answers());
@@ -274,7 +285,7 @@ impl Intake {
             |(since_us, _): &mut (u64, _)| out.reached_or_wake(since_us.saturating_add(wait_us));
         while let Some((_, it)) = self.early.pop_front_if(&mut is_due) {
             self.early_weight -= it.weight();
-            self.refuse((it.ticket, it.bytes), Refusal::CatchingUp, replies);
+            self.refuse(it.submission(), Refusal::CatchingUp, replies);
         }
     }
 
@@ -289,7 +300,7 @@ impl Intake {
         }
         self.judge(again, evidence, &mut replies, out);
         for it in self.screen.take_overdue(patience_us, out) {
-            self.refuse((it.ticket, it.bytes), Refusal::Stalled, &mut replies);
+            self.refuse(it.submission(), Refusal::Stalled, &mut replies);
         }
         self.reply(replies, evidence, out);
     }

@@ -5,12 +5,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use headwater_format::{Answer, Chunk, Invalid, Round};
 use headwater_state::Checked;
 use headwater_step::{CheckedChunk, Placed, SLICE_BYTES, weight};
 
 use super::logged::Logged;
+use super::resends::Resends;
 use super::screen::Screen;
 use crate::jobs::verdicts::Question;
 use crate::outbox::Outbox;
@@ -32,8 +32,8 @@ struct Open {
     placed: Option<(Arc<Round>, u32)>,
     /// It has been in the lane only once, so it can have had no effect before.
     is_first_offer: bool,
-    /// While the screen counts it as part of the lane.
-    screened: Option<Arc<CheckedChunk>>,
+    /// The screen counts it as part of the lane.
+    is_screened: bool,
 }
 
 impl Open {
@@ -86,18 +86,20 @@ impl Outcomes {
     /// Packs transfers that the screen has admitted. Each comes with a ticket, or with its number.
     pub fn add(
         &mut self,
-        admitted: Vec<(u64, Bytes, Checked)>,
+        admitted: Vec<(u64, Checked)>,
         waiting: fn(Vec<u64>) -> Waiting,
         since_us: u64,
     ) {
-        let chunks = Chunk::pack_up_to(SLICE_BYTES, admitted.iter().map(|it| &it.1[..]));
-        let mut admitted = admitted.into_iter().map(|(who, _, checked)| (who, checked));
+        let chunks = Chunk::pack_up_to(SLICE_BYTES, admitted.iter().map(|it| &it.1.bytes()[..]));
+        let mut admitted = admitted.into_iter();
         for chunk in chunks {
-            let (who, transfers) = admitted.by_ref().take(chunk.count()).unzip();
-            let screened = Some(Arc::new(CheckedChunk { hash: chunk.hash(), transfers }));
-            self.for_lane.push((chunk.clone(), screened.clone()));
+            let (who, mut transfers): (_, Vec<_>) = admitted.by_ref().take(chunk.count()).unzip();
+            transfers.iter_mut().zip(chunk.shared_transfers()).for_each(|(it, to)| it.move_to(to));
+            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
+            self.for_lane.push((chunk.clone(), Some(checked)));
             let (waiting, placed) = (waiting(who), None);
-            let open = Open { chunk, waiting, since_us, placed, is_first_offer: true, screened };
+            let open =
+                Open { chunk, waiting, since_us, placed, is_first_offer: true, is_screened: true };
             self.transfers += open.chunk.count();
             self.weight += open.weight();
             self.unlogged += 1;
@@ -109,7 +111,7 @@ impl Outcomes {
     pub fn offer_again(&mut self) {
         self.for_lane = self.open.iter().map(|open| (open.chunk.clone(), None)).collect();
         for open in &mut self.open {
-            (open.placed, open.screened, open.is_first_offer) = (None, None, false);
+            (open.placed, open.is_screened, open.is_first_offer) = (None, false, false);
         }
     }
 
@@ -118,8 +120,8 @@ impl Outcomes {
         let mut position = placed.first_position;
         let unplaced = self.open.partition_point(|open| open.placed.is_some());
         for open in self.open.range_mut(unplaced..).take(placed.chunks) {
-            if let Some(checked) = open.screened.take() {
-                screen.on_executed(checked.transfers.iter());
+            if std::mem::take(&mut open.is_screened) {
+                screen.on_executed(open.chunk.count());
             }
             open.placed = Some((placed.round.clone(), position));
             position += open.chunk.count() as u32;
@@ -131,6 +133,7 @@ impl Outcomes {
         &mut self,
         (saved, is_over): (u64, bool),
         logged: &mut Logged,
+        resends: &mut Resends,
         replies: &mut super::Replies,
     ) {
         let is_saved = |(round, _): &(Arc<Round>, u32)| round.header.number <= saved;
@@ -150,12 +153,12 @@ impl Outcomes {
             };
             // Only a chunk that was offered again can have had an effect outside its round.
             let is_owed = !open.is_first_offer || open.placed.is_none();
-            for ((&ticket, bytes), result) in
-                tickets.iter().zip(open.chunk.transfers()).zip(results)
-            {
+            for (at, (&ticket, result)) in tickets.iter().zip(results).enumerate() {
+                resends.leave_lane(ticket, result.is_ok());
                 match result {
                     Ok(saved) => replies.answers.push((ticket, saved)),
                     Err(skipped) => {
+                        let bytes = open.chunk.transfers().nth(at).expect("one for each ticket");
                         let question = Question::ran(bytes, skipped).owed_if(is_owed);
                         replies.questions.push((ticket, question));
                     }
@@ -170,6 +173,7 @@ impl Outcomes {
         &mut self,
         (saved_us, wait_us): (u64, u64),
         logged: &mut Logged,
+        resends: &mut Resends,
         out: &mut Outbox,
     ) {
         if let Some(oldest_us) = self.oldest_us()
@@ -180,6 +184,7 @@ impl Outcomes {
             let first = self.open.len() - std::mem::take(&mut self.unlogged);
             for open in self.open.range_mut(first..) {
                 if let Waiting::Clients(tickets) = &open.waiting {
+                    tickets.iter().for_each(|&ticket| resends.leave_lane(ticket, false));
                     open.waiting = Waiting::Logged(logged.add(&open.chunk, tickets, out));
                 }
             }

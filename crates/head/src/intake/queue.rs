@@ -10,6 +10,7 @@ use headwater_format::Address;
 use headwater_state::{Checked, Forgeries};
 use headwater_step::{RoundSize, STREAMS_PER_ROUND, weight};
 
+use super::screen::Candidate;
 use crate::jobs::Task;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
@@ -20,18 +21,18 @@ const SECOND_BATCH: usize = 256;
 const CLEAN_BATCHES: usize = 8;
 
 pub(crate) type Submission = (Ticket, Bytes);
-/// With the only addresses at which it may spend, if its sender is limited.
-type Queued = (Submission, Option<Arc<[Address]>>);
+/// With the only addresses at which it may spend, if it is limited.
+type Client = (Ticket, Option<Arc<[Address]>>);
 
 /// Submissions that are being checked together.
 struct Batch {
-    submissions: Vec<Queued>,
+    clients: Vec<Client>,
     checked: Option<Vec<Checked>>,
 }
 
 #[derive(Default)]
 pub(super) struct CheckQueue {
-    unchecked: Vec<Queued>,
+    unchecked: VecDeque<(Client, Bytes)>,
     /// The first has the number `first_batch`.
     checking: VecDeque<Batch>,
     first_batch: u64,
@@ -50,10 +51,10 @@ impl CheckQueue {
         self.weight
     }
 
-    pub fn push(&mut self, submission: Submission, only_at: Option<Arc<[Address]>>) {
+    pub fn push(&mut self, (ticket, bytes): Submission, only_at: Option<Arc<[Address]>>) {
         self.transfers += 1;
-        self.weight += weight(submission.1.len(), 1);
-        self.unchecked.push((submission, only_at));
+        self.weight += weight(bytes.len(), 1);
+        self.unchecked.push_back(((ticket, only_at), bytes));
     }
 
     pub fn check(&mut self, round_size: RoundSize, out: &mut Outbox) {
@@ -63,11 +64,9 @@ impl CheckQueue {
             || (self.checking.is_empty() && !self.unchecked.is_empty())
         {
             let count = self.unchecked.len().min(full_batch);
-            let submissions: Vec<_> = self.unchecked.drain(..count).collect();
-            let transfers: Vec<_> =
-                submissions.iter().map(|((_, bytes), _)| bytes.clone()).collect();
+            let (clients, transfers): (_, Vec<_>) = self.unchecked.drain(..count).unzip();
             let batch = self.first_batch + self.checking.len() as u64;
-            self.checking.push_back(Batch { submissions, checked: None });
+            self.checking.push_back(Batch { clients, checked: None });
             let is_light = round_size.is_light(count, transfers.iter().map(Bytes::len).sum());
             let is_clean = self.clean_run >= CLEAN_BATCHES * count;
             let forgeries = if is_clean { Forgeries::Unlikely } else { Forgeries::Likely };
@@ -82,14 +81,16 @@ impl CheckQueue {
     }
 
     /// All that are checked, and that no earlier batch holds back.
-    pub fn release(&mut self) -> Vec<(Queued, Checked)> {
-        let mut released = Vec::new();
+    pub fn release(&mut self) -> Vec<Candidate> {
+        let count = self.checking.iter().map_while(|it| it.checked.as_ref()).map(Vec::len).sum();
+        let mut released = Vec::with_capacity(count);
         while let Some(done) = self.checking.pop_front_if(|it| it.checked.is_some()) {
             self.first_batch += 1;
-            released.extend(done.submissions.into_iter().zip(done.checked.into_iter().flatten()));
+            let all = done.clients.into_iter().zip(done.checked.unwrap_or_default());
+            released.extend(all.map(|((ticket, only_at), it)| Candidate::new(ticket, it, only_at)));
         }
-        self.transfers -= released.len();
-        self.weight -= released.iter().map(|(((_, it), _), _)| weight(it.len(), 1)).sum::<usize>();
+        self.transfers -= count;
+        self.weight -= released.iter().map(Candidate::weight).sum::<usize>();
         released
     }
 

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::HashMap;
 use headwater_format::{Answer, TransferId};
-use headwater_state::Checked;
+use headwater_state::{Checked, FifoMap};
 
 use crate::outbox::Outbox;
 use crate::request::Ticket;
@@ -22,6 +22,9 @@ struct FirstCopy {
 
 #[derive(Default)]
 pub(super) struct Resends {
+    /// The first copies that are in the lane and not in the log. Nearly all leave it saved, in order.
+    in_lane: FifoMap<Likeness, Ticket>,
+    /// All other first copies, and those of the lane that have a resend.
     by_likeness: HashMap<Likeness, Ticket>,
     first_copies: HashMap<Ticket, FirstCopy>,
     joined: usize,
@@ -40,8 +43,7 @@ impl Resends {
 
     fn likeness(&self, checked: &Checked) -> Likeness {
         let mut hasher = self.by_likeness.hasher().build_hasher();
-        let witnesses = checked.transfer().into_iter().flat_map(|it| it.witnesses);
-        witnesses.for_each(|it| it.key.hash(&mut hasher));
+        checked.witnesses().iter().for_each(|it| it.key.hash(&mut hasher));
         (checked.id, hasher.finish())
     }
 
@@ -53,16 +55,41 @@ impl Resends {
         }
     }
 
+    pub fn prefetch(&self, checked: &Checked) {
+        self.in_lane.prefetch(&self.likeness(checked));
+    }
+
+    pub fn enter_lane(&mut self, ticket: Ticket, checked: &Checked) {
+        self.in_lane.push(self.likeness(checked), ticket);
+    }
+
+    /// Unless it `is_saved`, and so is about to be answered, resends can still join it.
+    pub fn leave_lane(&mut self, ticket: Ticket, is_saved: bool) {
+        let oldest = self.in_lane.pop().filter(|it| it.1 == ticket);
+        let (likeness, _) = oldest.expect("they leave the lane in order");
+        if !is_saved {
+            self.keep(ticket, likeness);
+        }
+    }
+
+    /// For one that is not in the lane.
     pub fn add_first_copy(&mut self, ticket: Ticket, checked: &Checked) {
-        let likeness = self.likeness(checked);
+        self.keep(ticket, self.likeness(checked));
+    }
+
+    fn keep(&mut self, ticket: Ticket, likeness: Likeness) {
         self.by_likeness.insert(likeness, ticket);
         let first = FirstCopy { likeness, is_pending: false, is_aside: false, resends: Vec::new() };
-        self.first_copies.insert(ticket, first);
+        self.first_copies.entry(ticket).or_insert(first);
     }
 
     /// Returns false if there is no first copy to join.
     pub fn join(&mut self, ticket: Ticket, checked: &Checked, out: &mut Outbox) -> bool {
-        let first = self.by_likeness.get(&self.likeness(checked));
+        let likeness = self.likeness(checked);
+        if let Some(&first) = self.in_lane.get(&likeness) {
+            self.keep(first, likeness);
+        }
+        let first = self.by_likeness.get(&likeness);
         let Some(first) = first.and_then(|it| self.first_copies.get_mut(it)) else {
             return false;
         };
@@ -99,6 +126,22 @@ mod tests {
     use super::*;
     use crate::config::Now;
     use crate::interface::Effect;
+
+    #[test]
+    fn a_copy_can_be_joined_in_the_lane_and_after_it_until_it_is_answered() {
+        for (joins_in_lane, is_saved) in [(true, true), (true, false), (false, false)] {
+            let (mut resends, mut out) = (Resends::default(), Outbox::new(Now::default()));
+            let (copy, saved) = (Checked::recall(&[]), Answer::Saved { snapshot: 3 });
+            resends.enter_lane(0, &copy);
+            assert!(!joins_in_lane || resends.join(1, &copy, &mut out));
+            resends.leave_lane(0, is_saved);
+            assert!(joins_in_lane || resends.join(1, &copy, &mut out));
+            resends.answer(vec![(0, saved)], &mut out);
+            let told = out.take_effects();
+            assert!(matches!(&told[..], [Effect::Answers(it)] if *it == [(0, saved), (1, saved)]));
+            assert!(!resends.join(2, &copy, &mut out));
+        }
+    }
 
     #[test]
     fn every_copy_hears_pending_once_and_then_the_outcome() {

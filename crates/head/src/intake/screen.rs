@@ -6,22 +6,21 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use headwater_format::{Address, Answer, Invalid, Refusal};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, Objection, OwnLane};
 use headwater_step::weight;
 
+use super::queue::Submission;
 use crate::outbox::Outbox;
 use crate::request::Ticket;
 
 /// After this many waits, each for another reason, a transfer is refused as it stands.
 const MAX_WAITS: u8 = 4;
 
-/// A client's transfer whose signatures are valid.
+/// A client's transfer whose signatures have been checked.
 pub(super) struct Candidate {
     pub ticket: Ticket,
-    pub bytes: Bytes,
     pub checked: Checked,
     /// If given, the only addresses at which it may spend.
     pub only_at: Option<Arc<[Address]>>,
@@ -31,17 +30,16 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    pub fn new(
-        ticket: Ticket,
-        bytes: Bytes,
-        checked: Checked,
-        only_at: Option<Arc<[Address]>>,
-    ) -> Self {
-        Self { ticket, bytes, checked, only_at, waits: 0, failed: None }
+    pub fn new(ticket: Ticket, checked: Checked, only_at: Option<Arc<[Address]>>) -> Self {
+        Self { ticket, checked, only_at, waits: 0, failed: None }
     }
 
     pub fn weight(&self) -> usize {
-        weight(self.bytes.len(), 1)
+        weight(self.checked.bytes().len(), 1)
+    }
+
+    pub fn submission(&self) -> Submission {
+        (self.ticket, self.checked.bytes().clone())
     }
 }
 
@@ -212,8 +210,13 @@ impl Screen {
         overdue.into_iter().map(|it| it.candidate).collect()
     }
 
-    pub fn on_executed<'a>(&mut self, passed: impl Iterator<Item = &'a Checked>) {
-        passed.for_each(|checked| self.lane.remove(checked));
+    pub fn prefetch(&self, checked: &Checked) {
+        self.lane.prefetch(checked);
+    }
+
+    /// So many of the lane's oldest.
+    pub fn on_executed(&mut self, transfers: usize) {
+        (0..transfers).for_each(|_| self.lane.remove_oldest());
     }
 
     /// Forgets the lane, and every judgement: the rounds that those rested on may be replaced.

@@ -39,7 +39,7 @@ proptest! {
             fill_lane(&mut inputs, 1, &bytes);
             traffic.model.run(&inputs, |_, _| false);
             assert_eq!(state.replay(inputs).results.skipped, []);
-            passed.into_iter().for_each(|one| lane.remove(one));
+            passed.into_iter().for_each(|_| lane.remove_oldest());
         }
     }
 }
@@ -78,7 +78,7 @@ fn the_lane_has_its_outputs_and_its_spends_until_they_are_removed() {
     lane.add(&first);
     let taken = Err(Objection::Rival(first.id));
     assert_eq!(judge(&lane), [taken, taken, Ok(())]);
-    lane.remove(&first);
+    lane.remove_oldest();
     assert_eq!(judge(&lane), before);
 }
 

@@ -160,9 +160,10 @@ impl Logged {
         self.records
             .insert(record, Written { hash: chunk.hash(), numbers: numbers.clone(), count });
         for (at, bytes) in chunk.transfers().enumerate() {
+            let checked = Checked::recall(bytes);
             let transfer = Transfer {
-                bytes: Bytes::copy_from_slice(bytes),
-                checked: Checked::recall(bytes),
+                bytes: checked.bytes().clone(),
+                checked,
                 ticket: tickets.get(at).copied(),
                 record,
                 flaw: None,
@@ -204,6 +205,10 @@ impl Logged {
     /// Makes `ticket` the client of a transfer with these very bytes, if one has none. Its id would
     /// not do, as it may fail for its witnesses.
     pub fn claim(&mut self, ticket: Ticket, bytes: &[u8]) -> bool {
+        // Even an empty map would hash the bytes.
+        if self.unclaimed.is_empty() {
+            return false;
+        }
         let number = self.unclaimed.remove(bytes);
         let transfer = number.and_then(|number| self.transfers.get_mut(&number));
         transfer.map(|it| it.ticket = Some(ticket)).is_some()

@@ -95,7 +95,7 @@ impl Intake {
             transfer.lacks_input_since =
                 transfer.lacks_input_since.or(round).filter(|_| lacks_input);
             if verdict.is_ok() {
-                admitted.push((number, transfer.bytes.clone(), transfer.checked.clone()));
+                admitted.push((number, transfer.checked.clone()));
                 logged.take_from_aside(number);
             } else {
                 transfer.ticket.inspect(|&it| resends.set_aside(it));
