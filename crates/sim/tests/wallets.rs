@@ -55,7 +55,8 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
         4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 43_251, 54_184, 127_107, 150_045,
-        170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523, 717_131, 745_077,
+        170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523, 717_131, 745_077, 2_074_397,
+        2_131_543,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }

@@ -22,6 +22,10 @@ impl<R: Rows> Engine<R> {
         if !self.flights.is_empty() || !self.accounts.has_all_records() {
             return Ok(false);
         }
+        if self.list_senders() {
+            self.prepare_again();
+            return Ok(false);
+        }
         self.preparation.bar = self.bar_in_memos().or(self.preparation.bar);
         if self.is_settled() || self.stands_by || self.preparation.bar.is_some() {
             if self.is_settled() && self.preparation.bar.is_none() {
@@ -97,6 +101,24 @@ impl<R: Rows> Engine<R> {
             is_done = false;
         }
         is_done
+    }
+
+    /// An address that is listed here is also listed in an earlier head where it has swept to another.
+    /// The link that adopts it there may be gone. True if that adds one.
+    fn list_senders(&mut self) -> bool {
+        let memos = |of| self.sources.get(Source::Memos(of));
+        let heads =
+            self.sources.iter().filter_map(|(it, progress)| Some((it.scope()?.head, progress)));
+        let unread: Vec<_> = heads
+            .flat_map(|(head, it)| {
+                it.memos.swept_in.iter().map(move |it| Scope { head, account: it.1 })
+            })
+            .filter(|it| {
+                memos(*it).is_none() && memos(self.scope(it.account)).is_some_and(|it| it.is_listed)
+            })
+            .collect();
+        unread.iter().for_each(|it| self.sources.edit(Source::Memos(*it)).is_listed = true);
+        !unread.is_empty()
     }
 
     /// Whether memos show that their ids were also paid from elsewhere.

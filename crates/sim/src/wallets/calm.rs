@@ -82,7 +82,8 @@ impl World {
                     open.push((wallet, id));
                 }
             }
-            Ok(open.is_empty())
+            // An id that is in conflict may still be pending for its other order.
+            Ok(open.is_empty() && wallets.clone().all(|it| world.engine(it).summary().pending == 0))
         })
     }
 

@@ -19,8 +19,14 @@ impl World {
     /// Whether history that this wallet may lack reaches up to that time.
     pub fn may_doubt(&self, wallet: usize, time_ms: Option<u64>) -> bool {
         let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
-        let is_unbounded =
-            self.invoices.lacks_archive && self.first_disk.is_some() && !self.has_adopted;
+        // If the link that adopts the head before is gone, only a wallet that pays can write another.
+        let pays = self.wallets[wallet]
+            .engine
+            .as_ref()
+            .is_some_and(|it| it.standing() == Standing::Current);
+        let lacks_adoption =
+            (self.first_disk.is_some() && !self.has_adopted) || (self.feigns_gaps && !pays);
+        let is_unbounded = self.invoices.lacks_archive && lacks_adoption;
         is_unbounded
             || self.invoices.doubted_until_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
     }

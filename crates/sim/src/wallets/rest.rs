@@ -12,9 +12,6 @@ impl World {
         let mut ids: Vec<_> = (0..3).map(|_| self.open_invoice()).collect();
         ids.extend(self.dice.pick(self.invoices.all.keys()).cloned());
         self.await_final(wallets.clone(), ids)?;
-        self.await_that("a rival's pending id does not end", |world| {
-            Ok(wallets.clone().all(|it| world.engine(it).summary().pending == 0))
-        })?;
         if self.head.settled.is_some() {
             return Ok(());
         }
