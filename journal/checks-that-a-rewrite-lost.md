@@ -1,7 +1,7 @@
 # Checks that a rewrite lost
 
 **The problem.** The wallet's simulator was rewritten along with its engine, and passed some 750,000 seeds. Read beside the one of 0.7.0, it asked for much less.
-Any gap in history excused every id, several checks were gone, and so were four files of stories. I expected to restore them and find nothing. They found nine faults.
+Any gap in history excused every id, several checks were gone, and so were four files of stories. I expected to restore them and find nothing. They found ten faults.
 
 ## The checks
 
@@ -67,3 +67,6 @@ Seeds 2,000,000 to 2,299,999 took 404 s on five cores, in the test profile (the 
 | 2,277,769 | The adoption of a head with no archive was gone, so a standby could put no end to that gap. | Allowed, for a wallet that does not pay. |
 | 2,036,772 | The calm ended while an id was pending for a second order. That was one more check that the rewrite had lost. | It waits until nothing is pending. |
 
+
+Of the next 160,000 seeds, from 3,000,000, one failed. In 3,053,812 a paid id read `insufficient_funds`, by a thief's memo at a former address. The sweep away was in a gap that the wallet did not count,
+as happens when an old journal has its endings. Any history that was skipped at a former address now puts its later unpaid endings in doubt.
