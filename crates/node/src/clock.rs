@@ -10,6 +10,13 @@ use rustix::time::{
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
+/// Has the calling runtime watch it.
+pub fn watch_readable(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // Unsound only for a descriptor that can be closed elsewhere, and an `OwnedFd` cannot.
+    #[allow(deprecated)]
+    AsyncFd::with_interest(fd, Interest::READABLE)
+}
+
 pub struct Timer {
     fd: AsyncFd<OwnedFd>,
     armed_for_us: u64,
@@ -19,9 +26,7 @@ impl Timer {
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let fd = timerfd_create(TimerfdClockId::Boottime, flags)?;
-        // Unsound only for a descriptor that can be closed elsewhere, and an `OwnedFd` cannot.
-        #[allow(deprecated)]
-        let fd = AsyncFd::with_interest(fd, Interest::READABLE)?;
+        let fd = watch_readable(fd)?;
         Ok(Self { fd, armed_for_us: u64::MAX })
     }
 

@@ -1,6 +1,7 @@
 //! One member as a process: the sockets, clocks, disks and threads around [`headwater_head::Member`].
 
 mod certificates;
+mod checks;
 mod clock;
 mod config;
 mod driver;
@@ -11,6 +12,7 @@ mod history;
 mod key_reuse;
 mod ledger;
 mod link;
+mod log_writer;
 mod node;
 mod opening;
 mod patience;

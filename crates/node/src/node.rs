@@ -21,6 +21,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::info;
 
+use crate::checks::Checks;
+use crate::log_writer::LogWriter;
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
@@ -177,7 +179,7 @@ async fn start(
     let outlets = Outlets {
         inputs: inputs.clone(),
         peers,
-        log: stored.log,
+        checks: Checks::new(config.cores),
         db: stored.db.clone(),
         pools,
         saved: watch::Sender::new(0),
@@ -222,7 +224,8 @@ async fn start(
 
     Ok(async move {
         let _links_in_group = links_in_group;
-        let mut driver = Driver::new(core, input_queue, call_queue, outlets)?;
+        let log = LogWriter::new(stored.log, stored.has_log_failed, stored.history)?;
+        let mut driver = Driver::new(core, log, input_queue, call_queue, outlets)?;
         driver.run_while(stop).await?;
 
         info!("stopping");

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_files::kept_name;
 use headwater_format::HeadId;
 
-use crate::{Disk, DiskFile, frame::checksum};
+use crate::{Aligned, Disk, DiskFile, frame::checksum};
 
 /// Goes up in each release that adds a kind of record or frame, so that older ones refuse the folder.
 pub const FORMAT_VERSION: u32 = 4;
@@ -123,35 +123,39 @@ pub fn write_in_steps(file: &dyn DiskFile, offset: u64, bytes: &[u8]) -> io::Res
     })
 }
 
-/// Appends to a new file, and leaves at most one step unsynced.
+/// Appends to a new file in direct writes of one step, so the log's next write waits behind no more.
+/// What was appended can be read only after [`Self::sync`].
 pub struct SteppedFile {
     pub file: Arc<dyn DiskFile>,
     step_bytes: usize,
-    end: u64,
-    unsynced_bytes: usize,
+    /// Where the step begins that is being filled.
+    offset: u64,
+    step: Vec<u8>,
 }
 
 impl SteppedFile {
+    /// A step is a number of whole blocks.
     pub fn new(file: Arc<dyn DiskFile>, step_bytes: usize) -> Self {
-        Self { file, step_bytes, end: 0, unsynced_bytes: 0 }
+        Self { file, step_bytes, offset: 0, step: Vec::new() }
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
-            if self.unsynced_bytes == self.step_bytes {
-                self.sync()?;
-            }
             let now;
-            (now, bytes) = bytes.split_at(bytes.len().min(self.step_bytes - self.unsynced_bytes));
-            self.file.write_at(self.end, now)?;
-            self.end += now.len() as u64;
-            self.unsynced_bytes += now.len();
+            (now, bytes) = bytes.split_at(bytes.len().min(self.step_bytes - self.step.len()));
+            self.step.extend_from_slice(now);
+            if self.step.len() == self.step_bytes {
+                self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?;
+                if headwater_mutants::knob!("DIRECT", 1) == 0 { self.file.sync()?; }
+                self.offset += self.step_bytes as u64;
+                self.step.clear();
+            }
         }
         Ok(())
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        self.unsynced_bytes = 0;
+        self.file.write_at(self.offset, &self.step)?;
         self.file.sync()
     }
 }

@@ -37,14 +37,14 @@ mod verdict;
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
 pub use database::Database;
-pub use disk::{Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
+pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
     Thinning, Trust, check_rounds, decode_part, encode_part,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};
-pub use log::Log;
+pub use log::{DurableWrite, Log};
 pub use movement::{Cursor, Movement, MovementKind, Party, movements};
 pub use payments::Payments;
 pub use record::{Postponement, Record, Stall, Summary, Vouched};

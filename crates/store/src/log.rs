@@ -1,7 +1,7 @@
 //! The writer: one write and one sync for each group of records.
 
 use std::collections::VecDeque;
-use std::{io, sync::Arc};
+use std::{fs::File, io, sync::Arc};
 
 use borsh::BorshSerialize;
 use headwater_format::{HeadId, encoded_len};
@@ -12,11 +12,14 @@ use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
 use crate::recover::Groundwork;
 use crate::skipped::Carried;
 use crate::spans::Opening;
-use crate::{Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
+use crate::{Aligned, Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
 
+/// Smaller writes pass the system's cache. Larger ones stay in it, as readers then fall behind what the
+/// store keeps in memory.
+const DIRECT_BYTES: usize = 256 << 10;
 /// Under heavy traffic, the full segments that the system is left to cache.
 const SEGMENTS_IN_MEMORY: usize = 2;
 /// Copies of the skipped transfers take at most one part in so many of the log.
@@ -40,6 +43,13 @@ pub struct Log {
     groundwork: Option<Groundwork>,
     /// The records of appends that have failed.
     unwritten: Vec<Record>,
+}
+
+/// All that is left of an append. See [`Log::begin_append`].
+pub struct DurableWrite {
+    pub file: Arc<File>,
+    pub offset: u64,
+    pub blocks: Aligned,
 }
 
 struct Writer {
@@ -87,9 +97,47 @@ impl Log {
     ///
     /// They then go to a fresh segment, as nobody knows what a failed write or sync has left.
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        self.stage_all(records)?;
+        self.flush().inspect_err(|_| self.keep_unwritten([].iter()))
+    }
+
+    /// Whether appending these takes one small write, and nothing else that could wait for the disk.
+    pub fn is_one_write(&self, records: &[Record]) -> bool {
+        let Some(writer) = &self.writer else { return false };
+        let mut next_round = self.next_round;
+        let is_plain = |record: &Record| match record {
+            Record::Round(round) => {
+                next_round += 1;
+                round.header.number == next_round - 1
+            }
+            Record::Rebase(_) | Record::Rewind(_) | Record::Skipped { .. } | Record::Vouched(_) => false,
+            _ => true,
+        };
+        let bytes = records.iter().map(frame_bytes).sum::<u64>();
+        (1..DIRECT_BYTES as u64).contains(&bytes)
+            && writer.end() + bytes <= writer.capacity
+            && records.iter().all(is_plain)
+            && writer.file.durable_handle().is_some()
+    }
+
+    /// For records that are [one write](Self::is_one_write), which the caller is to make, and then to
+    /// call [`Self::end_append`]. If this gives none, the log keeps them for [`Self::append`].
+    pub fn begin_append(&mut self, records: &[Record]) -> Option<DurableWrite> {
+        self.stage_all(records).ok()?;
+        let writer = self.writer.as_ref()?;
+        let (offset, blocks) = (writer.buffer_offset(), Aligned::padded(&writer.buffer));
+        Some(DurableWrite { file: writer.file.durable_handle()?, offset, blocks })
+    }
+
+    /// Takes the result of that write, and passes it on. It means what [`Self::append`]'s does.
+    pub fn end_append(&mut self, written: io::Result<()>) -> io::Result<()> {
+        written.map(|()| self.on_synced()).inspect_err(|_| self.keep_unwritten([].iter()))
+    }
+
+    fn stage_all(&mut self, records: &[Record]) -> io::Result<()> {
         let earlier = std::mem::take(&mut self.unwritten);
         let mut unstaged = earlier.iter().chain(records).peekable();
-        let mut write = || {
+        let mut stage = || {
             if let Some(groundwork) = &self.groundwork {
                 groundwork.lay(&self.db, self.head)?;
                 self.groundwork = None;
@@ -98,13 +146,15 @@ impl Log {
                 self.stage(record)?;
                 unstaged.next();
             }
-            self.flush()
+            Ok(())
         };
-        write().inspect_err(|_| {
-            let staged = self.writer.take().into_iter().flat_map(|writer| writer.staged);
-            self.unwritten = staged.filter_map(|it| it.1).chain(unstaged.cloned()).collect();
-            self.go_back_to_durable();
-        })
+        stage().inspect_err(|_| self.keep_unwritten(unstaged))
+    }
+
+    fn keep_unwritten<'a>(&mut self, unstaged: impl Iterator<Item = &'a Record>) {
+        let staged = self.writer.take().into_iter().flat_map(|writer| writer.staged);
+        self.unwritten = staged.filter_map(|it| it.1).chain(unstaged.cloned()).collect();
+        self.go_back_to_durable();
     }
 
     fn go_back_to_durable(&mut self) {
@@ -113,8 +163,8 @@ impl Log {
         self.skipped = self.facts.skipped.clone();
     }
 
-    /// Writes a closing frame, without which damage in the last append would pass for a crash. It
-    /// waits for no disk, so the next append is not held up. An error costs no record.
+    /// Writes a closing frame, without which damage in the last append would pass for a crash. Call
+    /// it when no append has followed. An error costs no record.
     pub fn write_closing_frame(&mut self) -> io::Result<()> {
         let written = self.writer.as_mut().map_or(Ok(()), Writer::write_closing_frame);
         written.inspect_err(|_| self.writer = None)
@@ -142,7 +192,7 @@ impl Log {
             let spans = self.db.catalog().logged.spans.clone();
             self.db.keep_needed(&spans, self.db.rounds_to_copy().end, number);
         }
-        let bytes = (HEADER_BYTES + encoded_len(record)) as u64;
+        let bytes = frame_bytes(record);
         let stays = |writer: &Writer| {
             !writer.has_records || (!goes_back && writer.end() + bytes <= writer.capacity)
         };
@@ -203,6 +253,8 @@ impl Log {
         let (filled, writes) = self.writer.as_ref().map_or((0, 0), |old| (old.synced, old.syncs));
         let (id, file, capacity) = self.db.take_segment(filled, writes)?;
         self.uncache_old_segment();
+        // Opens it now, on a thread that may wait.
+        file.durable_handle();
         let (buffer, staged) = (Vec::new(), Vec::new());
         let mut writer =
             Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
@@ -249,7 +301,17 @@ impl Log {
         let Some(writer) = self.writer.as_mut().filter(|writer| !writer.staged.is_empty()) else {
             return Ok(());
         };
-        writer.write_and_sync()?;
+        writer.write()?;
+        if !mutant("no-log-sync") {
+            writer.file.sync()?;
+        }
+        self.on_synced();
+        Ok(())
+    }
+
+    fn on_synced(&mut self) {
+        let writer = self.writer.as_mut().expect("it has just been written");
+        writer.on_synced();
         for record in writer.staged.iter().filter_map(|(_, record)| record.as_ref()) {
             self.facts.apply(record);
             if *record == Record::Vouched(Vouched::Through(0))
@@ -260,8 +322,11 @@ impl Log {
             }
         }
         self.db.publish(writer.id, writer.staged.drain(..), &self.facts.first);
-        Ok(())
     }
+}
+
+fn frame_bytes(record: &Record) -> u64 {
+    (HEADER_BYTES + encoded_len(record)) as u64
 }
 
 impl Writer {
@@ -285,25 +350,29 @@ impl Writer {
 
     fn write_closing_frame(&mut self) -> io::Result<()> {
         let length = self.buffer.len();
-        let frame = self.put(Kind::Synced, 0, &())?;
-        self.file.write_at(frame.offset.into(), &self.buffer[length..])?;
+        self.put(Kind::Synced, 0, &())?;
+        self.write()?;
         self.buffer.truncate(length);
         Ok(())
     }
 
-    fn write_and_sync(&mut self) -> io::Result<()> {
-        let (length, end) = (self.buffer.len(), self.end());
-        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
-        self.file.write_at(self.buffer_offset(), &self.buffer)?;
-        if !mutant("no-log-sync") {
-            self.file.sync()?;
+    fn write(&mut self) -> io::Result<()> {
+        let (offset, length) = (self.buffer_offset(), self.buffer.len());
+        if length < DIRECT_BYTES {
+            return self.file.write_blocks(offset, &Aligned::padded(&self.buffer));
         }
-        (self.synced, self.syncs) = (end as u32, self.syncs + 1);
+        self.buffer.resize(length.next_multiple_of(BLOCK_BYTES), 0);
+        let written = self.file.write_at(offset, &self.buffer);
         self.buffer.truncate(length);
+        written
+    }
+
+    fn on_synced(&mut self) {
+        let length = self.buffer.len();
+        (self.synced, self.syncs) = (self.end() as u32, self.syncs + 1);
         self.buffer.drain(..length / BLOCK_BYTES * BLOCK_BYTES);
         if self.buffer.capacity() > KEPT_BUFFER_BYTES.max(1024 * length) {
             self.buffer.shrink_to_fit();
         }
-        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use crate::database::Catalog;
 use crate::files::{self, SPARE, STEP_BYTES, SegmentId, SteppedFile};
 use crate::frame::BLOCK_BYTES;
 use crate::spans::Span;
-use crate::{Database, Disk, DiskFile, is_damage};
+use crate::{Aligned, Database, Disk, DiskFile, is_damage};
 
 /// With appends this large, filling a file with zeros first costs more than it saves.
 const LARGE_WRITE_BYTES: u32 = 128 << 10;
@@ -266,9 +266,10 @@ impl Database {
         let unfinished = unfinished.map_or_else(|| self.begin_spare(), Ok)?;
         let Unfinished { name, file, planned_bytes } = &unfinished;
         let (wanted_bytes, due_bytes) = self.catalog().fill_targets(*planned_bytes);
-        for offset in (file.size()?..due_bytes).step_by(STEP_BYTES) {
+        for offset in (file.size()?.next_multiple_of(BLOCK_BYTES as u64)..due_bytes).step_by(STEP_BYTES) {
             let zeros = vec![0; STEP_BYTES.min((wanted_bytes - offset) as usize)];
-            files::write_in_steps(&**file, offset, &zeros).inspect_err(|_| {
+            let written = file.write_blocks(offset, &Aligned::padded(&zeros));
+            written.inspect_err(|_| {
                 // Half a spare is no use, and the log may need the room.
                 let _ = disk.remove(name);
             })?;
@@ -278,6 +279,7 @@ impl Database {
             self.catalog().stock.unfinished = Some(unfinished);
             return Ok(());
         }
+        file.sync().inspect_err(|_| _ = disk.remove(name))?;
         let bytes = size.clamp(*planned_bytes, self.shared.config.largest_segment_bytes());
 
         let secret = disk.secret();

@@ -49,6 +49,8 @@ pub struct Done(pub(crate) Finished, pub(crate) u64);
 pub enum JobKind {
     /// Cheaper to run at once than to pass to another thread.
     Quick,
+    /// Signatures of a light round, for whichever is free first: the thread that votes, or another.
+    Check,
     Compute,
     /// A round, or a turn of the intake. Each has one at a time, and the head waits for it.
     Execute,
@@ -237,9 +239,9 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Task::CheckVotes(_)
-            | Task::Fill(FillJob { step: FillStep::Look, .. })
-            | Task::CheckSubmissions { is_light: true, .. }
-            | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
+            | Task::Fill(FillJob { step: FillStep::Look, .. }) => JobKind::Quick,
+            Task::CheckSubmissions { is_light: true, .. }
+            | Task::CheckChunks { is_light: true, .. } => JobKind::Check,
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
             | Task::Free(_)

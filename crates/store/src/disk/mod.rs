@@ -1,5 +1,6 @@
 //! The little that the store asks of a file system.
 
+mod aligned;
 mod fake;
 mod fake_folder;
 mod read_only;
@@ -7,8 +8,9 @@ mod real;
 mod slow;
 mod unsynced;
 
-use std::{io, sync::Arc};
+use std::{fs::File, io, sync::Arc};
 
+pub use aligned::Aligned;
 pub use fake::FakeDisk;
 pub use read_only::ReadOnlyDisk;
 pub use real::RealDisk;
@@ -46,6 +48,18 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn resize(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+
+    /// Like [`Self::write_at`], at a multiple of a block. They go to the disk now, and past the system's
+    /// cache, if the file system allows. So they do not pile up for one burst at the next sync.
+    fn write_blocks(&self, offset: u64, blocks: &Aligned) -> io::Result<()> {
+        self.write_at(offset, blocks.as_ref())
+    }
+
+    /// A handle for [`Aligned`] writes, each of which is durable when it ends. Only the first call
+    /// touches the disk.
+    fn durable_handle(&self) -> Option<Arc<File>> {
+        None
+    }
 
     /// Says that it will not be read soon, so the system may reuse the memory that holds it.
     fn uncache(&self) {}

@@ -2,14 +2,15 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use headwater_files::Readers;
 
-use super::{Disk, DiskFile};
+use super::{Aligned, Disk, DiskFile};
 use crate::files::IDENTITY;
 
 /// A load makes thousands of reads, and would never finish on a path that fails only some of them.
@@ -79,7 +80,7 @@ impl RealDisk {
     fn file(&self, name: &str, new: bool) -> io::Result<Arc<dyn DiskFile>> {
         let mut options = OpenOptions::new();
         options.read(true).write(true).create_new(new).mode(0o600);
-        Ok(Arc::new(RealFile { file: options.open(self.path.join(name))?, refusal: None }))
+        Ok(Arc::new(RealFile::new(options.open(self.path.join(name))?, None)))
     }
 }
 
@@ -184,11 +185,26 @@ pub(super) struct RealFile {
     file: File,
     /// Why it is open only for reading.
     refusal: Option<io::Error>,
+    direct: OnceLock<Option<File>>,
+    durable: OnceLock<Option<Arc<File>>>,
 }
 
 impl RealFile {
+    fn new(file: File, refusal: Option<io::Error>) -> Self {
+        Self { file, refusal, direct: OnceLock::new(), durable: OnceLock::new() }
+    }
+
+    /// Another handle, whose writes pass the system's cache. The file may have been renamed since.
+    fn open_direct(&self, flags: i32) -> Option<File> {
+        if headwater_mutants::knob!("DIRECT", 1) == 0 {
+            return None;
+        }
+        let path = format!("/proc/self/fd/{}", self.writable().ok()?.as_raw_fd());
+        OpenOptions::new().write(true).custom_flags(flags | libc::O_DIRECT).open(path).ok()
+    }
+
     pub fn for_reading(path: &Path, refusal: io::Error) -> io::Result<Arc<dyn DiskFile>> {
-        Ok(Arc::new(Self { file: File::open(path)?, refusal: Some(refusal) }))
+        Ok(Arc::new(Self::new(File::open(path)?, Some(refusal))))
     }
 
     fn writable(&self) -> io::Result<&File> {
@@ -210,6 +226,20 @@ impl DiskFile for RealFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.writable()?.write_all_at(bytes, offset)
+    }
+
+    fn write_blocks(&self, offset: u64, blocks: &Aligned) -> io::Result<()> {
+        let direct = self.direct.get_or_init(|| self.open_direct(0)).as_ref();
+        match direct.map(|file| file.write_all_at(blocks.as_ref(), offset)) {
+            Some(Ok(())) => Ok(()),
+            Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
+            // The file system has no direct writes, or wants larger blocks.
+            _ => self.write_at(offset, blocks.as_ref()),
+        }
+    }
+
+    fn durable_handle(&self) -> Option<Arc<File>> {
+        self.durable.get_or_init(|| self.open_direct(libc::O_DSYNC).map(Arc::new)).clone()
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{io, thread, time::Duration};
+use std::{fs::File, io, thread, time::Duration};
 
 use parking_lot::Mutex;
 
@@ -134,6 +134,12 @@ impl DiskFile for SlowFile {
         self.delay.wait();
         self.write_through()?;
         self.inner.sync()
+    }
+
+    /// Such a write leaves nothing for a kill to lose, but cannot be slowed.
+    fn durable_handle(&self) -> Option<Arc<File>> {
+        let is_quick = self.delay.microseconds.load(Ordering::Relaxed) == 0;
+        self.inner.durable_handle().filter(|_| is_quick && self.unsynced.lock().0.is_empty())
     }
 }
 

@@ -1,0 +1,209 @@
+//! Writes the log for the thread that votes, which must never wait for a disk.
+//!
+//! A light append is one write, which that thread hands to the kernel itself. For all else it lends
+//! the log to a thread that may block: a heavy append, a new segment, a try after an error.
+
+mod ring;
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
+use std::task::{Context, Poll, ready};
+use std::thread::Thread;
+
+use headwater_format::encoded_len;
+use headwater_head::Event;
+use headwater_store::{Log, Record};
+use tokio::sync::mpsc;
+use tracing::{info, warn};
+
+use self::ring::Ring;
+use crate::clock::mono_us;
+
+/// A backlog is synced in steps of about this size, which keeps the log's buffer small.
+const GROUP_BYTES: usize = 4 << 20;
+/// Longer than the gap between a busy head's appends, each of which vouches for the one before.
+const CLOSING_PAUSE_US: u64 = 8_000;
+/// The log notes its end in another file after this long, so few appends wait behind that.
+const REST_PAUSE_US: u64 = 1_000_000;
+const RETRY_PAUSE_US: u64 = 1_000_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Chore {
+    Append,
+    Close,
+    Rest,
+}
+
+enum Place {
+    Here(Box<Log>),
+    /// The ring has its write.
+    Submitted(Box<Log>),
+    Lent(Chore),
+}
+
+type Loan = (Box<Log>, Chore, Vec<Record>);
+
+/// The core bounds what waits here: it runs only so many rounds ahead of what is durable, and none
+/// while the log has failed.
+pub struct LogWriter {
+    place: Place,
+    waiting: VecDeque<Vec<Record>>,
+    /// How many records the log has been given.
+    records: u64,
+    has_failed: bool,
+    /// What to do, and when, if no records come. After a failure, even if some do.
+    next: Option<(Chore, u64)>,
+    /// Made at the first use. The inner None says that the kernel refuses.
+    ring: Option<Option<Ring>>,
+    loans: std::sync::mpsc::Sender<Loan>,
+    returns: mpsc::UnboundedReceiver<(Box<Log>, io::Result<()>)>,
+    history: Thread,
+}
+
+impl LogWriter {
+    /// `history` is unparked whenever the log has grown.
+    pub fn new(log: Log, has_failed: bool, history: Thread) -> io::Result<Self> {
+        let (loans, lent) = std::sync::mpsc::channel::<Loan>();
+        let (give_back, returns) = mpsc::unbounded_channel();
+        std::thread::Builder::new().name("log".into()).spawn(move || {
+            for (mut log, chore, records) in lent {
+                let result = match chore {
+                    Chore::Append => log.append(&records),
+                    Chore::Close => log.write_closing_frame(),
+                    Chore::Rest => log.note_rest(),
+                };
+                let _ = give_back.send((log, result));
+            }
+        })?;
+        Ok(Self {
+            place: Place::Here(Box::new(log)),
+            waiting: VecDeque::new(),
+            records: 0,
+            has_failed,
+            next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
+            ring: (headwater_mutants::knob!("RING", 1) == 0).then_some(None),
+            loans,
+            returns,
+            history,
+        })
+    }
+
+    pub fn append(&mut self, records: Vec<Record>) {
+        self.waiting.push_back(records);
+    }
+
+    /// When to call [`Self::advance`], if nothing else happens.
+    pub fn wake_at_us(&self) -> u64 {
+        self.next.map_or(u64::MAX, |(_, at_us)| at_us)
+    }
+
+    /// Begins whatever is due, unless the log is busy.
+    pub fn advance(&mut self, now_us: u64) {
+        let chore = match (&self.place, self.next) {
+            (Place::Here(_), _) if !self.waiting.is_empty() && !self.has_failed => Chore::Append,
+            (Place::Here(_), Some((chore, at_us))) if at_us <= now_us => chore,
+            _ => return,
+        };
+        self.next = None;
+        let (mut log, mut records) = (self.take_log(chore), self.next_group());
+        self.records += records.len() as u64;
+        if chore == Chore::Append
+            && log.is_one_write(&records)
+            && let Some(ring) = self.ring.get_or_insert_with(|| Ring::new().map_err(do_without).ok())
+            && let Some(write) = log.begin_append(&std::mem::take(&mut records))
+        {
+            ring.submit(write);
+            self.place = Place::Submitted(log);
+        } else {
+            let _ = self.loans.send((log, chore, records));
+        }
+    }
+
+    /// What arrived during the last sync shares the next. A poll's records are never parted.
+    fn next_group(&mut self) -> Vec<Record> {
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        while (bytes < GROUP_BYTES || self.has_failed)
+            && let Some(more) = self.waiting.pop_front()
+        {
+            bytes += more.iter().map(encoded_len).sum::<usize>();
+            group.extend(more);
+        }
+        group
+    }
+
+    fn take_log(&mut self, chore: Chore) -> Box<Log> {
+        match std::mem::replace(&mut self.place, Place::Lent(chore)) {
+            Place::Here(log) | Place::Submitted(log) => log,
+            Place::Lent(_) => unreachable!("the log is lent once at a time"),
+        }
+    }
+
+    /// Ready when what was begun has ended, with whatever the member must hear of that.
+    pub fn poll_end(&mut self, cx: &mut Context) -> Poll<Vec<Event>> {
+        let (chore, (log, result)) = match (&self.place, &mut self.ring) {
+            (&Place::Lent(chore), _) => {
+                (chore, ready!(self.returns.poll_recv(cx)).expect("a panic aborts the process"))
+            }
+            (Place::Submitted(_), Some(Some(ring))) => {
+                let result = ready!(ring.poll_end(cx));
+                let log = self.take_log(Chore::Append);
+                match result {
+                    // The file system wants larger blocks, and has written nothing.
+                    Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                        do_without(error);
+                        self.ring = Some(None);
+                        let _ = self.loans.send((log, Chore::Append, Vec::new()));
+                        return self.poll_end(cx);
+                    }
+                    result => {
+                        let mut log = log;
+                        let result = log.end_append(result);
+                        (Chore::Append, (log, result))
+                    }
+                }
+            }
+            _ => return Poll::Pending,
+        };
+        self.place = Place::Here(log);
+        Poll::Ready(self.on_ended(chore, result))
+    }
+
+    fn on_ended(&mut self, chore: Chore, result: io::Result<()>) -> Vec<Event> {
+        let after = |chore, pause_us| Some((chore, mono_us() + pause_us));
+        if chore != Chore::Append {
+            // The log itself is sound, and an error that lasts fails its next append too.
+            result.unwrap_or_else(|error| warn!(%error, "cannot note where the log ends"));
+            self.next = after(Chore::Rest, REST_PAUSE_US).filter(|_| chore == Chore::Close);
+            return Vec::new();
+        }
+        let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
+        if let Err(error) = result {
+            self.next = after(Chore::Append, RETRY_PAUSE_US);
+            return Vec::from_iter((!had_failed).then(|| Event::LogFailed(error.to_string())));
+        }
+        self.next = after(Chore::Close, CLOSING_PAUSE_US);
+        self.history.unpark();
+        let durable = Event::Durable { records: self.records };
+        std::iter::once(durable).chain(had_failed.then_some(Event::LogMended)).collect()
+    }
+
+    /// Writes all that waits, and notes the end. A log that has failed gets one more try.
+    pub async fn finish(mut self) {
+        loop {
+            self.advance(u64::MAX);
+            if matches!(self.place, Place::Here(_)) {
+                return;
+            }
+            let had_failed = self.has_failed;
+            poll_fn(|cx| self.poll_end(cx)).await;
+            if had_failed && self.has_failed {
+                return;
+            }
+        }
+    }
+}
+
+fn do_without(error: io::Error) {
+    info!(%error, "io_uring cannot be used here, so a thread writes the log");
+}
