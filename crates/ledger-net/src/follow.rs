@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Call, Dated};
 use crate::probe::keep_probing;
-use crate::wire::ViewRequest;
+use crate::wire::{ViewRequest, longest_poll_ms};
 use crate::{LeaseFile, LedgerClient, ledger_thread};
 
 pub(crate) const LONGEST_RETRY: Duration = Duration::from_secs(1);
@@ -105,6 +105,7 @@ impl Poll<'_> {
             let sighting = loop {
                 let Some(query) = queries.borrow_and_update().clone() else { return };
                 let (wait_ms, timeout) = self.client.poll_times();
+                let wait_ms = seen.as_ref().map_or(wait_ms, |seen| wait_ms.min(seen.wait_ms));
                 let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
                 let (sent, began) = (now(), Instant::now());
                 let wait_past_hash = wait_past.map(|tip| tip.hash);
@@ -163,12 +164,15 @@ struct Seen {
     tip: BlockRef,
     events_after: u64,
     events_cut_short: bool,
+    /// The lease goes by this view's block time, though the ledger's may have grown since.
+    wait_ms: u64,
 }
 
 impl From<&HeadView> for Seen {
     fn from(view: &HeadView) -> Self {
         let events_cut_short = view.events_through < view.last_final.height;
-        Self { tip: view.tip, events_after: view.events_after, events_cut_short }
+        let wait_ms = longest_poll_ms(view.block_ms);
+        Self { tip: view.tip, events_after: view.events_after, events_cut_short, wait_ms }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use headwater_format::{
-    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, Unit, ViewQuery, encode, pace_ms,
+    BY_HAND_BLOCK_MS, Entry, EntryId, Hash, HeadView, Phase, Unit, ViewQuery, encode,
 };
 use headwater_ledger::{
     Config, ControlError, Flood, Held, Ledger, OfferError, Offered, Rollback, Rules, Verified,
@@ -164,8 +164,8 @@ impl Service {
     /// Returns once the tip is another, or a little after the next block was due.
     pub async fn wait_past(&self, tip: Option<Hash>, wait_ms: u64) -> Result<(), Failure> {
         let Some(tip) = tip else { return Ok(()) };
-        let block_ms = self.read(|ledger| pace_ms(ledger.config().block_ms))?;
-        let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).min(block_ms + block_ms / 4));
+        let longest_ms = self.read(|ledger| crate::wire::longest_poll_ms(ledger.config().block_ms))?;
+        let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).min(longest_ms));
         let mut tips = self.tip.subscribe();
         let _ = tokio::time::timeout(wait, tips.wait_for(|now| *now != tip)).await;
         Ok(())

@@ -184,3 +184,8 @@ pub(crate) struct RollbackRequest {
 pub(crate) struct ErrorBody {
     pub error: String,
 }
+
+/// A long poll ends a little after the next block was due.
+pub(crate) fn longest_poll_ms(block_ms: u64) -> u64 {
+    headwater_format::pace_ms(block_ms).saturating_mul(5) / 4
+}

@@ -534,3 +534,19 @@ async fn a_journal_that_is_older_than_its_cache_is_refused() {
     fs::write(journal(&folder), old).unwrap();
     assert!(refusal_to_start(options).await.contains("older than the folder headwater-cache"));
 }
+
+/// Its lease is five of the blocks that it knows, and would end long before the next one.
+#[tokio::test]
+async fn a_follower_hears_of_a_longer_block_time_while_its_lease_lasts() {
+    let folder = TempDir::new().unwrap();
+    let ledger = start(options(&folder)).await;
+    ledger.admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let head = TestHead::new(LEDGER_ID, 0, 2, testkit::terms());
+    let mut views = Views::new(&ledger.client, &head.manifest, payer().public());
+    assert_eq!(views.next().await.block_ms, BY_HAND_BLOCK_MS);
+    // No poll follows this one until the follower has taken its answer.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    ledger.admin.set_block_ms(MANUAL_BLOCK_MS).await.unwrap();
+    let heard = async { while views.next().await.block_ms != MANUAL_BLOCK_MS {} };
+    tokio::time::timeout(Duration::from_secs(5), heard).await.expect("the lease has ended");
+}
