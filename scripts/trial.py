@@ -99,6 +99,20 @@ def pin(members: list[int]) -> None:
         subprocess.run(["taskset", "-acp", own, str(pid)], capture_output=True)
 
 
+def voting_thread(pid: int) -> Path:
+    """Up to release 0.7 it was the main one."""
+    threads = Path(f"/proc/{pid}/task").iterdir()
+    named = (it for it in threads if "voter" in text_if_any(it / "comm"))
+    return next(named, Path(f"/proc/{pid}"))
+
+
+def text_if_any(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError:
+        return ""
+
+
 def counters(members: list[int]) -> dict[str, float]:
     stat = Path("/proc/stat").read_text()
     cpu = [int(ticks) / 100 for ticks in stat.split()[1:9]]
@@ -108,7 +122,7 @@ def counters(members: list[int]) -> dict[str, float]:
     found.update(kwrites=writes / 1e3, MB=sectors * 512e-6, kflushes=flushes / 1e3)
     found["kswitches"] = int(stat.split("ctxt ")[1].split()[0]) / 1e3
     for pid in members:
-        running_ns, queued_ns, _ = Path(f"/proc/{pid}/schedstat").read_text().split()
+        running_ns, queued_ns, _ = (voting_thread(pid) / "schedstat").read_text().split()
         found["main-threads"] += int(running_ns) / 1e9
         found["queued"] += int(queued_ns) / 1e9
     return found

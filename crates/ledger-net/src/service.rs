@@ -164,7 +164,8 @@ impl Service {
     /// Returns once the tip is another, or a little after the next block was due.
     pub async fn wait_past(&self, tip: Option<Hash>, wait_ms: u64) -> Result<(), Failure> {
         let Some(tip) = tip else { return Ok(()) };
-        let longest_ms = self.read(|ledger| crate::wire::longest_poll_ms(ledger.config().block_ms))?;
+        let longest_ms =
+            self.read(|ledger| crate::wire::longest_poll_ms(ledger.config().block_ms))?;
         let wait = Duration::from_millis(wait_ms.min(MAX_WAIT_MS).min(longest_ms));
         let mut tips = self.tip.subscribe();
         let _ = tokio::time::timeout(wait, tips.wait_for(|now| *now != tip)).await;

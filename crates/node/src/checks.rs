@@ -1,67 +1,54 @@
-//! The signature checks of light rounds, in one queue for the thread that votes and a helper.
+//! The signature checks of light rounds, in one queue for the thread that votes and its helpers.
 //!
-//! Whichever is free takes the next job, so no job waits for a thread to wake.
+//! Helpers come first, as the thread that votes has other work. It takes what they cannot start.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use headwater_head::{Event, Job};
-use headwater_store::Database;
-use tokio::runtime::Handle;
-
-use crate::driver::Inputs;
+use headwater_head::Job;
 
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
-    helpers: usize,
+    busy_helpers: usize,
 }
 
 #[derive(Clone)]
 pub struct Checks {
     queue: Arc<Mutex<Queue>>,
-    most_helpers: usize,
+    helpers: usize,
 }
 
 impl Checks {
     pub fn new(cores: usize) -> Self {
-        Self { queue: Arc::default(), most_helpers: (cores - 1) * headwater_mutants::knob!("HELPERS", 1) }
+        Self { queue: Arc::default(), helpers: cores - 1 }
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("a panic aborts the process")
     }
 
-    pub fn push(&self, job: Job) {
-        self.queue().jobs.push_back(job);
-    }
-
-    pub fn is_helped(&self) -> bool {
-        self.queue().helpers > 0
-    }
-
-    /// The next job for the thread that votes. If more wait, helpers from `pool` start on them.
-    pub fn take(&self, pool: &Handle, db: &Database, inputs: &Inputs) -> Option<Job> {
+    /// If a helper is free, returns the jobs for it to run: this one, and then whichever wait.
+    pub fn push(&self, job: Job) -> Option<impl Iterator<Item = Job> + use<>> {
         let mut queue = self.queue();
-        let job = queue.jobs.pop_front()?;
-        let more = queue.jobs.len().min(self.most_helpers).saturating_sub(queue.helpers);
-        queue.helpers += more;
-        drop(queue);
-        for _ in 0..more {
-            let (checks, db, inputs) = (self.clone(), db.clone(), inputs.clone());
-            pool.spawn_blocking(move || {
-                while let Some(job) = checks.take_or_leave() {
-                    let _ = inputs.blocking_send(Event::Done(job.run(&db)).into());
-                }
-            });
+        if queue.busy_helpers == self.helpers {
+            queue.jobs.push_back(job);
+            return None;
         }
-        Some(job)
+        queue.busy_helpers += 1;
+        let checks = self.clone();
+        Some(std::iter::once(job).chain(std::iter::from_fn(move || checks.take_or_leave())))
+    }
+
+    /// For the thread that votes.
+    pub fn take(&self) -> Option<Job> {
+        self.queue().jobs.pop_front()
     }
 
     fn take_or_leave(&self) -> Option<Job> {
         let mut queue = self.queue();
         let job = queue.jobs.pop_front();
-        queue.helpers -= usize::from(job.is_none());
+        queue.busy_helpers -= usize::from(job.is_none());
         job
     }
 }

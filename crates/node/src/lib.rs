@@ -22,6 +22,7 @@ mod storage;
 mod threads;
 mod tickets;
 mod tower;
+mod voting_thread;
 
 pub use config::*;
 pub use exit_kit::read_log;

@@ -22,12 +22,12 @@ use tokio::time::timeout;
 use tracing::info;
 
 use crate::checks::Checks;
-use crate::log_writer::LogWriter;
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
+use crate::log_writer::{LogWriter, Tray};
 use crate::second_look::Folder;
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
@@ -45,8 +45,8 @@ where
     let setup = Setup::load(path)?;
     let threads = Threads::new(setup.config.cores)?;
     let pools = threads.pools();
-    let path = path.to_owned();
-    threads.run(async move { start(path, setup, pools, stop()?).await })
+    let (path, tray) = (path.to_owned(), Tray::default());
+    threads.run(tray.clone(), async move { start(path, setup, pools, tray, stop()?).await })
 }
 
 /// Reads the file at `path` and all that it names. Uses neither the network nor the data folder,
@@ -77,6 +77,7 @@ async fn start(
     path: PathBuf,
     setup: Setup,
     pools: Pools,
+    tray: Tray,
     stop: impl Future,
 ) -> Result<impl Future<Output = Result<()>>> {
     let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
@@ -224,7 +225,7 @@ async fn start(
 
     Ok(async move {
         let _links_in_group = links_in_group;
-        let log = LogWriter::new(stored.log, stored.has_log_failed, stored.history)?;
+        let log = LogWriter::new(stored.log, stored.has_log_failed, tray, stored.history)?;
         let mut driver = Driver::new(core, log, input_queue, call_queue, outlets)?;
         driver.run_while(stop).await?;
 

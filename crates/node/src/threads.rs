@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::task::coop::unconstrained;
+
+use crate::log_writer::{Submitter, Tray};
+use crate::voting_thread;
 
 const DISK_THREADS: usize = 4;
 /// For clients' reads of history, and for small files.
@@ -66,16 +68,15 @@ impl Threads {
     }
 
     /// Runs `start`, whose tasks go to the network's threads, and then the future that it returns,
-    /// which has the calling thread to itself. Abandons whatever else is running when that ends.
-    pub fn run<F: Future<Output = Result<()>>>(
+    /// which has a thread to itself. Abandons whatever else is running when that ends.
+    pub fn run<F: Future<Output = Result<()>> + Send + 'static>(
         self,
+        tray: Tray,
         start: impl Future<Output = Result<F>>,
     ) -> Result<()> {
-        // No task waits for this thread, so nothing is to put off its writes.
-        let vote = |main| self.voter.block_on(unconstrained(main));
+        let vote = |main| voting_thread::run(self.voter, || Submitter::new(tray), main)?;
         let result = self.network.block_on(start).and_then(vote);
         [
-            self.voter,
             self.network,
             self.compute,
             self.execute,

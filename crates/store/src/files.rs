@@ -146,7 +146,6 @@ impl SteppedFile {
             self.step.extend_from_slice(now);
             if self.step.len() == self.step_bytes {
                 self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?;
-                if headwater_mutants::knob!("DIRECT", 1) == 0 { self.file.sync()?; }
                 self.offset += self.step_bytes as u64;
                 self.step.clear();
             }

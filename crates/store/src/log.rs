@@ -110,7 +110,9 @@ impl Log {
                 next_round += 1;
                 round.header.number == next_round - 1
             }
-            Record::Rebase(_) | Record::Rewind(_) | Record::Skipped { .. } | Record::Vouched(_) => false,
+            Record::Rebase(_) | Record::Rewind(_) | Record::Skipped { .. } | Record::Vouched(_) => {
+                false
+            }
             _ => true,
         };
         let bytes = records.iter().map(frame_bytes).sum::<u64>();

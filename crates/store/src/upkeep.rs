@@ -266,7 +266,9 @@ impl Database {
         let unfinished = unfinished.map_or_else(|| self.begin_spare(), Ok)?;
         let Unfinished { name, file, planned_bytes } = &unfinished;
         let (wanted_bytes, due_bytes) = self.catalog().fill_targets(*planned_bytes);
-        for offset in (file.size()?.next_multiple_of(BLOCK_BYTES as u64)..due_bytes).step_by(STEP_BYTES) {
+        for offset in
+            (file.size()?.next_multiple_of(BLOCK_BYTES as u64)..due_bytes).step_by(STEP_BYTES)
+        {
             let zeros = vec![0; STEP_BYTES.min((wanted_bytes - offset) as usize)];
             let written = file.write_blocks(offset, &Aligned::padded(&zeros));
             written.inspect_err(|_| {

@@ -49,7 +49,7 @@ pub struct Done(pub(crate) Finished, pub(crate) u64);
 pub enum JobKind {
     /// Cheaper to run at once than to pass to another thread.
     Quick,
-    /// Signatures of a light round, for whichever is free first: the thread that votes, or another.
+    /// A few signatures. The thread that votes takes it if no other is free.
     Check,
     Compute,
     /// A round, or a turn of the intake. Each has one at a time, and the head waits for it.
@@ -235,13 +235,24 @@ impl Finished {
     }
 }
 
+/// Bytes bound the signatures. These take about a millisecond at most.
+fn are_few<T>(items: &[T], bytes: impl Fn(&T) -> usize) -> bool {
+    items.iter().map(bytes).sum::<usize>() <= 16 << 10
+}
+
 impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Task::CheckVotes(_)
-            | Task::Fill(FillJob { step: FillStep::Look, .. }) => JobKind::Quick,
-            Task::CheckSubmissions { is_light: true, .. }
-            | Task::CheckChunks { is_light: true, .. } => JobKind::Check,
+            | Task::Fill(FillJob { step: FillStep::Look, .. })
+            | Task::CheckSubmissions { is_light: true, .. }
+            | Task::CheckChunks { is_light: true, .. } => JobKind::Quick,
+            Task::CheckSubmissions { ref transfers, .. } if are_few(transfers, Bytes::len) => {
+                JobKind::Check
+            }
+            Task::CheckChunks { ref chunks, .. } if are_few(chunks, |it| it.chunk.byte_len()) => {
+                JobKind::Check
+            }
             Task::CheckSubmissions { .. }
             | Task::CheckChunks { .. }
             | Task::Free(_)

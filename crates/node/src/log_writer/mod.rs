@@ -4,10 +4,12 @@
 //! the log to a thread that may block: a heavy append, a new segment, a try after an error.
 
 mod ring;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::task::{Context, Poll, ready};
 use std::thread::Thread;
 
@@ -17,7 +19,7 @@ use headwater_store::{Log, Record};
 use tokio::sync::mpsc;
 use tracing::{info, warn};
 
-use self::ring::Ring;
+pub use self::ring::{Submitter, Tray};
 use crate::clock::mono_us;
 
 /// A backlog is synced in steps of about this size, which keeps the log's buffer small.
@@ -54,8 +56,8 @@ pub struct LogWriter {
     has_failed: bool,
     /// What to do, and when, if no records come. After a failure, even if some do.
     next: Option<(Chore, u64)>,
-    /// Made at the first use. The inner None says that the kernel refuses.
-    ring: Option<Option<Ring>>,
+    /// None once the kernel has refused.
+    tray: Option<Tray>,
     loans: std::sync::mpsc::Sender<Loan>,
     returns: mpsc::UnboundedReceiver<(Box<Log>, io::Result<()>)>,
     history: Thread,
@@ -63,7 +65,7 @@ pub struct LogWriter {
 
 impl LogWriter {
     /// `history` is unparked whenever the log has grown.
-    pub fn new(log: Log, has_failed: bool, history: Thread) -> io::Result<Self> {
+    pub fn new(log: Log, has_failed: bool, tray: Tray, history: Thread) -> io::Result<Self> {
         let (loans, lent) = std::sync::mpsc::channel::<Loan>();
         let (give_back, returns) = mpsc::unbounded_channel();
         std::thread::Builder::new().name("log".into()).spawn(move || {
@@ -82,7 +84,7 @@ impl LogWriter {
             records: 0,
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
-            ring: (headwater_mutants::knob!("RING", 1) == 0).then_some(None),
+            tray: Some(tray),
             loans,
             returns,
             history,
@@ -109,15 +111,21 @@ impl LogWriter {
         let (mut log, mut records) = (self.take_log(chore), self.next_group());
         self.records += records.len() as u64;
         if chore == Chore::Append
+            && let Some(tray) = &self.tray
             && log.is_one_write(&records)
-            && let Some(ring) = self.ring.get_or_insert_with(|| Ring::new().map_err(do_without).ok())
             && let Some(write) = log.begin_append(&std::mem::take(&mut records))
         {
-            ring.submit(write);
+            tray.open().write = Some(write);
             self.place = Place::Submitted(log);
         } else {
             let _ = self.loans.send((log, chore, records));
         }
+    }
+
+    /// Lets this thread submit the write that was begun, if any. It polls again at once, unwoken.
+    pub async fn submit(&mut self) {
+        let mut is_due = self.tray.as_ref().is_some_and(|tray| tray.open().write.is_some());
+        poll_fn(|_| if std::mem::take(&mut is_due) { Poll::Pending } else { Poll::Ready(()) }).await
     }
 
     /// What arrived during the last sync shares the next. A poll's records are never parted.
@@ -141,27 +149,23 @@ impl LogWriter {
 
     /// Ready when what was begun has ended, with whatever the member must hear of that.
     pub fn poll_end(&mut self, cx: &mut Context) -> Poll<Vec<Event>> {
-        let (chore, (log, result)) = match (&self.place, &mut self.ring) {
+        let (chore, (log, result)) = match (&self.place, &self.tray) {
             (&Place::Lent(chore), _) => {
                 (chore, ready!(self.returns.poll_recv(cx)).expect("a panic aborts the process"))
             }
-            (Place::Submitted(_), Some(Some(ring))) => {
-                let result = ready!(ring.poll_end(cx));
-                let log = self.take_log(Chore::Append);
-                match result {
-                    // The file system wants larger blocks, and has written nothing.
-                    Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                        do_without(error);
-                        self.ring = Some(None);
-                        let _ = self.loans.send((log, Chore::Append, Vec::new()));
-                        return self.poll_end(cx);
-                    }
-                    result => {
-                        let mut log = log;
-                        let result = log.end_append(result);
-                        (Chore::Append, (log, result))
-                    }
+            (Place::Submitted(_), Some(tray)) => {
+                let Some(result) = tray.open().result.take() else { return Poll::Pending };
+                let mut log = self.take_log(Chore::Append);
+                if let Err(error) = &result
+                    && error.kind() == ring::REFUSED
+                {
+                    info!(%error, "io_uring cannot be used here, so a thread writes the log");
+                    self.tray = None;
+                    let _ = self.loans.send((log, Chore::Append, Vec::new()));
+                    return self.poll_end(cx);
                 }
+                let result = log.end_append(result);
+                (Chore::Append, (log, result))
             }
             _ => return Poll::Pending,
         };
@@ -202,8 +206,4 @@ impl LogWriter {
             }
         }
     }
-}
-
-fn do_without(error: io::Error) {
-    info!(%error, "io_uring cannot be used here, so a thread writes the log");
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -15,50 +15,103 @@ use rustix::event::{EventfdFlags, eventfd};
 use tokio::io::unix::AsyncFd;
 
 use crate::clock::watch_readable;
+use crate::voting_thread::Errands;
+
+/// The kernel or the file system takes no such write, and has written nothing.
+pub const REFUSED: ErrorKind = ErrorKind::InvalidInput;
+/// For a kernel that is short of memory.
+const SUBMIT_PAUSE: Duration = Duration::from_millis(1);
+
+/// Where the member leaves a write for its own thread to submit, and finds the result.
+#[derive(Clone, Default)]
+pub struct Tray(Arc<Mutex<Contents>>);
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub write: Option<DurableWrite>,
+    pub result: Option<io::Result<()>>,
+}
+
+impl Tray {
+    pub(super) fn open(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock().expect("a panic aborts the process")
+    }
+}
+
+pub struct Submitter {
+    tray: Tray,
+    /// Made for the first write, so an idle member has none.
+    ring: Option<Ring>,
+}
+
+impl Submitter {
+    pub fn new(tray: Tray) -> Self {
+        Self { tray, ring: None }
+    }
+}
+
+impl Errands for Submitter {
+    type Errand = DurableWrite;
+
+    fn report(&mut self, cx: &mut Context) {
+        if let Some(Poll::Ready(result)) = self.ring.as_mut().map(|ring| ring.poll_end(cx)) {
+            self.tray.open().result = Some(result);
+        }
+    }
+
+    fn next(&mut self) -> Option<DurableWrite> {
+        self.tray.open().write.take()
+    }
+
+    fn run(&mut self, write: DurableWrite) {
+        match self.ring.take().map_or_else(Ring::new, Ok) {
+            Ok(ring) => self.ring.insert(ring).submit(write),
+            Err(error) => self.tray.open().result = Some(Err(io::Error::new(REFUSED, error))),
+        }
+    }
+}
 
 type Write = WriteAt<Bytes, Arc<File>>;
 
-pub struct Ring {
+struct Ring {
     proactor: Proactor,
     /// The kernel adds to it at each completion. Only its edges matter, so it is never read.
     bell: AsyncFd<OwnedFd>,
     write: Option<PushEntry<Key<Write>, io::Result<usize>>>,
     length: usize,
-    /// The kernel was short of memory, and has not taken the write yet.
-    is_unsubmitted: bool,
 }
 
 impl Ring {
     /// Fails where the kernel is too old, or a sandbox forbids it.
-    pub fn new() -> io::Result<Self> {
+    fn new() -> io::Result<Self> {
         let bell = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
-        let proactor = Proactor::builder().capacity(4).register_eventfd(bell.as_raw_fd()).build()?;
-        let bell = watch_readable(bell)?;
-        let mut ring = Self { proactor, bell, write: None, length: 0, is_unsubmitted: false };
+        let proactor =
+            Proactor::builder().capacity(4).register_eventfd(bell.as_raw_fd()).build()?;
+        let mut ring = Self { proactor, bell: watch_readable(bell)?, write: None, length: 0 };
         ring.reap().map(|()| ring)
     }
 
-    pub fn submit(&mut self, DurableWrite { file, offset, blocks }: DurableWrite) {
+    fn submit(&mut self, DurableWrite { file, offset, blocks }: DurableWrite) {
         self.length = blocks.as_ref().len();
         let write = self.proactor.push(WriteAt::new(file, offset, Bytes::from_owner(blocks)));
         self.write = Some(write.map_ready(|ended| ended.0));
-        self.is_unsubmitted = self.proactor.flush();
+        while self.proactor.flush() {
+            std::thread::sleep(SUBMIT_PAUSE);
+        }
     }
 
-    /// Ready only once the kernel has done with the write.
-    pub fn poll_end(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        if self.is_unsubmitted {
-            self.is_unsubmitted = self.proactor.flush();
-            cx.waker().wake_by_ref();
-        }
+    fn poll_end(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         loop {
-            let write = match self.write.take().expect("a write is under way") {
-                PushEntry::Pending(key) => self.proactor.pop(key).map_ready(|ended| ended.0),
-                ended => ended,
+            let write = match self.write.take() {
+                Some(PushEntry::Pending(key)) => self.proactor.pop(key).map_ready(|ended| ended.0),
+                Some(ended) => ended,
+                None => return Poll::Pending,
             };
             match write {
                 PushEntry::Ready(Ok(written)) if written < self.length => {
-                    return Poll::Ready(Err(io::Error::other("the disk took only part of a write")));
+                    return Poll::Ready(Err(io::Error::other(
+                        "the disk took only part of a write",
+                    )));
                 }
                 PushEntry::Ready(result) => return Poll::Ready(result.map(drop)),
                 pending => self.write = Some(pending),

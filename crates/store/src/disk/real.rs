@@ -196,9 +196,6 @@ impl RealFile {
 
     /// Another handle, whose writes pass the system's cache. The file may have been renamed since.
     fn open_direct(&self, flags: i32) -> Option<File> {
-        if headwater_mutants::knob!("DIRECT", 1) == 0 {
-            return None;
-        }
         let path = format!("/proc/self/fd/{}", self.writable().ok()?.as_raw_fd());
         OpenOptions::new().write(true).custom_flags(flags | libc::O_DIRECT).open(path).ok()
     }

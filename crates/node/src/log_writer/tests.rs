@@ -1,0 +1,86 @@
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use headwater_store::{DurableWrite, ReadOnlyDisk, RealDisk, read_log_alone};
+use rustix::fs::{OFlags, fcntl_getfl};
+use tempfile::TempDir;
+
+use super::*;
+
+fn word_on_disk(folder: &TempDir) -> u64 {
+    read_log_alone(&ReadOnlyDisk::new(folder.path()), Default::default()).unwrap().word_ms
+}
+
+/// Its first record has opened a segment.
+async fn writer(folder: &TempDir, tray: &Tray) -> LogWriter {
+    let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+    let (log, ..) = headwater_store::open(disk, Default::default(), Default::default()).unwrap();
+    let mut writer = LogWriter::new(log, false, tray.clone(), std::thread::current()).unwrap();
+    begin(&mut writer, 1);
+    assert!(matches!(end(&mut writer).await[..], [Event::Durable { records: 1 }]));
+    writer
+}
+
+fn begin(writer: &mut LogWriter, word: u64) {
+    writer.append(vec![Record::Word(word)]);
+    writer.advance(0);
+}
+
+async fn end(writer: &mut LogWriter) -> Vec<Event> {
+    poll_fn(|cx| writer.poll_end(cx)).await
+}
+
+#[test]
+fn light_appends_reach_the_disk_across_segments() {
+    let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
+    let (runtime, own) =
+        (tokio::runtime::Builder::new_current_thread().enable_all().build(), tray.clone());
+    let main = async move {
+        let mut writer = writer(&folder, &tray).await;
+        for word in 2..20 {
+            writer.append(vec![Record::Marks(vec![7; 30_000])]);
+            begin(&mut writer, word);
+            let events = end(&mut writer).await;
+            assert!(matches!(events[..], [Event::Durable { records }] if records == 2 * word - 1));
+            assert_eq!(word_on_disk(&folder), word);
+        }
+    };
+    crate::voting_thread::run(runtime.unwrap(), || Submitter::new(own), main).unwrap();
+}
+
+#[tokio::test]
+async fn a_failed_write_is_made_again_in_a_fresh_segment_with_all_that_came_since() {
+    let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
+    let mut writer = writer(&folder, &tray).await;
+    begin(&mut writer, 2);
+    let DurableWrite { file, offset, blocks } = tray.open().write.take().unwrap();
+    // `O_DSYNC` is one of these bits.
+    assert!(fcntl_getfl(&file).unwrap().intersects(OFlags::SYNC));
+    tray.open().result = Some(Err(io::Error::other("a fault")));
+    assert!(matches!(end(&mut writer).await[..], [Event::LogFailed(_)]));
+
+    writer.append(vec![Record::Closing]);
+    writer.advance(writer.wake_at_us());
+    assert!(tray.open().write.is_none());
+    let events = end(&mut writer).await;
+    assert!(matches!(events[..], [Event::Durable { records: 3 }, Event::LogMended]));
+    // Whatever the failed write has left does not matter.
+    let torn = headwater_store::Aligned::padded(&vec![1; blocks.as_ref().len()]);
+    file.write_all_at(torn.as_ref(), offset).unwrap();
+    assert_eq!(word_on_disk(&folder), 2);
+}
+
+#[tokio::test]
+async fn where_the_kernel_refuses_the_thread_writes_and_the_member_hears_of_no_failure() {
+    let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
+    let mut writer = writer(&folder, &tray).await;
+    for word in [2, 3] {
+        begin(&mut writer, word);
+        let is_offered = tray.open().write.take().is_some();
+        assert_eq!(is_offered, word == 2);
+        tray.open().result = is_offered.then(|| Err(ring::REFUSED.into()));
+        let events = end(&mut writer).await;
+        assert!(matches!(events[..], [Event::Durable { records }] if records == word));
+        assert_eq!(word_on_disk(&folder), word);
+    }
+}
