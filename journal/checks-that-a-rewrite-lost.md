@@ -70,3 +70,4 @@ Seeds 2,000,000 to 2,299,999 took 404 s on five cores, in the test profile (the 
 
 Of the next 160,000 seeds, from 3,000,000, one failed. In 3,053,812 a paid id read `insufficient_funds`, by a thief's memo at a former address. The sweep away was in a gap that the wallet did not count,
 as happens when an old journal has its endings. Any history that was skipped at a former address now puts its later unpaid endings in doubt.
+With that, 80,000 seeds from 4,000,000 passed.
