@@ -12,6 +12,7 @@ mod files;
 mod frame;
 mod history;
 mod index;
+mod lean_round;
 mod lens;
 mod links;
 mod log;

@@ -5,14 +5,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
-use crate::Skipped;
+use crate::{Skipped, lean_round};
 
 /// Stored by position, so new kinds go last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// Numbers rise by one from the base. A number at or below the last replaces that round and
     /// drops all later ones, but never a certified one.
-    Round(Arc<Round>),
+    Round(
+        #[borsh(serialize_with = "lean_round::write", deserialize_with = "lean_round::read")]
+        Arc<Round>,
+    ),
     /// For a logged round, the base, or number 0. Rising; may skip numbers.
     Certified(Arc<Certificate>),
     /// A certificate ahead of the log.
