@@ -15,8 +15,8 @@ use sha2::{Digest, Sha512};
 
 use crate::{Claim, PublicKey};
 
-/// About 15 MiB once it is full.
-const KEPT_KEYS: usize = 65_536;
+/// About 60 MiB once it is full. It grows only with the keys that sign.
+const KEPT_KEYS: usize = 1 << 18;
 
 static KEYS: LazyLock<Cache<PublicKey, EdwardsPoint>> = LazyLock::new(|| Cache::new(KEPT_KEYS));
 
