@@ -13,6 +13,8 @@ use crate::{Domain, Hash, PublicKey, Signature};
 const RETRY_BATCH: usize = 16;
 /// The most that one false claim has checked again, where some are expected.
 const SIFTED_BATCH: usize = 512;
+/// The points of a larger batch do not fit in a core's own cache.
+const LARGEST_BATCH: usize = 5000;
 
 /// A signature to check: the claim that `key` signed `hash` for `domain`.
 #[derive(Debug, Clone, Copy)]
@@ -106,8 +108,12 @@ impl Verifier {
         if claims.len() <= SIFTED_BATCH {
             return self.invalid_claims(claims);
         }
+        self.in_batches(claims, SIFTED_BATCH)
+    }
+
+    fn in_batches(self, claims: &[Claim], most: usize) -> Vec<usize> {
         let mut invalid = Vec::new();
-        for (positions, batch) in split_by_key(claims, SIFTED_BATCH) {
+        for (positions, batch) in split_by_key(claims, most) {
             invalid.extend(self.invalid_claims(&batch).into_iter().map(|at| positions[at]));
         }
         invalid.sort_unstable();
@@ -116,6 +122,9 @@ impl Verifier {
 
     /// However many are invalid, this costs little more than two batches and one check of each.
     pub fn invalid_claims(self, claims: &[Claim]) -> Vec<usize> {
+        if claims.len() > LARGEST_BATCH {
+            return self.in_batches(claims, LARGEST_BATCH);
+        }
         let is_batch = |claims: &[Claim]| claims.len() >= self.smallest_batch();
         let mut positions = Vec::new();
         if is_batch(claims) && self.all_valid(claims) {

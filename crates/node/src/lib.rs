@@ -13,6 +13,7 @@ mod key_reuse;
 mod ledger;
 mod link;
 mod log_writer;
+mod merging;
 mod node;
 mod opening;
 mod patience;

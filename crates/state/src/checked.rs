@@ -169,8 +169,9 @@ fn read(transfers: &mut [Checked]) {
 }
 
 /// Decides how signatures are batched, and so what they cost. It changes no verdict.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Forgeries {
+    #[default]
     Unlikely,
     Likely,
 }

@@ -230,10 +230,10 @@ fn edge_cases_get_the_same_verdicts_together_in_a_large_batch() {
 
 #[test]
 fn batches_of_every_size_pass_and_notice_their_last_claim() {
-    let claims = honest_claims(2_100, 200);
+    let claims = honest_claims(5_100, 200);
     for verifier in VERIFIERS {
         assert!(verifier.all_valid(&[]));
-        for size in (1..=40).chain([127, 513, 2_100]) {
+        for size in (1..=40).chain([127, 513, 2_100, 5_100]) {
             let mut batch = claims[..size].to_vec();
             assert!(verifier.all_valid(&batch));
             batch[size - 1].hash.0[0] ^= 1;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_PARCEL_BYTES;
 use headwater_format::{Chunk, Hash};
+use headwater_state::{Checked, Forgeries};
 
 use crate::checks::{CheckedChunk, ChunkId, Unchecked};
 use crate::message::Announced;
@@ -64,6 +65,8 @@ struct Load {
     under_check: usize,
     /// The share of that which jobs have.
     handed_out: usize,
+    /// In its own lane.
+    forgeries: Forgeries,
 }
 
 #[derive(Default)]
@@ -231,7 +234,9 @@ impl Chunks {
                 continue;
             }
             self.loads[sender].handed_out += weight;
-            taken.push(Unchecked { id, chunk: chunk.clone(), announced: announced.map(|it| it.1) });
+            let forgeries = self.loads[announced.map_or(sender, |it| it.0.author)].forgeries;
+            let announced = announced.map(|it| it.1);
+            taken.push(Unchecked { id, chunk: chunk.clone(), announced, forgeries });
         }
         taken
     }
@@ -247,6 +252,10 @@ impl Chunks {
         self.loads[sender].handed_out -= weight;
         self.unchecked_transfers += std::mem::take(&mut self.deferred_transfers);
         let stored = self.stored.get_mut(&id)?;
+        if checked.iter().flat_map(|it| &it.transfers).any(Checked::is_forged) {
+            let author = stored.announced.map_or(sender, |it| it.0.author);
+            self.loads[author].forgeries = Forgeries::Likely;
+        }
         stored.checked = checked.map(Arc::new);
         let (name, _) = stored.announced.filter(|_| stored.checked.is_none())?;
         stored.chunk = None;
