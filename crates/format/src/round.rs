@@ -4,6 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 
 use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
@@ -13,6 +14,8 @@ use crate::{
 };
 
 const LENGTH_BYTES: usize = 4;
+const READ_AHEAD_BYTES: usize = 2048;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A run of encoded transfers in one member's lane, each after its length.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -74,6 +77,9 @@ impl Chunk {
         std::iter::from_fn(move || {
             let (length, tail) = rest.split_first_chunk::<LENGTH_BYTES>()?;
             let (transfer, tail) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+            // Each length leads to the next, and would otherwise be a miss of the cache.
+            let coming = READ_AHEAD_BYTES..rest.len().min(READ_AHEAD_BYTES + transfer.len());
+            coming.step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(rest, at));
             rest = tail;
             Some(transfer)
         })

@@ -1,13 +1,11 @@
 //! What history keeps of a round, with its transfers left as bytes.
 
-use std::{borrow::Cow, hint::black_box, io};
+use std::{borrow::Cow, io};
 
 use borsh::BorshSerialize;
 use headwater_format::{
     AppliedRound, AppliedTransfer, Certificate, Debit, HeadEvent, Header, Outline, Round, encode,
 };
-
-const CACHE_LINE_BYTES: usize = 64;
 
 pub struct KeptRound<'a> {
     pub header: &'a Header,
@@ -49,8 +47,6 @@ impl<'a> KeptRound<'a> {
         let (mut transfers, mut debits) =
             (Vec::with_capacity(results.ids.len()), &results.debits[..]);
         for (bytes, position) in inputs.transfers().zip(0..) {
-            // Or each transfer's length, which leads to the next, is a miss of the cache.
-            black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte));
             let count = debits.iter().take_while(|(at, _)| *at == position).count();
             let own;
             (own, debits) = debits.split_at(count);
