@@ -358,11 +358,21 @@ paths:
   /v1/manifest:
     get:
       operationId: manifest
-      summary: Get the head's manifest
+      summary: Get the head's first manifest, whose hash is the head's id
       x-scope: read
       responses:
         "200":
           description: The manifest
+          content: { application/json: { schema: { $ref: "#/components/schemas/Manifest" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/manifest/newest:
+    get:
+      operationId: newestManifest
+      summary: Get the head's newest manifest, which only the main ledger vouches for
+      x-scope: read
+      responses:
+        "200":
+          description: The manifest, with all before it
           content: { application/json: { schema: { $ref: "#/components/schemas/Manifest" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/exit-kit:
@@ -412,6 +422,29 @@ paths:
       responses:
         "200":
           description: It is put off
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/approve:
+    post:
+      operationId: approve
+      summary: Have this member propose a manifest in place of the head's
+      x-scope: admin
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Approval" } } }
+      responses:
+        "200":
+          description: The member proposes it
+          content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/head/take-back:
+    post:
+      operationId: takeBack
+      summary: Take this member's approval back, unless all have agreed
+      x-scope: admin
+      responses:
+        "200":
+          description: The member proposes no manifest
           content: { application/json: { schema: { $ref: "#/components/schemas/Accepted" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/group/hand-over:
@@ -625,7 +658,7 @@ components:
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
          old_memo, not_at_from, too_many_records,
-         history_gone]
+         amending, history_gone]
     ErrorBody:
       type: object
       required: [error]
@@ -971,6 +1004,18 @@ components:
         nonce: { $ref: "#/components/schemas/Bytes32" }
         terms: { $ref: "#/components/schemas/Terms" }
         members: { type: array, items: { $ref: "#/components/schemas/MemberCard" } }
+        amends:
+          description: The head, the hash of the manifest before, this one's edition, and the first members' funds keys.
+          type: object
+        earlier: { type: array, items: { $ref: "#/components/schemas/Manifest" } }
+    Approval:
+      type: object
+      required: [manifest]
+      properties:
+        manifest: { $ref: "#/components/schemas/Manifest" }
+        most_owned:
+          description: For a member that leaves, by asset number. An asset that is not listed has the limit 0.
+          additionalProperties: { $ref: "#/components/schemas/Amount" }
     Terms:
       type: object
       required:
@@ -1059,6 +1104,17 @@ components:
         fanout_pages: { $ref: "#/components/schemas/Count" }
         withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
         proposes_end: { type: boolean }
+        edition:
+          description: That of the manifest by which this status numbers the members. The first is 0.
+          $ref: "#/components/schemas/Count"
+        amendment:
+          type: [object, "null"]
+          required: [manifest, step, waiting_for, obstacle]
+          properties:
+            manifest: { $ref: "#/components/schemas/Bytes32" }
+            step: { enum: [approving, agreed, announcing, turning, retiring] }
+            waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
+            obstacle: { type: [string, "null"] }
         close_held_by:
           description: Why this member would start no close by itself just now.
           enum: [replaced, unvouched, loading, postponed, null]

@@ -64,6 +64,7 @@ async fn claim(args: Args, out: Output) -> Result<()> {
     };
     let mut views = Views::new(&ledger, &manifest, payer.public());
     let view = views.look().await?;
+    let manifest = view.manifest_after(manifest.first()).unwrap_or(manifest.first()).clone();
     let last = view.final_certificate().with_context(|| {
         let phase = describe(&view);
         format!("the head is {phase}: a page can be claimed once the head's settlement is final")

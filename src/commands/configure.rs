@@ -3,7 +3,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{Readers, manifest_fingerprint, read_key, read_manifest, write_new};
+use headwater_files::{Readers, read_key, read_manifest, write_new};
 use headwater_format::Address;
 use headwater_guard::fuel_plan;
 use headwater_http::{ServiceUrl, Token};
@@ -72,7 +72,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         anyhow::bail!("member {missing}'s card is missing: give every card, your own too");
     }
 
-    let fingerprint = manifest_fingerprint(manifest.hash());
+    let fingerprint = manifest.hash().fingerprint();
     let peers = addresses.iter().filter(|(peer, _)| **peer != member);
     let peers: Vec<_> = peers.map(|(peer, at)| format!("{peer} = {}", one_or_list(at))).collect();
     let text = TEMPLATE

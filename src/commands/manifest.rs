@@ -2,7 +2,7 @@ use std::fmt::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use headwater_files::{manifest_fingerprint, read_manifest, write_manifest};
+use headwater_files::{read_manifest, write_manifest};
 use headwater_format::{Hash, HeadAsset, LedgerId, Manifest, Terms, Unit};
 use headwater_http::ServiceUrl;
 use headwater_ledger_net::LedgerClient;
@@ -134,9 +134,9 @@ fn find_ledger(
     Ok((id, Some(connect()?)))
 }
 
-fn show(manifest: &Manifest, out: Output) -> Result<()> {
+pub fn show(manifest: &Manifest, out: Output) -> Result<()> {
     let (head, Manifest { ledger, terms, .. }) = (manifest.head_id(), manifest);
-    let fingerprint = manifest_fingerprint(manifest.hash());
+    let fingerprint = manifest.hash().fingerprint();
     let members: Vec<_> = manifest.members.iter().map(|card| card.keys).collect();
     let mut text = format!("fingerprint  {fingerprint}\nhead         {head}\n");
     writeln!(text, "ledger       {ledger}")?;

@@ -1,6 +1,7 @@
 //! One module for each subcommand. Each has `Args`, whose doc comment is its help, and `run`.
 
 mod address;
+mod amend;
 mod archive;
 mod audit;
 mod balance;
@@ -81,6 +82,7 @@ commands! {
     Statement => statement,
     Archive => archive,
     Payout => payout,
+    Amend => amend,
     Close => close,
     Exit => exit,
     Claim => claim,

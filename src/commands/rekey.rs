@@ -62,7 +62,7 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
     let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
     let manifest = match &args.manifest {
         Some(file) => read_manifest(file)?,
-        None => within(patience, client.manifest()).await?,
+        None => within(patience, client.newest_manifest()).await?,
     };
     let (head, client) = (manifest.head_id(), &client.for_head(manifest.head_id()));
     let account = args.account.in_head(head)?;

@@ -33,7 +33,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     out.start_logging();
     super::block_on(naming_stalls(&client.clone(), out, async {
-        let manifest = within(timeout.unwrap_or(HEAD_TIMEOUT), client.manifest()).await?;
+        let manifest = within(timeout.unwrap_or(HEAD_TIMEOUT), client.newest_manifest()).await?;
         let head = fingerprint(prepared.head);
         ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
         let client = client.for_head(prepared.head);

@@ -1,5 +1,6 @@
 //! Tests of the real program, on real processes, sockets and disks.
 
+mod amending;
 mod api;
 mod assets;
 mod bench;

@@ -88,7 +88,7 @@ const fn not_applied(reason: Invalid) -> Answer {
 }
 
 /// Clients match on these, so they never change.
-const CODES: [(&str, Answer); 42] = [
+const CODES: [(&str, Answer); 43] = [
     ("undecodable", malformed(Flaw::Undecodable)),
     ("wrong_version", malformed(Flaw::Version)),
     ("input_count", malformed(Flaw::InputCount)),
@@ -116,6 +116,7 @@ const CODES: [(&str, Answer); 42] = [
     ("closing", Answer::Refused(Refusal::Closing)),
     ("not_here_yet", Answer::Refused(Refusal::NotHereYet)),
     ("upgrading", Answer::Refused(Refusal::Upgrading)),
+    ("amending", Answer::Refused(Refusal::Amending)),
     ("history_gone", Answer::Forgotten),
     ("bad_witness", not_applied(Invalid::BadWitness)),
     ("too_large", not_applied(Invalid::TooLarge)),

@@ -1,5 +1,6 @@
 //! What a member's client API sends and takes. `docs/api.md` is the manual.
 
+mod amending;
 mod answer;
 mod control;
 mod error;
@@ -15,6 +16,7 @@ mod status;
 mod stream;
 mod summary;
 
+pub use amending::*;
 pub use answer::*;
 pub use control::*;
 pub use error::*;

@@ -5,7 +5,7 @@ use headwater_format::{HeadId, Sum, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{CloseHold, Closer, Debt, GroupStatus, PeerReport};
+use crate::{AmendmentStatus, CloseHold, Closer, Debt, GroupStatus, PeerReport};
 
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
@@ -79,6 +79,11 @@ pub struct Status {
     pub assets: Vec<AssetStatus>,
     /// Whether this member proposes to end the head.
     pub proposes_end: bool,
+    /// That of the manifest by which this status numbers the members. The first is 0.
+    #[serde(default)]
+    pub edition: u32,
+    #[serde(default)]
+    pub amendment: Option<AmendmentStatus>,
     /// Those that say so, this one included.
     #[serde(default)]
     pub closed_by: Vec<Closer>,

@@ -22,7 +22,10 @@ pub fn rebuild(
         None => Pages::from(State::new(manifest, rand::random())),
     };
     if let Some(archive) = archive {
-        ensure!(archive.manifest() == manifest, "the archive is of another head");
+        ensure!(
+            archive.manifest().head_id() == manifest.head_id(),
+            "the archive is of another head"
+        );
         run_archive(&mut pages, last, archive).context("cannot use the archive")?;
     }
     let (reached, wanted) = (pages.header().number, last.number);

@@ -88,6 +88,21 @@ impl Client {
         manifest.into_first().map_err(|bad| Error::BadReply(bad.to_string()))
     }
 
+    /// With all before it. Only the first is vouched for by the head's id: a member could make up any
+    /// later one, so check those against the main ledger before believing what they sign.
+    pub async fn newest_manifest(&self) -> Result<Manifest, Error> {
+        match self.json::<Manifest>(self.get("/v1/manifest/newest")).await {
+            Ok(newest) => {
+                newest.check().map(|()| newest).map_err(|it| Error::BadReply(it.to_string()))
+            }
+            // A node before release 0.8.0.
+            Err(error) if error.code() == Some(headwater_api::ErrorCode::NotFound) => {
+                self.manifest().await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
     /// Each call has the member ask its peers again.
     pub async fn horizon(&self, until_ms: u64) -> Result<headwater_api::Horizon, Error> {
         let query = headwater_api::HorizonQuery { until_ms: Some(until_ms) };
@@ -305,6 +320,14 @@ impl Client {
     /// Puts off the member's own close after a stall.
     pub async fn postpone(&self, blocks: u64) -> Result<Accepted, Error> {
         self.json(self.post("/v1/head/postpone").json(&Postponement { blocks })).await
+    }
+
+    pub async fn approve(&self, approval: &headwater_api::Approval) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/head/approve").json(approval)).await
+    }
+
+    pub async fn take_back(&self) -> Result<Accepted, Error> {
+        self.json(self.post("/v1/head/take-back")).await
     }
 
     pub async fn hand_over(&self) -> Result<Accepted, Error> {

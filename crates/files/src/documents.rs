@@ -21,14 +21,7 @@ pub fn write_manifest(path: &Path, manifest: &Manifest) -> Result<()> {
 
 /// That of the head's first manifest.
 pub fn fingerprint(head: HeadId) -> String {
-    manifest_fingerprint(Hash(head.0))
-}
-
-/// What firms read out to each other to be sure of one manifest: 160 bits of its hash, so that
-/// even its author cannot make two manifests that share it.
-pub fn manifest_fingerprint(hash: Hash) -> String {
-    let digits = hash.to_string();
-    (0..8).map(|group| &digits[group * 5..][..5]).collect::<Vec<_>>().join("-")
+    Hash(head.0).fingerprint()
 }
 
 /// Its name in the data folder of a node or a watchtower.

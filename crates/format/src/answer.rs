@@ -53,6 +53,8 @@ pub enum Refusal {
     NotHereYet,
     #[error("the head takes links, Rekeys, sub-accounts and assets once every member has upgraded")]
     Upgrading,
+    #[error("this member is joining, leaving or changing its key; send it to another, or later")]
+    Amending,
 }
 
 impl Invalid {

@@ -15,7 +15,10 @@ pub enum BadAmendment {
     AssetGone,
     #[error("at least one member must stay, with its head key, to vouch for the change")]
     NobodyStays,
-    #[error("member {0} has a key that was another member's, had another use, or was replaced")]
+    #[error(
+        "member {0} has a key that was another member's or had another use, a head key that has been \
+         replaced, or a new fuel key without a new head key"
+    )]
     UsedKey(usize),
 }
 
@@ -80,11 +83,16 @@ impl Manifest {
         self.editions().find_map(|it| Some(it.members[it.member_closing_with(key)?].keys.funds))
     }
 
-    /// Whether the same keys sign under both, for the same owners.
-    pub fn has_signers_of(&self, other: &Self) -> bool {
-        let [own, others] =
-            [self, other].map(|it| it.members.iter().map(|card| (card.keys.head, card.keys.funds)));
-        own.eq(others)
+    /// The edition that brought the members and keys which `edition` has.
+    pub fn seating(&self, edition: u32) -> u32 {
+        let at = self.at(edition);
+        let before = self.earlier.iter().take(at.edition() as usize).rev();
+        before.take_while(|it| it.members == at.members).last().unwrap_or(at).edition()
+    }
+
+    /// The edition in which this head key came.
+    pub fn first_with(&self, head_key: &PublicKey) -> Option<Self> {
+        Some(self.through(self.editions().find(|it| it.member_of(head_key).is_some())?.edition()))
     }
 
     /// The rules between two manifests. Each must pass [`Self::check`] too.
@@ -114,7 +122,16 @@ impl Manifest {
                 old.contains(&new[role]) && (old[role], card.keys.funds) != (new[role], keys.funds)
             };
             (0..new.len()).any(has_moved)
-                || (card.keys.head == keys.head && self.member_of(&keys.head).is_none())
+                || (card.keys.head == keys.head && self.members.iter().all(|it| it.keys != *keys))
         })
+    }
+}
+
+impl Hash {
+    /// What firms read out to each other to be sure of one manifest: 160 bits of its hash, so that
+    /// even its author cannot make two manifests that share it.
+    pub fn fingerprint(&self) -> String {
+        let digits = self.to_string();
+        (0..8).map(|group| &digits[group * 5..][..5]).collect::<Vec<_>>().join("-")
     }
 }

@@ -99,6 +99,11 @@ impl HeaderLink {
         before.is_none_or(|it| it.hash == previous).then_some(place)
     }
 
+    /// Its own manifest, if that is `newest` or an earlier one.
+    pub fn manifest_among<'a>(&self, newest: &'a Manifest) -> Option<&'a Manifest> {
+        newest.with_hash(self.manifest_hash()?)
+    }
+
     pub fn manifest_hash(&self) -> Option<Hash> {
         match self {
             Self::Whole(header) => Some(header.manifest_hash()),
@@ -150,6 +155,7 @@ impl HeaderProof {
         (asset, total): (Asset, u64),
         opening: Option<&TotalProof>,
     ) -> bool {
+        let manifest = self.header().manifest_among(manifest).unwrap_or(manifest);
         match (self.header(), opening) {
             (HeaderLink::Whole(header), _) => {
                 header.totals(asset).member_totals.get(member) == Some(&total)
@@ -166,9 +172,12 @@ impl HeaderProof {
     pub(crate) fn ends(&self, manifest: &Manifest) -> Result<(Place, Place), BadReceipt> {
         let SignedLink { header, signatures } = &self.certificate;
         let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
-        if certified.head != head || header.manifest_hash() != Some(manifest.hash()) {
-            return Err(BadCertificate::OtherHead.into());
-        }
+        let manifest = header.manifest_among(manifest).filter(|_| certified.head == head);
+        let unknown = match certified.head == head && header.version_number() > Some(2) {
+            true => BadReceipt::LaterManifest,
+            false => BadCertificate::OtherHead.into(),
+        };
+        let manifest = manifest.ok_or(unknown)?;
         if signatures.len() != manifest.members.len() {
             return Err(BadCertificate::MemberCount.into());
         }

@@ -50,6 +50,11 @@ pub enum BadReceipt {
     NeedsSettlement,
     #[error(transparent)]
     Record(#[from] BadAccountProof),
+    #[error(
+        "it is under another manifest of this head: if the head has been amended, get the new one \
+         with `headwater amend fetch`"
+    )]
+    LaterManifest,
 }
 
 /// A member's headers and certificates, from which a receipt is made.
@@ -173,12 +178,22 @@ pub(crate) fn require_saved(
     if holds.is_empty() {
         return Err(BadReceipt::NeedsSettlement);
     }
-    let holders = holds.iter().zip(&manifest.members);
-    let claims: Vec<_> =
-        holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head)).collect();
-    let all_cover = holds.len() == manifest.members.len()
-        && holds.iter().all(|hold| is_covered(hold.number, hold.header));
-    if all_cover && all_valid(&claims) { Ok(own.number) } else { Err(BadReceipt::Holds) }
+    let are_by = |signers: &Manifest| {
+        let holders = holds.iter().zip(&signers.members);
+        let claims = holders.map(|(hold, card)| hold.claim(certified.head, card.keys.head));
+        holds.len() == signers.members.len() && all_valid(&claims.collect::<Vec<_>>())
+    };
+    // The last snapshots of one manifest may be held by the members of the next.
+    let header = &snapshot.certificate.header;
+    let signers = header.manifest_among(manifest).unwrap_or(manifest);
+    let next =
+        Some(manifest.at(signers.edition() + 1)).filter(|_| header.is_changing() == Some(true));
+    let all_cover = holds.iter().all(|hold| is_covered(hold.number, hold.header));
+    match all_cover && (are_by(signers) || next.is_some_and(are_by)) {
+        true => Ok(own.number),
+        false if all_cover && next == Some(signers) => Err(BadReceipt::LaterManifest),
+        false => Err(BadReceipt::Holds),
+    }
 }
 
 fn follow(start: Place, links: &[HeaderLink]) -> Option<Vec<Place>> {

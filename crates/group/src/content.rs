@@ -198,6 +198,7 @@ impl Content {
             settled,
             word_ms,
             successions,
+            amending,
             pending_after: _,
             pending_at: _,
             refusable,
@@ -218,6 +219,7 @@ impl Content {
         records.push(Record::Postponed(postponed));
         records.push(Record::Refusable(refusable));
         records.extend([Record::Stall(stall), Record::Word(word_ms)]);
+        records.extend(amending.map(Record::Amending));
         records.extend(successions.map(Record::Successions));
         records.extend(retirements.map(Record::Retirements));
         records
@@ -257,6 +259,7 @@ impl Content {
             Record::Refusable(all) => new_if(*all != facts.refusable),
             Record::Closers(all) => new_if(Some(&*all) != facts.closers.as_ref()),
             Record::Word(time_ms) => new_if(*time_ms != facts.word_ms),
+            Record::Amending(all) => new_if(Some(&*all) != facts.amending.as_ref()),
             Record::Successions(all) => new_if(Some(&*all) != facts.successions.as_ref()),
             Record::Settled(_) => new_if(facts.settled.is_none()),
             Record::Retirements(all) => new_if(Some(&*all) != facts.retirements.as_ref()),

@@ -45,6 +45,12 @@ impl Gate {
         None
     }
 
+    /// For links that were made under a manifest which no longer holds.
+    pub fn drop_links(&mut self) {
+        self.held.retain(|(_, event)| link_of(event).is_none());
+        self.links.clear();
+    }
+
     /// Takes out the answers that must wait.
     pub fn hold_refusals(
         &mut self,

@@ -75,7 +75,7 @@ pub(crate) struct Handover {
     silent: u16,
     silent_since_us: u64,
     reached_since_us: Option<u64>,
-    limit_blocks: u64,
+    pub limit_blocks: u64,
     peers: u32,
     leads_since_us: u64,
     /// Since when it has led with every peer linked, and none silent.
@@ -97,6 +97,10 @@ impl Handover {
         let (limit_blocks, peers) =
             (manifest.terms.stall_limit_blocks, manifest.members.len() as u32 - 1);
         Self { limit_blocks, peers, ..Self::default() }
+    }
+
+    pub fn set_members(&mut self, members: usize) {
+        self.peers = members as u32 - 1;
     }
 
     /// For a new term.

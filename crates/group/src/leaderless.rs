@@ -15,7 +15,7 @@ pub(crate) struct Waited {
 }
 
 pub(crate) struct Leaderless {
-    limit_blocks: u64,
+    pub limit_blocks: u64,
     /// None until a transfer has wanted a leader, and again once there is one.
     waited: Option<Waited>,
     /// When it last counted, and the highest tip that it has seen.

@@ -40,6 +40,11 @@ impl Barrier {
         }
     }
 
+    pub fn reseat(&mut self, identity: &Identity) {
+        let Self { vouched_us, has_tower, .. } = *self;
+        *self = Self { vouched_us, has_tower, ..Self::new(identity) };
+    }
+
     pub fn ask_tower_too(&mut self) {
         self.has_tower = true;
     }

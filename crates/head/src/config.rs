@@ -6,13 +6,15 @@ use headwater_format::{HeadId, Manifest, SecretKey};
 pub use headwater_lookout::Now;
 pub use headwater_step::LinkId;
 use headwater_step::{MAX_OPEN_WEIGHT, Seat, weight};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::incarnation::Incarnation;
 
 pub struct Config {
+    /// The newest that the head is known to have, or that this member is to join under.
     pub manifest: Manifest,
-    /// Must be one of the manifest's head keys.
+    /// Must be a head key of that manifest, or of an earlier one.
     pub head_key: SecretKey,
     pub fuel_key: SecretKey,
     pub incarnation: Incarnation,
@@ -70,10 +72,37 @@ impl Tuning {
     }
 }
 
+/// A member's secret keys under some manifest.
+#[derive(Clone)]
+pub struct NodeKeys {
+    pub head: SecretKey,
+    pub fuel: SecretKey,
+}
+
+/// The newest manifest that the head is known to have, with all before it. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Known(Arc<RwLock<Arc<Manifest>>>);
+
+impl Known {
+    pub fn new(manifest: Manifest) -> Self {
+        Self(Arc::new(RwLock::new(Arc::new(manifest))))
+    }
+
+    pub fn set(&self, manifest: Manifest) {
+        *self.0.write() = Arc::new(manifest);
+    }
+
+    pub fn get(&self) -> Arc<Manifest> {
+        self.0.read().clone()
+    }
+}
+
 /// Who a member is under one manifest. Whatever holds this may go by places, and so cannot outlive
 /// that manifest. What must, goes into the log by funds key; see [`crate::by_member`].
 pub(crate) struct Identity {
+    /// The one that brought these members and keys. Its terms and assets may be outdated.
     pub manifest: Arc<Manifest>,
+    pub known: Known,
     pub head: HeadId,
     /// This member's place in the manifest.
     pub me: usize,
@@ -85,14 +114,24 @@ pub(crate) struct Identity {
 impl Identity {
     pub fn new(config: &Config) -> Self {
         let Config { manifest, head_key, incarnation, tuning, .. } = config;
+        let seat = manifest.first_with(&head_key.public()).expect("the head key is in a manifest");
         Self {
-            manifest: Arc::new(manifest.clone()),
+            me: seat.member_of(&head_key.public()).expect("it was found there"),
+            manifest: Arc::new(seat),
+            known: Known::new(manifest.clone()),
             head: manifest.head_id(),
-            me: manifest.member_of(&head_key.public()).expect("the head key is in the manifest"),
             key: head_key.clone(),
             incarnation: *incarnation,
             tuning: *tuning,
         }
+    }
+
+    /// The same process under a known edition that has this head key.
+    pub fn under(&self, edition: u32, key: SecretKey) -> Self {
+        let (manifest, process) = (Arc::new(self.known.get().through(edition)), self.incarnation);
+        let me = manifest.member_of(&key.public()).expect("the head key is in the manifest");
+        let incarnation = Incarnation::new(self.head, process.started_ms, process.nonce, &key);
+        Self { manifest, known: self.known.clone(), me, key, incarnation, ..*self }
     }
 
     pub fn members(&self) -> usize {

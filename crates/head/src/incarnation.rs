@@ -29,6 +29,11 @@ impl Incarnation {
         Self { started_ms, nonce, term: None, signature: Signature::default() }.signed(head, key)
     }
 
+    /// For a call that displaces no link.
+    pub fn guest(head: HeadId, key: &SecretKey) -> Self {
+        Self::new(head, 0, 0, key).in_term(0, head, key)
+    }
+
     pub(crate) fn in_term(self, term: u64, head: HeadId, key: &SecretKey) -> Self {
         Self { term: Some(term), ..self }.signed(head, key)
     }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, Certificate, Transfer, ViewQuery};
+use headwater_format::{Answer, Certificate, Manifest, SecretKey, Transfer, ViewQuery};
 use headwater_lookout::Sighting;
 use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
 
-use crate::config::LinkId;
+use crate::config::{LinkId, NodeKeys};
 use crate::incarnation::Incarnation;
 use crate::jobs::{Done, Job};
 use crate::message::Message;
@@ -57,6 +57,8 @@ pub enum Event {
     Tower(Box<TowerReply>),
     /// The connection to the watchtower has failed. The shell keeps trying.
     TowerLost,
+    /// The member's keys under a coming manifest.
+    Keys(Box<NodeKeys>),
 }
 
 pub enum Effect {
@@ -95,4 +97,16 @@ pub enum Effect {
     /// Until the first, it sends an empty one.
     ToTower(Arc<Contact>),
     Notice(Notice),
+    /// The newest that the head is known to have, and the edition that is in force.
+    Manifest {
+        known: Arc<Manifest>,
+        edition: u32,
+    },
+    /// From now on, links are made under this manifest, and members are numbered by it. No link that
+    /// was begun before may be reported. A group's leader keeps its incarnation.
+    Reseated {
+        manifest: Arc<Manifest>,
+        head_key: Box<SecretKey>,
+        incarnation: Incarnation,
+    },
 }

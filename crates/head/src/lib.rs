@@ -25,6 +25,7 @@ mod rules;
 mod links;
 mod phase;
 
+mod amending;
 mod barrier;
 mod by_member;
 mod executor;
@@ -46,7 +47,7 @@ mod report;
 
 mod member;
 
-pub use config::{Config, LinkId, Now, Tuning};
+pub use config::{Config, LinkId, NodeKeys, Now, Tuning};
 pub use headwater_api::{
     CloseHold, Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed,
     Standing, Status,

@@ -53,6 +53,7 @@ mod old_rounds;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod turning;
 mod voter;
 
 impl Member {
@@ -69,6 +70,7 @@ impl Member {
     /// the ledger lease is checked against it.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.keeper.out.begin_poll(now);
+        self.follow_amendments();
         let fetched = self.keeper.catch_up.take_verified(&mut self.keeper.out);
         self.replay_fetched(fetched);
         self.recover();
@@ -88,6 +90,7 @@ impl Member {
             Role::Follower(_) => self.keeper.save_as_logged(),
         }
         self.settle();
+        self.follow_amendments();
         match &mut self.role {
             Role::Voter(voter) => voter.end_step(&mut self.keeper),
             Role::Follower(_) => self.keeper.run_intake(None),

@@ -9,6 +9,8 @@ use crate::message::Offence;
 pub enum Notice {
     #[error("recovered at round {round}")]
     Recovered { round: u64 },
+    #[error("the head has gone over to manifest {edition}, under which this is member {member}")]
+    Reseated { edition: u32, member: usize },
     #[error("builds its state anew from the disk")]
     Reloading,
     #[error("fetching checkpoint {number} from peers")]
@@ -82,6 +84,7 @@ impl Notice {
             Self::Recovered { .. }
                 | Self::Reloading
                 | Self::Resumed
+                | Self::Reseated { .. }
                 | Self::FillingIn { .. }
                 | Self::HistoryFilledIn
                 | Self::HistoryStarts { .. }
@@ -94,6 +97,13 @@ impl Notice {
 /// Why a member signs and holds nothing. Errors of the disk are retried, and may pass.
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
 pub enum Halt {
+    #[error("it has left the head: stop its node once the other members show no amendment")]
+    Left,
+    #[error(
+        "the head's manifest gives it keys that this node lacks: name them as `head_key` and \
+         `fuel_key`, and start it again"
+    )]
+    LacksKeys,
     #[error("its log cannot be written: {0}")]
     LogFailed(String),
     #[error("a checkpoint cannot be written: {0}")]

@@ -25,6 +25,8 @@ pub(crate) struct Outbox {
     unsynced_looks: Option<(u32, u64)>,
     /// Counts changes of role. Each job carries it.
     era: u64,
+    role_era: u64,
+    seat_era: u64,
     pub rules: Rules,
 }
 
@@ -40,6 +42,8 @@ impl Outbox {
             has_log_failed: false,
             unsynced_looks: None,
             era: 0,
+            role_era: 0,
+            seat_era: 0,
             rules: Rules::default(),
         }
     }
@@ -171,11 +175,19 @@ impl Outbox {
 
     pub fn outdate_jobs(&mut self) {
         self.era += 1;
+        self.role_era = self.era;
+    }
+
+    /// Drops the checks that are running, whose results name members by their old places.
+    pub fn outdate_places(&mut self) {
+        self.era += 1;
+        self.seat_era = self.era;
     }
 
     /// Whether the module that asked for this job has been replaced since.
     pub fn is_outdated(&self, Done(finished, era): &Done) -> bool {
-        *era < self.era && finished.is_for_one_role()
+        (*era < self.role_era && finished.is_for_one_role())
+            || (*era < self.seat_era && finished.names_places())
     }
 
     pub fn notify(&mut self, notice: Notice) {

@@ -116,6 +116,14 @@ impl Lifecycle {
         self.resume(|halt| matches!(halt, Halt::CheckpointFailed(_)), out);
     }
 
+    /// It must hear its new peers before it votes.
+    pub fn on_reseated(&mut self, out: &mut Outbox) {
+        self.resume(|halt| matches!(halt, Halt::Left | Halt::LacksKeys), out);
+        if self.is_caught_up() && !self.is_settled() {
+            self.begin_catching_up();
+        }
+    }
+
     fn resume(&mut self, has_passed: fn(&Halt) -> bool, out: &mut Outbox) {
         if self.halts.extract_if(.., |halt| has_passed(halt)).count() > 0 {
             out.notify(self.halted().cloned().map_or(Notice::Resumed, Notice::Halted));

@@ -104,6 +104,11 @@ impl Reads {
         }
     }
 
+    pub fn reseat(&mut self, identity: Arc<Identity>) {
+        self.barrier.reseat(&identity);
+        self.identity = identity;
+    }
+
     /// A majority of this member's group confirms each read before it gets here.
     pub fn trust_group(&mut self) {
         self.barrier.on_vouched(u64::MAX);

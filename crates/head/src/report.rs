@@ -1,16 +1,17 @@
 //! Works out what the member waits for, and its status. It reads every module, and changes none.
 
 use headwater_api::{
-    AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus, Owed, PeerReport,
-    Standing, Status,
+    AmendmentStatus, AssetStatus, CloseHold, CloseReason, Closer, Condition, Debt, LedgerStatus,
+    Owed, PeerReport, Standing, Status,
 };
 use headwater_format::{
-    Amounts, Asset, Certificate, Entry, HeadAsset, Phase as LedgerPhase, Refusal,
+    Amounts, Asset, Certificate, Entry, HeadAsset, Header, Phase as LedgerPhase, Refusal,
 };
 use headwater_lookout::Lapse;
 use headwater_mutants::mutant;
 use headwater_step::Lanes;
 
+use crate::amending::Amending;
 use crate::config::Identity;
 use crate::executor::Executor;
 use crate::intake::{IntakeStage, Refusing};
@@ -45,6 +46,7 @@ pub(crate) struct Report<'a> {
     /// It leads a group, in which no other node is known to have heard every peer.
     pub lacks_witness: bool,
     pub proposes_end: bool,
+    pub amending: &'a Amending,
 }
 
 impl Report<'_> {
@@ -125,9 +127,25 @@ impl Report<'_> {
         holds.into_iter().find_map(|(applies, hold)| applies.then_some(hold))
     }
 
+    fn newest_header(&self) -> Option<&Header> {
+        let best = self.votes.certificates().best().map(|best| &best.header);
+        best.into_iter().chain(self.executor.header()).max_by_key(|header| header.number)
+    }
+
+    fn amendment(&self) -> Option<AmendmentStatus> {
+        let proposed = |member| self.executor.said().by(member)?.amend.as_deref();
+        let proposed: Vec<_> = (0..self.identity.members()).map(proposed).collect();
+        self.amending.status(self.newest_header().filter(|_| !self.life.is_closing())?, &proposed)
+    }
+
     pub fn refusing(&self) -> Refusing {
         if self.life.is_closing() || self.executor.header().is_some_and(|header| header.last) {
             Refusing::All(Refusal::Closing)
+        } else if self
+            .newest_header()
+            .is_some_and(|it| self.amending.is_exposed(it, &self.identity.manifest))
+        {
+            Refusing::All(Refusal::Amending)
         } else if self.life.halted().is_some() || self.lanes.is_none() {
             Refusing::All(Refusal::Stalled)
         } else if !self.life.is_caught_up() {
@@ -300,8 +318,11 @@ impl Report<'_> {
         let is_shown = |debt: &Debt| waits && self.may_blame(debt.member);
         let in_transit = best.filter(|_| !is_settled).map(|best| self.in_transit(best));
         let (in_transit, waiting) = (in_transit.unwrap_or_default(), self.deposits_waiting());
-        let exit_amount =
-            |asset| paid.map_or(0, |it| it.totals(asset).member_totals[self.identity.me]);
+        let exit_amount = |asset| paid.map_or(0, |it| self.amending.own_total(it, asset));
+        let known = self.identity.known.get();
+        let seat = self.identity.manifest.edition();
+        let edition = header.map(Header::edition).filter(|&it| known.seating(it) == seat);
+        let edition = edition.unwrap_or(seat).min(known.edition());
         let asset_status = |HeadAsset { unit, .. }: &HeadAsset| AssetStatus {
             unit: unit.clone(),
             exit_amount: exit_amount(unit.asset),
@@ -332,8 +353,10 @@ impl Report<'_> {
             exit_amount: exit_amount(Asset::COIN),
             fanout_pages: paid.map_or(0, |header| header.other_owners.page_count()),
             withdrawals_in_transit: in_transit.of(Asset::COIN),
-            assets: self.identity.manifest.assets.iter().map(asset_status).collect(),
+            assets: known.at(edition).assets.iter().map(asset_status).collect(),
             proposes_end: self.proposes_end,
+            edition,
+            amendment: self.amendment(),
             closed_by: self.closed_by(),
             close_held_by: self.close_hold().filter(|_| waits && best.is_some()),
             group: None,

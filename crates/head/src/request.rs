@@ -118,6 +118,8 @@ pub enum Request {
         party: Party,
         asset: Asset,
     },
+    /// Has the member propose a new manifest. None takes that back.
+    Approve(Option<Box<headwater_api::Approval>>),
 }
 
 impl Request {
@@ -126,7 +128,14 @@ impl Request {
         use Request::{Certificate, Close, End, HandOver, Postpone, Retire, Status};
         !matches!(
             self,
-            Status | Certificate | Close | End | Postpone { .. } | HandOver | Retire { .. }
+            Status
+                | Certificate
+                | Close
+                | End
+                | Postpone { .. }
+                | HandOver
+                | Retire { .. }
+                | Self::Approve(_)
         )
     }
 }
@@ -207,4 +216,6 @@ pub enum Failure {
          main ledger. Fund it and try again, or use `headwater exit --fuel-key`"
     )]
     NoFuel { has: u64, needs: u64 },
+    #[error("nothing was done: {0}")]
+    Amendment(String),
 }

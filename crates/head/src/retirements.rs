@@ -36,6 +36,13 @@ impl Retirements {
         this
     }
 
+    /// Its own are signed again, as its key may have changed.
+    pub fn reseat(&mut self, identity: Arc<Identity>) {
+        let facts = Summary { retirements: self.logged.take(), ..Summary::default() };
+        let old = std::mem::replace(self, Self::new(identity, &facts));
+        self.add_own(old.own);
+    }
+
     /// Takes over what another process or leader has logged.
     pub fn copy(&mut self, facts: &Summary) {
         if self.logged != facts.retirements {

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_format::{Manifest, SecretKey};
+use headwater_format::{Manifest, PublicKey, SecretKey};
+use headwater_head::NodeKeys;
 use headwater_http::{ServerConfig, ServiceUrl};
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 
 use crate::GroupConfig;
 use crate::history::HistoryConfig;
-use crate::link::{Addresses, MAX_ADDRESSES};
+use crate::link::MAX_ADDRESSES;
 
 const MAX_NAME_CHARS: usize = 64;
 const MAX_CORES: usize = 256;
@@ -27,6 +28,9 @@ pub struct Config {
     pub manifest: PathBuf,
     pub head_key: PathBuf,
     pub fuel_key: PathBuf,
+    /// The keys that an amendment gives this member.
+    pub next_head_key: Option<PathBuf>,
+    pub next_fuel_key: Option<PathBuf>,
     pub data: PathBuf,
     /// The main ledger's URL, or a list of several.
     #[serde_as(as = "OneOrMany<Same>")]
@@ -39,10 +43,10 @@ pub struct Config {
     pub history_mib: Option<u64>,
     #[serde(default)]
     pub history: HistoryConfig,
-    /// A `host:port`, or a list of them, by member number.
+    /// A `host:port`, or a list of them, by the member's number in `manifest` or its funds key.
     #[serde_as(as = "BTreeMap<Same, OneOrMany<Same>>")]
     pub peers: BTreeMap<String, Vec<String>>,
-    /// The firms' names, by member number.
+    /// The firms' names, likewise.
     #[serde(default)]
     pub names: BTreeMap<String, String>,
     pub api: ServerConfig,
@@ -78,11 +82,19 @@ fn default_cores() -> usize {
 pub struct Setup {
     pub config: Config,
     pub manifest: Manifest,
+    /// The edition in which the head key came, and the member's place there.
+    pub seat: Manifest,
     pub member: usize,
     pub head_key: SecretKey,
     pub fuel_key: SecretKey,
-    pub addresses: Addresses,
-    pub names: Vec<Option<String>>,
+    pub next_keys: Option<NodeKeys>,
+    pub directory: Directory,
+}
+
+/// By funds key, as an amendment may give members other numbers.
+pub struct Directory {
+    pub addresses: BTreeMap<PublicKey, Vec<String>>,
+    pub names: BTreeMap<PublicKey, String>,
 }
 
 impl Setup {
@@ -105,18 +117,26 @@ impl Setup {
         let manifest = read_manifest(&config.manifest).context("`manifest`")?;
         let head_key = read_key(&config.head_key).context("`head_key`")?;
         let fuel_key = read_key(&config.fuel_key).context("`fuel_key`")?;
-        let member = member_of(&manifest, &head_key, &fuel_key)?;
-        let addresses = config.peers.iter().map(|(number, addresses)| {
-            let peer = check_peer(number, addresses, manifest.members.len());
-            Ok((peer.with_context(|| format!("`peers.{number}`"))?, addresses.clone()))
+        let seat = manifest.first_with(&head_key.public()).unwrap_or_else(|| manifest.clone());
+        let member = member_of(&seat, &head_key, &fuel_key)?;
+        let next = |path: &Option<PathBuf>| path.as_deref().map(read_key).transpose();
+        let fuel = next(&config.next_fuel_key).context("`next_fuel_key`")?;
+        let head = next(&config.next_head_key).context("`next_head_key`")?;
+        ensure!(head.is_some() || fuel.is_none(), "`next_fuel_key` needs a `next_head_key`");
+        let next_keys = head.map(|head| NodeKeys { head, fuel: fuel.unwrap_or(fuel_key.clone()) });
+        let addresses = config.peers.iter().map(|(member, addresses)| {
+            let peer = check_addresses(addresses).and_then(|()| funds_key(member, &manifest));
+            Ok((peer.with_context(|| format!("`peers.{member}`"))?, addresses.clone()))
         });
-        let addresses = addresses.collect::<Result<_>>()?;
-        let mut names = vec![None; manifest.members.len()];
-        for (number, name) in &config.names {
-            let named = check_name(name).and_then(|()| check_number(number, names.len()));
-            names[named.with_context(|| format!("`names.{number}`"))?] = Some(name.clone());
-        }
-        Ok(Self { config, manifest, member, head_key, fuel_key, addresses, names })
+        let names = config.names.iter().map(|(member, name)| {
+            let named = check_name(name).and_then(|()| funds_key(member, &manifest));
+            Ok((named.with_context(|| format!("`names.{member}`"))?, name.clone()))
+        });
+        let directory = Directory {
+            addresses: addresses.collect::<Result<_>>()?,
+            names: names.collect::<Result<_>>()?,
+        };
+        Ok(Self { config, manifest, seat, member, head_key, fuel_key, next_keys, directory })
     }
 }
 
@@ -125,6 +145,7 @@ impl Config {
         let mut paths =
             vec![&mut self.manifest, &mut self.head_key, &mut self.fuel_key, &mut self.data];
         paths.extend(&mut self.ledger_ca_file);
+        paths.extend(self.next_head_key.iter_mut().chain(&mut self.next_fuel_key));
         if let Some(tower) = &mut self.tower {
             paths.push(&mut tower.token_file);
             paths.extend(&mut tower.ca_file);
@@ -161,16 +182,19 @@ pub fn check_name(name: &str) -> Result<()> {
     Ok(())
 }
 
-fn check_number(number: &str, members: usize) -> Result<usize> {
-    let member = number.parse().ok().filter(|&member| member < members);
-    member.with_context(|| format!("members are numbered from 0 to {}", members - 1))
+/// Of the member with this number or key.
+fn funds_key(member: &str, manifest: &Manifest) -> Result<PublicKey> {
+    let numbered = member.parse().ok().and_then(|it: usize| manifest.members.get(it));
+    let last = manifest.members.len() - 1;
+    let key = numbered.map(|card| card.keys.funds).or(member.parse().ok());
+    key.with_context(|| {
+        format!("members are numbered from 0 to {last}, or named by their funds keys")
+    })
 }
 
-fn check_peer(number: &str, addresses: &[String], members: usize) -> Result<usize> {
-    let peer = check_number(number, members)?;
+fn check_addresses(addresses: &[String]) -> Result<()> {
     ensure!(addresses.len() <= MAX_ADDRESSES, "list at most {MAX_ADDRESSES} addresses");
-    addresses.iter().try_for_each(|address| check_peer_address(address).map(drop))?;
-    Ok(peer)
+    addresses.iter().try_for_each(|address| check_peer_address(address).map(drop))
 }
 
 /// Returns the port.

@@ -17,6 +17,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
 
+use crate::amending::Membership;
 use crate::patience::Patience;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -39,7 +40,7 @@ pub fn read_log(
 
 pub struct KitFile {
     path: PathBuf,
-    manifest: Arc<Manifest>,
+    membership: Arc<Membership>,
     number: Option<u64>,
     unread_since: Option<Instant>,
 }
@@ -49,7 +50,7 @@ impl KitFile {
     /// Waits for one that gives errors for as long as it `is_needed`.
     pub fn open(
         data: &Path,
-        manifest: Arc<Manifest>,
+        membership: Arc<Membership>,
         is_needed: impl Fn() -> bool,
     ) -> Result<(Self, Option<Certificate>)> {
         let path = data.join(KIT_FILE);
@@ -63,13 +64,15 @@ impl KitFile {
         let unread_since = kit.is_err().then(Instant::now);
         let kit = kit.unwrap_or_default();
         anyhow::ensure!(
-            kit.as_ref().is_none_or(|kit| kit.manifest == *manifest),
+            kit.as_ref()
+                .is_none_or(|kit| kit.manifest.head_id() == membership.manifest.borrow().head_id()),
             "`data`: {} belongs to another head; give each head its own folder",
             data.display()
         );
+        kit.iter().for_each(|kit| membership.learn(&kit.manifest));
         let certificate = kit.map(|kit| kit.certificate);
         let number = certificate.as_ref().map(Certificate::number);
-        Ok((Self { path, manifest, number, unread_since }, certificate))
+        Ok((Self { path, membership, number, unread_since }, certificate))
     }
 
     pub fn is_unread(&self) -> bool {
@@ -116,8 +119,8 @@ impl KitFile {
             self.unread_since = None;
         }
         let number = Some(certificate.number());
-        if number > self.number {
-            let kit = ExitKit { manifest: (*self.manifest).clone(), certificate };
+        let kit = ExitKit::of(&self.membership.manifest.borrow(), certificate);
+        if let Some(kit) = kit.filter(|_| number > self.number) {
             let path = self.path.clone();
             spawn_blocking(move || kit.write(&path)).await??;
             self.number = number;

@@ -1,5 +1,6 @@
 //! One member as a process: the sockets, clocks, disks and threads around [`headwater_head::Member`].
 
+mod amending;
 mod certificates;
 mod checks;
 mod clock;

@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::info;
 
+use crate::amending::{Membership, Preparer};
 use crate::checks::Checks;
 use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
 use crate::exit_kit::KitFile;
@@ -55,7 +56,7 @@ pub fn check(path: &Path) -> Result<Setup> {
     let setup = Setup::load(path)?;
     ledger_client(&setup.config)?;
     checked_tower(&setup.config)?;
-    Bucket::new(&setup.config, &setup.manifest, setup.member)?;
+    Bucket::new(&setup.config, &setup.seat, setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
 }
@@ -80,15 +81,15 @@ async fn start(
     tray: Tray,
     stop: impl Future,
 ) -> Result<impl Future<Output = Result<()>>> {
-    let Setup { config, manifest, member, head_key, fuel_key, addresses, names } = setup;
+    let Setup { config, manifest, seat, member, head_key, fuel_key, next_keys, directory } = setup;
     let config = Arc::new(config);
-    let (new_addresses, addresses) = watch::channel(addresses);
+    let membership = Membership::new(manifest.clone(), seat.clone(), directory);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
-    let file = path.clone();
+    let (file, listed) = (path.clone(), membership.clone());
     on_hangup("[peers] and [group.nodes]", move || {
         let setup = Setup::load(&file)?;
-        new_addresses.send_replace(setup.addresses);
+        listed.set_directory(setup.directory);
         setup.config.group.into_iter().for_each(|group| _ = new_nodes.send_replace(group.nodes));
         Ok(())
     })?;
@@ -106,12 +107,12 @@ async fn start(
     if !has_kit {
         // It would blame the disk for a slow ledger.
         _early_guard.abort_all();
-        if let Some(warning) = crate::check_keys_unused(&ledger, &manifest, [member]).await? {
+        if let Some(warning) = crate::check_keys_unused(&ledger, &seat, [member]).await? {
             tracing::warn!("{warning}");
         }
         _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     }
-    let bucket = Bucket::new(&config, &manifest, member)?;
+    let bucket = Bucket::new(&config, &seat, member)?;
     let server = Server::bind(&config.api).await.context("`api`")?;
     server.reload_tokens_from(&path)?;
     server.watch_certificates(config.dependencies());
@@ -125,16 +126,18 @@ async fn start(
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let opening = spawn_blocking({
-        let (config, manifest, inputs) = (config.clone(), manifest.clone(), inputs.clone());
+        let (config, membership, inputs) = (config.clone(), membership.clone(), inputs.clone());
         move || {
             let is_needed = || storage::may_trail_kit(&config, head);
-            let (kit_file, certificate) = KitFile::open(&config.data, manifest, is_needed)?;
+            let (kit_file, certificate) = KitFile::open(&config.data, membership, is_needed)?;
             anyhow::Ok((kit_file, storage::open(&config, head, certificate, inputs)?))
         }
     });
     let (kit_file, stored) = opening.await??;
-    bucket.map(|bucket| use_bucket(&stored.db, bucket, manifest.clone())).transpose()?;
-    fill_from_aside(&stored.db, manifest.clone())?;
+    bucket
+        .map(|bucket| use_bucket(&stored.db, bucket, membership.manifest.subscribe()))
+        .transpose()?;
+    fill_from_aside(&stored.db, membership.manifest.subscribe())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.
     let had_errors = config.group.is_none() && (kit_file.is_unread() || stored.summary.is_damaged);
     let plain_cursors_until = storage::first_round_since_upgrade(&config.data, &stored);
@@ -143,13 +146,13 @@ async fn start(
 
     let now = clock::now();
     let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
-    let identity = Identity::new(manifest.clone(), member, head_key.clone(), incarnation)?;
+    let identity = Identity::new(Arc::new(seat.clone()), member, head_key.clone(), incarnation)?;
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
         tuning.relay_above_bytes_per_s = 0;
     }
     let core_config = headwater_head::Config {
-        manifest: (*manifest).clone(),
+        manifest: headwater_format::Manifest::clone(&membership.manifest.borrow()),
         head_key: head_key.clone(),
         fuel_key,
         incarnation,
@@ -157,9 +160,9 @@ async fn start(
         tuning,
     };
     let cursor_key = hash_of("cursor-key", &(head_key.seed(), head)).0;
-    let mut peers = Peers::new(Mesh::new(listener, addresses), identity);
+    let mut peers = Peers::new(Mesh::new(listener, membership.addresses.subscribe()), identity);
     let mut beats = None;
-    let (core, links_in_group) = match group {
+    let (mut core, links_in_group) = match group {
         None => {
             peers.start(incarnation, &inputs);
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
@@ -176,6 +179,13 @@ async fn start(
         }
     };
 
+    if let Some(keys) = next_keys {
+        core.handle(
+            now,
+            headwater_group::Event::Member(headwater_head::Event::Keys(Box::new(keys))),
+        );
+    }
+
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
     let outlets = Outlets {
         inputs: inputs.clone(),
@@ -188,6 +198,7 @@ async fn start(
         offers: Offers::start(&ledger),
         to_tower: watch::Sender::default(),
         beats,
+        membership: membership.clone(),
     };
     let queries = outlets.queries.subscribe();
     let lease_file = LeaseFile::open(&config.data, least);
@@ -203,14 +214,16 @@ async fn start(
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
-    let shares_fuel_key = watch_fuel_key(&ledger, head, manifest.members[member].keys.fuel);
+    let shares_fuel_key = watch_fuel_key(&ledger, head, seat.members[member].keys.fuel);
     let backend = Backend {
         calls,
-        names,
+        names: membership.names.subscribe(),
         saved,
         tuning: Tuning::default(),
         db,
-        manifest,
+        manifest: membership.manifest.subscribe(),
+        preparations: Preparer { path, membership, ledger: ledger.clone(), inputs: inputs.clone() }
+            .start(),
         ledger,
         shares_fuel_key,
         plain_cursors_until,
@@ -218,7 +231,10 @@ async fn start(
         data_dir: config.data.clone(),
         link_bytes_sent: &crate::link::SENT_BYTES,
     };
-    tokio::spawn(crate::payout::write_once_settled(backend.clone(), member));
+    tokio::spawn(crate::payout::write_once_settled(
+        backend.clone(),
+        seat.members[member].keys.funds,
+    ));
     let (stop_api, api_stopped) = oneshot::channel::<()>();
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));

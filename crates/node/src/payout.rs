@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::Payout;
-use headwater_format::{Address, Entry, EntryId, Unit};
+use headwater_format::{Address, Entry, EntryId, PublicKey, Unit};
 use headwater_head::{Condition, ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
@@ -15,22 +15,24 @@ use tracing::info;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const PAGE_ACCOUNTS: usize = 1000;
 
-pub async fn write_once_settled(backend: Backend, member: usize) {
+pub async fn write_once_settled(backend: Backend, owner: PublicKey) {
     while !matches!(ask(&backend, Request::Status).await, Ok(Reply::Status(it)) if it.condition == Condition::Settled)
     {
         sleep(jittered(CHECK_INTERVAL)).await;
     }
     let mut retry = Retry::new("the payout's file", CHECK_INTERVAL);
     // The coin's comes last, so whoever sees that file has them all.
-    for unit in backend.manifest.units().iter().rev() {
-        while retry.check(write(&backend, member, unit).await).await.is_none() {}
+    for unit in backend.manifest().units().iter().rev() {
+        while retry.check(write(&backend, owner, unit).await).await.is_none() {}
     }
 }
 
-async fn write(backend: &Backend, member: usize, unit: &Unit) -> Result<()> {
-    let (head, owner) = (backend.manifest.head_id(), backend.manifest.members[member].keys.funds);
+async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
+    let head = backend.manifest().head_id();
     let settled = backend.ledger.head(head).await?.filter(|it| it.settled_height.is_some());
     let Some(settled) = settled else { bail!("the ledger does not show the head as settled") };
+    // A firm that has left is paid by a page, as any other owner is.
+    let Some(member) = settled.manifest.member_funded_by(&owner) else { return Ok(()) };
     let (header, asset) = (&settled.certificate.header, unit.asset);
     let (mut accounts, mut after) = (Vec::new(), None);
     loop {

@@ -46,7 +46,7 @@ pub struct Saved {
 impl Archiver {
     /// Goes on where the archive ends. A new one starts where the member's history is whole from.
     pub async fn open(client: Client, folder: &Path) -> Result<Self> {
-        let (manifest, name) = (client.manifest().await?, folder.display());
+        let (manifest, name) = (client.newest_manifest().await?, folder.display());
         create_folder(folder, Readers::OwnerOnly)?;
         let lock = File::open(folder).with_context(|| format!("cannot use {name}"))?;
         match lock.try_lock() {
@@ -57,7 +57,10 @@ impl Archiver {
             write_manifest(&folder.join(MANIFEST_FILE), &manifest)?;
         }
         let archive = Archive::open(folder)?;
-        ensure!(*archive.manifest() == manifest, "{name} is another head's: give each its own");
+        ensure!(
+            archive.manifest().head_id() == manifest.head_id(),
+            "{name} is another head's: give each its own"
+        );
         let last =
             archive.snapshots().map(|all| archive.rounds_after(all.end() - 1)).transpose()?;
         let chain = match last.and_then(|mut rounds| rounds.pop()) {
@@ -170,6 +173,10 @@ impl Archiver {
             }
             fetched => fetched?,
         };
+        if rounds.last().is_some_and(|it| it.header.edition() > self.archive.manifest().edition()) {
+            self.archive.amend(self.client.newest_manifest().await?)?;
+            self.chain.set_manifest(self.archive.manifest());
+        }
         self.chain.extend(&rounds).context("the member sent false history")?;
         let has_moved = !rounds.is_empty();
         self.unwritten_bytes += encoded_len(&rounds);

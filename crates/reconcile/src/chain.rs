@@ -18,6 +18,10 @@ impl Chain {
         Self { manifest: manifest.clone(), after, last }
     }
 
+    pub(crate) fn set_manifest(&mut self, later: &Manifest) {
+        self.manifest = later.clone();
+    }
+
     pub fn resume(manifest: &Manifest, last: Header) -> Self {
         Self { last: Some(last.clone()), ..Self::new(manifest, last.number) }
     }

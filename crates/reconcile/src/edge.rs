@@ -57,7 +57,14 @@ impl Edge {
         Self { snapshot: header.number, time, balance: own, others_balance: others, proof }
     }
 
-    fn verify(&self, manifest: &Manifest, member: Option<usize>, asset: Asset) -> Result<Signed> {
+    fn verify(
+        &self,
+        manifest: &Manifest,
+        owner: Option<PublicKey>,
+        asset: Asset,
+    ) -> Result<Signed> {
+        let own = self.proof.as_ref().and_then(|it| it.header.header().manifest_among(manifest));
+        let member = owner.and_then(|it| own.unwrap_or(manifest).member_funded_by(&it));
         let parts = u64::try_from(self.balance).ok().zip(u64::try_from(self.others_balance).ok());
         let balance = parts.and_then(|(own, others)| own.checked_add(others));
         let Some(EdgeProof { header, total }) = &self.proof else {
@@ -146,9 +153,8 @@ impl Written {
             sums == Some((closing.balance, closing.others_balance)),
             "its movements do not add up"
         );
-        let member = owner.and_then(|owner| member_of(Party::Owner(owner), manifest));
         Ok(opening
-            .verify(manifest, member, unit.asset)?
-            .min(closing.verify(manifest, member, unit.asset)?))
+            .verify(manifest, *owner, unit.asset)?
+            .min(closing.verify(manifest, *owner, unit.asset)?))
     }
 }

@@ -154,13 +154,13 @@ impl Statement {
             ensure!(found == given, "the opening balance is {found}, not {given}");
         }
         let ((first, first_backing), (last, last_backing)) = (&self.opening, &self.closing);
-        let member = member_of(party, &self.manifest);
         let check = |balance: Holding| {
             let is_sound = balance.own >= 0 && balance.others >= 0;
             ensure!(is_sound, "a balance falls below zero: the opening balance is wrong");
             Ok(())
         };
         let edge = |header: &Header, backing: &Option<Backing>, balance: Holding| {
+            let member = member_of(party, self.manifest.at(header.edition()));
             check(balance)?;
             ensure!(
                 self.stated_in(party, header).is_none_or(|stated| stated == balance.total()),
@@ -293,7 +293,7 @@ impl Statement {
 
     /// Headers state each member's total, and that the head starts empty.
     fn stated_in(&self, party: Party, header: &Header) -> Option<i128> {
-        let total = member_of(party, &self.manifest);
+        let total = member_of(party, self.manifest.at(header.edition()));
         let total = total
             .and_then(|member| header.totals(self.unit.asset).member_totals.get(member).copied());
         total.or((header.number == 0).then_some(0)).map(i128::from)

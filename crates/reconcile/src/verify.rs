@@ -23,7 +23,14 @@ pub struct Verified {
 }
 
 pub fn verify(archive: &Archive, manifest: &Manifest) -> Result<Verified> {
-    ensure!(archive.manifest() == manifest, "the archive is of another head than that manifest");
+    ensure!(
+        archive.manifest().head_id() == manifest.head_id(),
+        "the archive is of another head than that manifest"
+    );
+    ensure!(
+        manifest.includes(archive.manifest()),
+        "the archive has a later manifest: give the one that `headwater amend fetch` writes"
+    );
     let (first, last) = archive.snapshots().context("the archive has no snapshots")?.into_inner();
     let (mut chain, mut transfers) = (Chain::new(manifest, first - 1), 0);
     let mut replay = (first == 1).then(Replay::default);

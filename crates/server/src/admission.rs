@@ -145,7 +145,7 @@ fn shortest_wait(answer: Answer) -> Option<Duration> {
     Some(Duration::from_millis(match refusal {
         Refusal::Busy => 50,
         Refusal::Stalled | Refusal::CatchingUp | Refusal::NotHereYet => 200,
-        Refusal::Closing | Refusal::Upgrading => 1000,
+        Refusal::Closing | Refusal::Upgrading | Refusal::Amending => 1000,
         Refusal::Invalid(_) => return None,
     }))
 }

@@ -50,7 +50,7 @@ impl App {
     pub fn new(backend: Backend, server: &Server) -> Self {
         let limits = server.limits();
         Self {
-            head: backend.manifest.head_id(),
+            head: backend.manifest().head_id(),
             admission: Admission::new(backend.tuning, Instant::now()),
             gauge: Gauge::new(backend.db.clone(), backend.data_dir.clone()),
             subscriptions: Subscriptions::start(backend.db.clone(), backend.saved.clone()),
@@ -127,7 +127,7 @@ impl App {
         };
         match timeout(REPLY_TIMEOUT, call).await.map_err(|_| failed(Failure::Busy, &[]))? {
             None => Err(Problem::stopping()),
-            Some(Reply::Failed(failure)) => Err(failed(failure, &self.backend.names)),
+            Some(Reply::Failed(failure)) => Err(failed(failure, &self.backend.names.borrow())),
             Some(reply) => pick(reply).ok_or_else(|| {
                 Problem::new(ErrorCode::Other, "the member gave the wrong kind of reply: a bug")
             }),
@@ -226,7 +226,9 @@ fn failed(failure: Failure, names: &[Option<String>]) -> Problem {
         }
         Failure::Busy => Problem::new(ErrorCode::Busy, text),
         Failure::Behind => Problem::new(ErrorCode::NotReady, text),
-        Failure::Group(_) | Failure::NoFuel { .. } => Problem::new(ErrorCode::Conflict, text),
+        Failure::Group(_) | Failure::Amendment(_) | Failure::NoFuel { .. } => {
+            Problem::new(ErrorCode::Conflict, text)
+        }
         Failure::Disk(why) => Problem::disk_failure(why),
     }
 }

@@ -26,7 +26,7 @@ impl<T: DeserializeOwned> FromRequestParts<Arc<App>> for InAsset<T> {
         let (named, rest): (Vec<_>, Vec<_>) = pairs.partition(|it| it.starts_with("asset="));
         let unit = match named[..] {
             [] => Unit::coin(),
-            [pair] => Unit::find(&app.backend.manifest.units(), &pair["asset=".len()..])
+            [pair] => Unit::find(&app.backend.manifest().units(), &pair["asset=".len()..])
                 .map_err(Problem::bad_request)?,
             _ => return Err(Problem::bad_request("name only one asset")),
         };

@@ -28,6 +28,8 @@ pub enum Call {
     },
 }
 
+pub type Preparation = (Manifest, oneshot::Sender<Result<(), String>>);
+
 #[derive(Clone)]
 pub struct Backend {
     /// Taken in order.
@@ -36,9 +38,12 @@ pub struct Backend {
     pub saved: watch::Receiver<u64>,
     pub tuning: Tuning,
     pub db: Database,
-    pub manifest: Arc<Manifest>,
+    /// The newest that the head is known to have.
+    pub manifest: watch::Receiver<Arc<Manifest>>,
     /// By member.
-    pub names: Vec<Option<String>>,
+    pub names: watch::Receiver<Vec<Option<String>>>,
+    /// Has the node get ready for a manifest, or say why it cannot.
+    pub preparations: mpsc::Sender<Preparation>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
     pub shares_fuel_key: watch::Receiver<bool>,
@@ -49,4 +54,10 @@ pub struct Backend {
     /// For reporting free disk space.
     pub data_dir: PathBuf,
     pub link_bytes_sent: &'static AtomicU64,
+}
+
+impl Backend {
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.manifest.borrow().clone()
+    }
 }

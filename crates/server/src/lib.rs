@@ -22,7 +22,7 @@ mod subscriptions;
 use std::sync::Arc;
 
 pub use admission::{Admission, Seats};
-pub use backend::{Backend, Call};
+pub use backend::{Backend, Call, Preparation};
 use headwater_http::{Limits, Scope, Server, access, extract, problem};
 pub use routes::page::overview_page;
 

@@ -20,9 +20,10 @@ use crate::submit::OnlyAt;
 pub use answers::{mask_answer, mask_lookup, require_own_receipt};
 
 /// Routes that show nothing of other accounts, or mask it themselves. One that is not listed is closed to such a token.
-const OPEN_ROUTES: [&str; 8] = [
+const OPEN_ROUTES: [&str; 9] = [
     "/v1/status",
     "/v1/manifest",
+    "/v1/manifest/newest",
     "/v1/barrier",
     "/v1/transfers",
     "/v1/transfers/{id}",
@@ -106,6 +107,7 @@ pub fn hide_figures(status: &mut NodeStatus) {
         (it.exit_amount, it.withdrawals_in_transit, it.deposits_waiting) = (0, 0, 0);
     }
     (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);
+    member.amendment.iter_mut().for_each(|it| it.obstacle = None);
     (member.group, member.lanes) = (None, Vec::new());
     if let Some(ledger) = &mut member.ledger {
         (ledger.fuel, ledger.deposits_waiting, ledger.deposits_uncredited) = (0, 0, 0);

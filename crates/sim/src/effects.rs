@@ -96,6 +96,7 @@ impl World {
                     self.agenda.after(delay_us, Action::Offer(transfer));
                 }
             }
+            Effect::Manifest { .. } | Effect::Reseated { .. } => {}
             Effect::Follow(query) => {
                 process.poll = Some((query, now));
                 self.serve_follower(node);

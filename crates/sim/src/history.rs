@@ -354,6 +354,7 @@ fn path_of(answer: Answer) -> &'static str {
         Answer::Refused(Refusal::Stalled) => "answer: refused, stalled",
         Answer::Refused(Refusal::CatchingUp) => "answer: refused, catching up",
         Answer::Refused(Refusal::Closing) => "answer: refused, closing",
+        Answer::Refused(Refusal::Amending) => "answer: refused, amending",
         Answer::Refused(Refusal::Upgrading) => "answer: refused, upgrading",
         Answer::Refused(Refusal::Invalid(Invalid::OtherBook)) => "answer: refused, other book",
         Answer::Refused(Refusal::Invalid(_)) => "answer: refused, invalid",

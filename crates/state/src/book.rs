@@ -3,6 +3,7 @@
 mod frozen;
 pub mod item;
 mod load;
+mod members;
 mod offers;
 mod prefetch;
 mod reads;

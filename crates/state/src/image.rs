@@ -7,6 +7,7 @@
 //!
 //! [`Item`]: crate::book::item::Item
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -49,7 +50,8 @@ pub struct Image {
 struct Listing {
     steps_left: usize,
     pieces: usize,
-    first_piece: Option<Vec<u8>>,
+    /// The first piece, and any that were listed ahead.
+    ready: VecDeque<Vec<u8>>,
     book: FrozenBook,
     records: FrozenRecords,
 }
@@ -60,11 +62,11 @@ impl Image {
     pub fn step(&self, pieces: &mut Vec<Vec<u8>>) -> bool {
         let mut guard = self.listing.lock();
         let Some(listing) = &mut *guard else { return false };
-        let Listing { first_piece, book, records, .. } = listing;
+        let Listing { ready, book, records, .. } = listing;
         if listing.steps_left > listing.pieces {
             book.sort_some();
         } else {
-            let piece = first_piece.take().or_else(|| book.next_items());
+            let piece = ready.pop_front().or_else(|| book.next_items());
             let piece = piece.or_else(|| records.next_piece()).or_else(|| book.next_offers());
             pieces.push(piece.expect("an image has as many pieces as it said"));
         }
@@ -80,6 +82,13 @@ impl Image {
         let mut pieces = Vec::new();
         while self.step(&mut pieces) {}
         pieces
+    }
+
+    /// Lists the book's items into memory, as the records that they come from are about to change.
+    pub(crate) fn detach(&self) {
+        if let Some(Listing { ready, book, .. }) = &mut *self.listing.lock() {
+            ready.extend(std::iter::from_fn(|| book.next_items()));
+        }
     }
 
     /// Ends it unlisted. Waits for a step that another thread is taking.
@@ -165,6 +174,15 @@ impl State {
             return Err(damaged("it is for another head"));
         }
         (self.header, self.funding, self.schedule) = (header, funding, schedule);
+        if self.header.edition() > self.manifest.edition() {
+            // This may pass, so it must not count as damage.
+            return Err(io::Error::new(
+                io::ErrorKind::Interrupted,
+                "its manifest is not known yet",
+            ));
+        }
+        self.take_terms();
+        self.book.expect_members(self.manifest.at(self.header.edition()));
         Ok(rest)
     }
 
@@ -184,7 +202,13 @@ impl State {
         });
         let pieces = 1 + contents.pieces() + records.count().pieces() + offers.pieces();
         let steps = pieces + book.sorting_steps().saturating_sub(UNCOUNTED_STEPS);
-        let listing = Listing { steps_left: steps, pieces, first_piece, book, records };
+        let listing = Listing {
+            steps_left: steps,
+            pieces,
+            ready: first_piece.into_iter().collect(),
+            book,
+            records,
+        };
         let listing = Arc::new(Mutex::new(Some(listing)));
         self.image = Some(Image { number: self.header.number, steps, listing });
     }

@@ -23,6 +23,7 @@ mod schedule;
 mod shared;
 mod slab;
 mod table;
+mod turn;
 
 use headwater_format::{
     Account, AccountProof, Address, Asset, BodyView, DepositId, Entry, EntryId, HeadEntry, Header,
@@ -47,6 +48,8 @@ use crate::schedule::Schedule;
 
 /// A head after some round. The same rounds give the same state at every member.
 pub struct State {
+    /// The newest that it has been given, with all before it.
+    manifest: std::sync::Arc<Manifest>,
     header: Header,
     book: Book,
     accounts: Accounts,
@@ -63,7 +66,9 @@ impl State {
     /// The empty head, at header 0. `hash_seed` changes no result; it keeps clients from choosing
     /// keys that collide in memory.
     pub fn new(manifest: &Manifest, hash_seed: u64) -> Self {
+        let (known, manifest) = (manifest.clone().into(), manifest.first());
         Self {
+            manifest: known,
             header: Header::first(manifest),
             book: Book::new(manifest, hash_seed),
             accounts: Accounts::default(),

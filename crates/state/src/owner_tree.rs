@@ -25,6 +25,8 @@ pub struct OwnerTree {
     changed: Vec<u32>,
     /// For the newest rounds, rising.
     undos: VecDeque<Undo>,
+    /// Leaves have gone outside any round, so the next one cannot be undone.
+    is_past_lost: bool,
 }
 
 fn owner_total(owner: &OwnerRecord) -> OwnerTotal {

@@ -14,6 +14,7 @@ use crate::book::Book;
 use crate::records::Charge;
 
 pub struct Pages {
+    manifest: std::sync::Arc<Manifest>,
     header: Header,
     book: Book,
     accounts: Accounts,
@@ -22,7 +23,12 @@ pub struct Pages {
 impl From<State> for Pages {
     fn from(mut state: State) -> Self {
         state.thaw();
-        Self { header: state.header, book: state.book, accounts: state.accounts }
+        Self {
+            manifest: state.manifest,
+            header: state.header,
+            book: state.book,
+            accounts: state.accounts,
+        }
     }
 }
 
@@ -41,7 +47,7 @@ impl Pages {
 
     /// It can be read, but must run no round: history lacks what the head's rules need.
     pub fn into_final_state(self, manifest: &Manifest, hash_seed: u64) -> State {
-        let Self { header, book, accounts } = self;
+        let Self { header, book, accounts, .. } = self;
         State { header, book, accounts, ..State::new(manifest, hash_seed) }
     }
 
@@ -50,6 +56,10 @@ impl Pages {
     pub fn run(&mut self, round: &AppliedRound) -> bool {
         if round.header.previous != self.header.hash() {
             return false;
+        }
+        let [old, new] = [&self.header, &round.header].map(|it| self.manifest.at(it.edition()));
+        if old.edition() != new.edition() {
+            self.book.reseat(old, new);
         }
         let mut credited = self.header.deposits.count;
         for event in &round.events {

@@ -86,6 +86,13 @@ impl WithdrawalLanes {
         self.0.push_back(Withdrawal { number, height, lane: lane as u8 });
     }
 
+    /// A leaver's count against no lane.
+    pub fn reseat(&mut self, places: &[Option<usize>]) {
+        self.0.retain_mut(|it| {
+            places[usize::from(it.lane)].map(|lane| it.lane = lane as u8).is_some()
+        });
+    }
+
     pub fn forget_old(&mut self, header: &Header) {
         while self.0.pop_front_if(|it| !it.is_unpaid(header) && !it.is_recent(header)).is_some() {}
     }

@@ -102,6 +102,7 @@ impl State {
         height: u64,
         applied: Option<&mut Applied>,
     ) -> RoundResults {
+        self.turn_if_due();
         let header = &mut self.header;
         header.ledger_height = height;
         header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
@@ -111,6 +112,7 @@ impl State {
         self.header.transfer_count = (checked.len() - results.skipped.len()) as u32;
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
+        self.header.advance_amendment(inputs);
         results
     }
 

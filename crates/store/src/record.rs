@@ -74,6 +74,8 @@ pub enum Record {
     },
     /// Replaces [`Summary::refusable`].
     Refusable(Option<Vec<Hash>>),
+    /// The head's manifests, and the one that the operator has approved. Replaces the last.
+    Amending(Vec<u8>),
 }
 
 /// An operator's order that the member start no close.
@@ -155,6 +157,8 @@ pub struct Summary {
     pub word_ms: u64,
     #[borsh(skip)]
     pub successions: Option<Vec<u8>>,
+    #[borsh(skip)]
+    pub amending: Option<Vec<u8>>,
     /// The `pending` chunks that a release before 0.8 logged, and may have refused since. None stands
     /// for all of them. Each leaves the list when it ends.
     #[borsh(skip)]
@@ -222,11 +226,12 @@ impl Summary {
                 if certificate.number() == 0 {
                     self.first = Some(certificate.clone());
                 }
-                if self.best.as_ref().is_none_or(|best| best.number() < certificate.number()) {
+                if self.best.as_ref().is_none_or(|best| best.rank() < certificate.rank()) {
                     self.best = Some(certificate.clone());
                 }
             }
             Record::Word(time_ms) => self.word_ms = *time_ms,
+            Record::Amending(all) => self.amending = Some(all.clone()),
             Record::Successions(all) => self.successions = Some(all.clone()),
             Record::Closers(all) => self.closers = Some(all.clone()),
             Record::Settled(last) => self.settled = Some(last.clone()),

@@ -37,11 +37,13 @@ impl BorshSerialize for Opening {
         // An opening that ends here has their defaults.
         if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
             && pending_at.is_empty()
+            && self.facts.amending.is_none()
         {
             return Ok(());
         }
         (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
-            .serialize(writer)
+            .serialize(writer)?;
+        self.facts.amending.as_ref().map_or(Ok(()), |it| Some(it).serialize(writer))
     }
 }
 
@@ -63,6 +65,7 @@ impl BorshDeserialize for Opening {
         let _: Guesses = (added_later(rest)?, added_later(rest)?);
         let facts = Summary { pending_at: added_later(rest)?, ..facts };
         let facts = Summary { refusable: added_later(rest)?, ..facts };
+        let facts = Summary { amending: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -149,6 +149,7 @@ impl Setup {
         let head = archive.manifest().head_id();
         ensure!(head != self.head, "it is this head's archive, and its members have the same");
         let settled = settlement_of(head).await?;
+        self.verifier.vouch_for(archive.manifest(), archive.manifest().first()).await?;
         ensure!(
             archive.snapshots().is_some_and(|kept| kept.contains(&settled)),
             "it lacks snapshot {settled}, on which its head settled: run `headwater archive save`"

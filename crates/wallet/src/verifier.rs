@@ -3,6 +3,7 @@
 mod book;
 mod commands;
 mod feeds;
+mod manifests;
 mod pace;
 mod recent;
 mod scans;
@@ -51,7 +52,7 @@ pub(crate) struct Settlement {
 }
 
 pub struct Verifier {
-    manifest: Manifest,
+    manifest: std::sync::RwLock<Arc<Manifest>>,
     head: HeadId,
     /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
     ledger: Option<LedgerClient>,
@@ -73,7 +74,7 @@ impl Verifier {
             (manifest.head_id(), Default::default());
         let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
         Self {
-            manifest,
+            manifest: Arc::new(manifest).into(),
             head,
             ledger,
             reads_all,
@@ -84,10 +85,6 @@ impl Verifier {
             scans,
             pace,
         }
-    }
-
-    pub fn manifest(&self) -> &Manifest {
-        &self.manifest
     }
 
     pub fn head(&self) -> HeadId {
@@ -152,12 +149,12 @@ impl Verifier {
                 rounds = fetch_rounds(client, after, Some(count), true).await?;
             }
         }
-        let Some((_, earlier)) = rounds.split_last_mut() else {
+        let Some((last, earlier)) = rounds.split_last_mut() else {
             anyhow::bail!("it has no certificate for snapshot {}", after + 1);
         };
         // The last certificate vouches for all, and each costs a signature for every member.
         earlier.iter_mut().for_each(|round| round.certificate = None);
-        let mut chain = Chain::new(&self.manifest, after);
+        let mut chain = Chain::new(&*self.manifest_for(client, &last.header).await?, after);
         let checking = spawn_blocking(move || chain.extend(&rounds).map(|ids| (rounds, ids)));
         let (rounds, ids) = checking.await?.map_err(lie)?;
         rounds.iter().for_each(|round| self.note_certified(&round.header));
@@ -211,8 +208,8 @@ impl Verifier {
         Ok(Some(Settlement { header, time_ms: (time_ms > 0).then_some(time_ms) }))
     }
 
-    fn certified(&self, certificate: Certificate) -> Result<Header> {
-        certificate.verify(&self.manifest).map_err(lie)?;
+    async fn certified(&self, client: &Client, certificate: Certificate) -> Result<Header> {
+        certificate.verify(&*self.manifest_for(client, &certificate.header).await?).map_err(lie)?;
         self.note_certified(&certificate.header);
         Ok(certificate.header)
     }
@@ -231,7 +228,7 @@ impl Verifier {
             return Ok(());
         }
         let receipt = client.receipt(id).await?;
-        let saved = match receipt.verify(&self.manifest, None) {
+        let saved = match self.check_proof(client, |it| receipt.verify(it, None)).await? {
             Err(BadReceipt::NeedsSettlement) => self.require_settled(client).await?,
             verdict => verdict.map_err(lie)?,
         };
@@ -290,11 +287,11 @@ impl Verifier {
 
     /// It may not be saved, but is there in a stall too.
     pub(crate) async fn newest_header(&self, client: &Client) -> Result<Header> {
-        self.certified(client.exit_kit().await?.certificate)
+        self.certified(client, client.exit_kit().await?.certificate).await
     }
 
     pub(crate) async fn latest_header(&self, client: &Client) -> Result<Header> {
-        self.certified(client.latest_snapshot().await?)
+        self.certified(client, client.latest_snapshot().await?).await
     }
 }
 

@@ -198,14 +198,25 @@ impl PayerArgs {
 
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
         self.note_formers()?;
-        let manifest = within(self.head_patience(), client.manifest()).await?;
-        if let Some(file) = &self.manifest {
-            let (head, name) = (manifest.head_id(), file.display());
-            ensure!(read_manifest(file)? == manifest, "the member is in head {head}, not {name}'s");
-        } else if !self.former.is_empty() {
-            self.formers(manifest.head_id())?;
+        let shown = within(self.head_patience(), client.newest_manifest()).await?;
+        let trusted = match &self.manifest {
+            Some(file) => {
+                let (given, head, name) = (read_manifest(file)?, shown.head_id(), file.display());
+                ensure!(given.head_id() == head, "the member is in head {head}, not {name}'s");
+                given
+            }
+            None => {
+                (!self.former.is_empty()).then(|| self.formers(shown.head_id())).transpose()?;
+                // If nothing names the head, the member could as well have made up its first manifest.
+                if self.require_head().is_ok() { shown.first() } else { &shown }.clone()
+            }
+        };
+        if trusted.edition() >= shown.edition() {
+            return Ok(trusted);
         }
-        Ok(manifest)
+        let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
+        let newest = Verifier::new(trusted, ledger, false).follow_amendments(client).await?;
+        Ok(Arc::unwrap_or_clone(newest))
     }
 
     /// The head's assets, from --manifest or else from the member.

@@ -147,7 +147,14 @@ async fn every_path_answers_as_the_openapi_file_says() {
         [("postpone", json!({ "blocks": 9 })), ("end", confirm.clone()), ("close", confirm)];
     let posts = paths.values().filter(|path| path.get("post").is_some());
     let for_groups = [("hand-over", json!({})), ("retire", json!({ "node": "c" }))];
-    assert_eq!(posts.count(), orders.len() + for_groups.len() + 1, "every POST is tried");
+    assert_eq!(posts.count(), orders.len() + for_groups.len() + 3, "every POST is tried");
+    let mut manifest = net.plan().manifests[0].amended();
+    manifest.terms.min_deposit += 1;
+    let approval = json!({ "manifest": manifest, "most_owned": { "0": "5" } });
+    checker.call("/v1/head/approve", "/v1/head/approve", &approval).await;
+    let status = checker.call("/v1/status", "/v1/status", &Value::Null).await;
+    assert_eq!(status["amendment"]["step"], "approving");
+    checker.call("/v1/head/take-back", "/v1/head/take-back", &Value::Null).await;
     for (order, body) in for_groups {
         let path = format!("/v1/group/{order}");
         let reply = checker.send(Method::POST, &path, &checker.token, body.to_string()).await;

@@ -91,7 +91,7 @@ impl Replica {
 
     fn call_member(&mut self, origin: Origin, calling: Calling) {
         let (ticket, refusal) = match calling {
-            Calling::Request(ticket, Request::HandOver | Request::End)
+            Calling::Request(ticket, Request::HandOver | Request::End | Request::Approve(_))
                 if !self.stage.is_leading() =>
             {
                 (ticket, Some("the group has no leader"))

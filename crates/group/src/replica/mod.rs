@@ -83,10 +83,10 @@ impl Replica {
         let trailer = Trailer::of(&content);
         let (limit_blocks, key) =
             (member.manifest.terms.stall_limit_blocks, member.head_key.public());
-        let cards = member.manifest.members.iter().enumerate();
+        let seat = member.manifest.first_with(&key).expect("the head key is in a manifest");
         Self {
-            probes: probes::Probes::new(cards.filter(|(_, it)| it.keys.head != key).map(|it| it.0)),
-            handover: Handover::new(&member.manifest),
+            probes: probes::Probes::new(&seat, key),
+            handover: Handover::new(&seat),
             leaderless: Leaderless::new(limit_blocks),
             mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
             log: Log::new(content, trailer),
@@ -321,6 +321,20 @@ impl Replica {
             effect @ head::Effect::Saved(saved) => {
                 self.out.pass_on(effect);
                 self.calls.on_saved(saved, &mut self.out);
+            }
+            head::Effect::Reseated { ref manifest, ref head_key, .. } => {
+                self.probes = probes::Probes::new(manifest, head_key.public());
+                if let Stage::Leading { gate, .. } = &mut self.stage {
+                    gate.drop_links();
+                }
+                self.handover.set_members(manifest.members.len());
+                self.out.pass_on(effect);
+            }
+            head::Effect::Manifest { ref known, edition } => {
+                let limit_blocks = known.at(edition).terms.stall_limit_blocks;
+                self.handover.limit_blocks = limit_blocks;
+                self.leaderless.limit_blocks = limit_blocks;
+                self.out.pass_on(effect);
             }
             effect => self.out.pass_on(effect),
         }

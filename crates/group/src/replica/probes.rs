@@ -23,7 +23,8 @@ struct Path {
 pub(super) struct Probes(Vec<Path>);
 
 impl Probes {
-    pub fn new(peers: impl Iterator<Item = usize>) -> Self {
+    pub fn new(manifest: &headwater_format::Manifest, own: headwater_format::PublicKey) -> Self {
+        let peers = (0..manifest.members.len()).filter(|&it| Some(it) != manifest.member_of(&own));
         Self(peers.map(|peer| Path { peer, ..Path::default() }).collect())
     }
 

@@ -76,13 +76,15 @@ pub(crate) struct Executor {
     load_retry: Retry,
     said: Said,
     is_new: bool,
+    /// The load, and the edition that its state has been given.
+    taught: (u64, u32),
 }
 
 impl Executor {
     pub fn new(identity: Arc<Identity>) -> Self {
         let slot = Slot::Wanted { through: u64::MAX };
         let (loads, checkpoints, load_retry, said) = Default::default();
-        Self { identity, slot, loads, checkpoints, load_retry, said, is_new: true }
+        Self { identity, slot, loads, checkpoints, load_retry, said, is_new: true, taught: (0, 0) }
     }
 
     /// Drops the state, to build it anew from the disk without the rounds above `through`.
@@ -111,8 +113,8 @@ impl Executor {
             && self.load_retry.is_due(out)
         {
             self.slot = Slot::Loading { through };
-            let Identity { manifest, incarnation, .. } = &*self.identity;
-            let (manifest, hash_seed) = (manifest.clone(), incarnation.nonce);
+            let Identity { known, incarnation, .. } = &*self.identity;
+            let (manifest, hash_seed) = (known.get(), incarnation.nonce);
             out.run(Task::Load {
                 manifest,
                 hash_seed,
@@ -157,6 +159,16 @@ impl Executor {
         self.slot = Slot::Ready(Box::new(Loaded { state, view, lead: Lead::None }));
         self.loads += 1;
         self.checkpoints.on_loaded(on_disk);
+        self.learn_manifest();
+    }
+
+    /// Hands the state the newest manifest. That waits for a round, but only once in an amendment.
+    pub fn learn_manifest(&mut self) {
+        let known = self.identity.known.get();
+        if let Some(state) = self.state().filter(|_| self.taught != (self.loads, known.edition())) {
+            state.write().learn(&known);
+            self.taught = (self.loads, known.edition());
+        }
     }
 
     /// Starts the next round. A small one runs at once, as the trip to another thread would take

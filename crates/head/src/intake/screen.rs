@@ -74,6 +74,11 @@ pub(super) struct Screen {
 }
 
 impl Screen {
+    pub fn reseat(&mut self, me: usize) {
+        self.me = me;
+        self.start_afresh();
+    }
+
     pub fn new(me: usize) -> Self {
         Self {
             me,

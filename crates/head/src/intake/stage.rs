@@ -23,12 +23,28 @@ use crate::outbox::Outbox;
 use crate::request::Sender;
 
 pub(crate) enum Mail {
-    Submitted { transfers: Vec<Submission>, sender: Sender, refusing: Refusing },
-    Checked { batch: u64, checked: Vec<Checked> },
-    Verdicts { asker: Asker, verdicts: Vec<(Question, Answer)> },
-    Sealed { round: u64 },
+    Submitted {
+        transfers: Vec<Submission>,
+        sender: Sender,
+        refusing: Refusing,
+    },
+    Checked {
+        batch: u64,
+        checked: Vec<Checked>,
+    },
+    Verdicts {
+        asker: Asker,
+        verdicts: Vec<(Question, Answer)>,
+    },
+    Sealed {
+        round: u64,
+    },
     Executed(Placed),
     LaneCleared,
+    /// It follows a `LaneCleared`.
+    Reseated {
+        me: usize,
+    },
 }
 
 impl Mail {
@@ -85,6 +101,7 @@ impl Turn {
                 Mail::Sealed { round } => intake.screen.on_sealed(round),
                 Mail::Executed(placed) => intake.outcomes.place(&placed, &mut intake.screen),
                 Mail::LaneCleared => intake.offer_again(),
+                Mail::Reseated { me } => intake.screen.reseat(me),
             }
         }
         if std::mem::replace(state, progress.state) != progress.state {

@@ -220,6 +220,10 @@ pub(crate) enum Finished {
 }
 
 impl Finished {
+    pub fn names_places(&self) -> bool {
+        matches!(self, Self::Chunks(_) | Self::Votes(_))
+    }
+
     /// Whether it is for a module that a change of role replaces: intake, lanes or reads.
     pub fn is_for_one_role(&self) -> bool {
         use Finished::{Chunks, Intake, Lookup, Read, Submissions, Verdicts};

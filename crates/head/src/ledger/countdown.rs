@@ -172,6 +172,10 @@ impl Countdown {
         }
     }
 
+    pub fn set_limit(&mut self, limit_blocks: u64) {
+        self.limit_blocks = limit_blocks;
+    }
+
     pub fn postponed_blocks(&self, ledger: &LedgerView) -> u64 {
         match self.postponed {
             Postponement::To(height) => height.saturating_sub(ledger.tip()),

@@ -45,6 +45,10 @@ impl Duties {
         }
     }
 
+    pub fn guard_mut(&mut self) -> &mut Guard {
+        &mut self.guard
+    }
+
     pub fn on_view(&mut self, view: &HeadView, entries: u64) {
         self.approvable = self.guard.approvable(view, entries);
         self.has_reserve = self.guard.has_reserve(view);

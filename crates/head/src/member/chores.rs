@@ -50,6 +50,7 @@ impl Keeper {
             stalls: voter.map(|voter| &voter.stalls),
             lacks_witness: voter.and_then(|it| it.term.as_ref()).is_some_and(|it| !it.has_witness),
             proposes_end: self.proposes_end,
+            amending: &self.amending,
         }
     }
 

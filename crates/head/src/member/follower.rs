@@ -105,6 +105,11 @@ impl Member {
         let outlook = self.outlook();
         let reached = outlook.certified.filter(|_| !outlook.is_over && !outlook.is_busy);
         let Role::Follower(follower) = &mut self.role else { return false };
+        if follower.has_new_facts {
+            // The log's rounds may be under a manifest that only the log has shown it.
+            self.keeper.amending.copy(log.facts());
+            self.keeper.executor.learn_manifest();
+        }
         if let Some(reached) = reached {
             let last = log.certified().min(log.next_certified(reached + ROUNDS_PER_POLL));
             match log.rounds(reached + 1..=last) {
@@ -225,6 +230,8 @@ impl Keeper {
         self.closers = Closers::of(facts);
         self.word = OwnWord::of(facts);
         self.retirements.copy(facts);
+        self.amending.copy(facts);
+        self.executor.learn_manifest();
         self.countdown.copy(facts, &self.ledger, self.out.now_us());
         if facts.closing {
             self.close(CloseReason::Group);

@@ -149,6 +149,7 @@ impl Member {
         self.change_role(Role::Voter(Box::new(voter)), facts);
         let keeper = &mut self.keeper;
         keeper.proposes_end = facts.ending;
+        keeper.amending.has_news = true;
         keeper.votes.on_leading(facts);
         keeper.reads.trust_group();
         self.incarnation_in(number)

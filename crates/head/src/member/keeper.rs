@@ -12,7 +12,8 @@ use headwater_mutants::mutant;
 use headwater_step::Lanes;
 use headwater_store::Summary;
 
-use crate::config::{Config, Identity, LinkId, Now};
+use crate::amending::Amending;
+use crate::config::{Config, Identity, LinkId, NodeKeys, Now};
 use crate::evidence::Evidence;
 use crate::executor::{Executor, StoreUpkeep};
 use crate::intake::{IntakeStage, Progress};
@@ -55,12 +56,17 @@ pub(super) struct Keeper {
     pub closers: Closers,
     pub word: OwnWord,
     pub proposes_end: bool,
+    pub amending: Amending,
+    /// That of the round after the best certificate.
+    pub edition: u32,
     pub chores_due_us: u64,
 }
 
 impl Keeper {
     pub fn new(config: Config, mut summary: Summary, now: Now) -> Self {
         let identity = Arc::new(Identity::new(&config));
+        let keys = NodeKeys { head: config.head_key.clone(), fuel: config.fuel_key.clone() };
+        let funds = identity.manifest.members[identity.me].keys.funds;
         let guard = Guard::new(config.manifest, config.fuel_key, Some(config.head_key))
             .having_owed_a_header(summary.least_to_publish.is_some());
         let life = Lifecycle::new(summary.closing);
@@ -95,6 +101,8 @@ impl Keeper {
             closers: Closers::of(&summary),
             word: OwnWord::of(&summary),
             proposes_end: summary.ending,
+            amending: Amending::new(identity.known.clone(), funds, keys, &summary),
+            edition: 0,
             chores_due_us: 0,
             life,
             identity,

@@ -26,7 +26,15 @@ impl Member {
         let only_certified = self.role.voter().is_none();
         let settled = keeper.ledger.final_certificate().map(|last| last.number());
         let saved = keeper.votes.holds().logged_as_saved();
-        keeper.executor.load_if_wanted(checkpoint, only_certified, saved, settled, &mut keeper.out);
+        if keeper.knows_its_manifest() {
+            keeper.executor.load_if_wanted(
+                checkpoint,
+                only_certified,
+                saved,
+                settled,
+                &mut keeper.out,
+            );
+        }
         if keeper.votes.certificates().best_number() > keeper.executor.executed() {
             return self.on_behind();
         }
@@ -194,7 +202,7 @@ impl Member {
     }
 
     /// Forgets all that is not on disk, as a restart would, but keeps the clients' transfers.
-    fn start_afresh(&mut self) {
+    pub(super) fn start_afresh(&mut self) {
         let keeper = &mut self.keeper;
         if let Role::Voter(voter) = &mut self.role {
             voter.disconnect_all("this member is recovering again", keeper);

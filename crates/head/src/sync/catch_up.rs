@@ -342,7 +342,7 @@ impl CatchUp {
                 let last = rounds.last().map(|round| round.header.number);
                 next = last.filter(|&last| last < target).map(|it| Fetch::Rounds { from: it + 1 });
                 self.verifying = Some(delivery);
-                let manifest = self.identity.manifest.clone();
+                let manifest = self.identity.known.get();
                 out.run(Task::VerifyRounds { manifest, rounds, onward });
             }
             (Found::Index(index), Some(download)) if download.index.is_empty() => {
@@ -356,7 +356,7 @@ impl CatchUp {
                 out.run(Task::ResumeDownload { number, index });
             }
             (Found::EarlierCheckpoint(certificate), Some(_)) => {
-                if certificate.verify(&self.identity.manifest).is_err() {
+                if certificate.verify(&self.identity.known.get()).is_err() {
                     self.distrust_source(ReplyKind::CheckpointIndex, out);
                     return None;
                 }

@@ -229,7 +229,7 @@ impl Filling {
         };
         let is_overdue = awaited.iter().any(|asked| is_overdue(asked, out));
         if awaited.is_empty() || (is_overdue && self.has_ended) {
-            let manifest = self.identity.manifest.clone();
+            let manifest = self.identity.known.get();
             self.run(FillStep::TakeIfAgreed { manifest, offers }, out);
         } else if is_overdue || awaited.iter().any(|asked| asked.is_lost(candidates)) {
             self.try_later(out);
@@ -318,7 +318,7 @@ impl Filling {
         }
         if matches!(self.stage, Stage::AskedBelowGap(it) if it.is_answered_by(link, fetch)) {
             let Found::History(Offer::Part(part)) = found else { return self.try_later(out) };
-            let manifest = self.identity.manifest.clone();
+            let manifest = self.identity.known.get();
             return self.run(FillStep::TakeBelowGap { manifest, part }, out);
         }
         if let Stage::Comparing { offers, awaited } = &mut self.stage
@@ -343,7 +343,7 @@ impl Filling {
         match found {
             Found::History(Offer::Part(part)) => {
                 let is_trusted = matches!(asked.source, Source::Mate(_));
-                let manifest = self.identity.manifest.clone();
+                let manifest = self.identity.known.get();
                 self.run(FillStep::Take { manifest, part, is_trusted }, out);
             }
             Found::History(offer @ (Offer::Nothing | Offer::Gone)) => {
@@ -352,6 +352,12 @@ impl Filling {
             }
             _ => self.pass_over(out),
         }
+    }
+
+    pub fn reseat(&mut self, identity: Arc<Identity>) {
+        (self.chooser, self.identity) = (Chooser::new(&identity), identity);
+        self.lacks.clear();
+        self.uncertified.clear();
     }
 
     pub fn on_progress(&mut self, progress: FillProgress, out: &mut Outbox) {

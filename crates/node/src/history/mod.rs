@@ -61,13 +61,17 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
 }
 
 /// Tries the files that could not be read again, ever more seldom, for as long as history has a hole.
-pub(crate) fn fill_from_aside(db: &Database, manifest: Arc<Manifest>) -> io::Result<()> {
+pub(crate) fn fill_from_aside(
+    db: &Database,
+    manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
+) -> io::Result<()> {
     let (mut next_try, mut pause) = (Instant::now(), LOOK_AROUND);
     let step = move |db: &Database| {
         if db.newest_hole().is_none() {
             (next_try, pause) = (Instant::now(), LOOK_AROUND);
         } else if next_try <= Instant::now() {
             (next_try, pause) = (Instant::now() + pause, LONGEST_ASIDE_PAUSE.min(2 * pause));
+            let manifest = manifest.borrow().clone();
             db.fill_from_aside(&manifest)?;
         }
         Ok(Backlog::None)

@@ -71,6 +71,11 @@ impl Identity {
         Self { incarnation, ..self.clone() }
     }
 
+    pub fn under(&self, manifest: Arc<Manifest>, key: SecretKey) -> Self {
+        let member = manifest.member_of(&key.public()).expect("the head key is in the manifest");
+        Self { manifest_hash: manifest.hash(), manifest, member, key, ..self.clone() }
+    }
+
     pub fn member(&self) -> usize {
         self.member
     }

@@ -1,11 +1,14 @@
 //! Whether this node has links to peers at all. A lone one always has, and a group's while it leads.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use futures_util::future::select_ok;
+use headwater_format::limits::MAX_MEMBERS;
+use headwater_format::{Manifest, SecretKey};
 use headwater_group::Event;
-use headwater_head::{CALL_US, Incarnation, MAX_MESSAGE_BYTES, Message, call_link};
+use headwater_head::{CALL_US, Incarnation, LinkId, MAX_MESSAGE_BYTES, Message, call_link};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -30,22 +33,56 @@ pub struct Peers {
     tasks: JoinSet<()>,
     /// By member: where it answered the last call.
     answered: Vec<watch::Sender<Option<String>>>,
+    /// Who it is to its peers, while it makes links.
+    speaking_as: Option<Incarnation>,
+    /// Links with lower ids were begun under another manifest.
+    first_link: LinkId,
 }
 
 impl Peers {
     /// Its tasks will run on the calling runtime.
     pub fn new(mesh: Mesh, identity: Identity) -> Self {
-        let answered = (0..identity.members()).map(|_| watch::Sender::default()).collect();
-        Self { mesh, identity, network: Handle::current(), tasks: JoinSet::new(), answered }
+        let answered = (0..MAX_MEMBERS).map(|_| watch::Sender::default()).collect();
+        Self {
+            mesh,
+            identity,
+            network: Handle::current(),
+            tasks: JoinSet::new(),
+            answered,
+            speaking_as: None,
+            first_link: 0,
+        }
     }
 
     pub fn start(&mut self, incarnation: Incarnation, inputs: &Inputs) {
         let _network = self.network.enter();
+        self.speaking_as = Some(incarnation);
         self.tasks = self.mesh.start(self.identity.as_incarnation(incarnation), inputs.clone());
     }
 
     pub fn stop(&mut self) {
         self.tasks.abort_all();
+        self.speaking_as = None;
+    }
+
+    /// Makes all links anew under `manifest`. A group's leader stays who it is.
+    pub fn reseat(
+        &mut self,
+        manifest: Arc<Manifest>,
+        key: SecretKey,
+        lone: Incarnation,
+        inputs: &Inputs,
+    ) {
+        self.tasks.abort_all();
+        self.identity = self.identity.under(manifest, key);
+        self.first_link = self.mesh.port().next_link();
+        if let Some(was) = self.speaking_as {
+            self.start(if was.term.is_some() { was } else { lone }, inputs);
+        }
+    }
+
+    pub fn is_outdated(&self, link: LinkId) -> bool {
+        link < self.first_link
     }
 
     /// Reports callers while this node makes no links. A flood of them counts as a few.

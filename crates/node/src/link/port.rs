@@ -67,6 +67,10 @@ impl Port {
         Self { next_link, doorway, arrivals, knocks, listening }
     }
 
+    pub fn next_link(&self) -> LinkId {
+        self.next_link.load(Relaxed)
+    }
+
     pub fn knocks(&self) -> Arc<Notify> {
         self.knocks.clone()
     }

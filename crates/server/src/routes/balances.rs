@@ -97,7 +97,7 @@ async fn offers(
     let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
     let sub_accounts = sub_accounts && !address.is_sub_account();
     let shown = |headwater_state::OpenOffer { id, entry, offer }| {
-        let unit = app.backend.manifest.unit(entry.asset).unless_coin();
+        let unit = app.backend.manifest().unit(entry.asset).unless_coin();
         OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
     };
     let request = match entries {

@@ -1,7 +1,7 @@
-//! Ending the head, and running a group.
+//! Ending or amending the head, and running a group.
 
 use axum::{Json, extract::State, routing::post};
-use headwater_api::{Accepted, Confirmation, ErrorCode, Postponement, Retirement};
+use headwater_api::{Accepted, Approval, Confirmation, ErrorCode, Postponement, Retirement};
 use headwater_head::{Reply, Request};
 
 use crate::app::{App, Routes, Shared};
@@ -18,13 +18,15 @@ pub fn routes() -> Routes {
         .route("/v1/head/close", post(close))
         .route("/v1/head/end", post(end))
         .route("/v1/head/postpone", post(postpone))
+        .route("/v1/head/approve", post(approve))
+        .route("/v1/head/take-back", post(take_back))
         .route("/v1/group/hand-over", post(hand_over))
         .route("/v1/group/retire", post(retire))
 }
 
 async fn close(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     require_confirmation(&app, &body)?;
-    let window = app.backend.manifest.terms.window_blocks;
+    let window = app.backend.manifest().terms.window_blocks;
     let message = format!("the head is closing; all are paid after the window of {window} blocks");
     order(&app, Request::Close, message).await
 }
@@ -47,6 +49,24 @@ async fn postpone(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
     order(&app, Request::Postpone { blocks }, message).await
 }
 
+async fn approve(State(app): Shared, body: Body) -> Result<Json<Accepted>> {
+    let approval: Approval = body.json()?;
+    let (reply, prepared) = tokio::sync::oneshot::channel();
+    let _ = app.backend.preparations.send((approval.manifest.clone(), reply)).await;
+    let prepared = prepared.await.unwrap_or_else(|_| Err("the node is stopping".into()));
+    prepared
+        .map_err(|why| Problem::new(ErrorCode::Conflict, format!("nothing was done: {why}")))?;
+    let message =
+        "this member proposes the manifest; once every member does, it cannot be called off";
+    order(&app, Request::Approve(Some(Box::new(approval))), message.into()).await
+}
+
+async fn take_back(State(app): Shared) -> Result<Json<Accepted>> {
+    let message = "this member proposes no manifest any more; a round that it has sealed already \
+                   could still bring agreement, so look at `headwater status`";
+    order(&app, Request::Approve(None), message.into()).await
+}
+
 async fn hand_over(State(app): Shared) -> Result<Json<Accepted>> {
     order(&app, Request::HandOver, "the leader is handing over to another node".into()).await
 }
@@ -67,7 +87,12 @@ fn require_confirmation(app: &App, body: &Body) -> Result<()> {
 }
 
 async fn order(app: &App, request: Request, message: String) -> Result<Json<Accepted>> {
-    tracing::warn!(?request, "an admin gave an order");
+    match &request {
+        Request::Approve(Some(it)) => {
+            tracing::warn!(manifest = %it.manifest.hash(), "an admin gave an approval")
+        }
+        request => tracing::warn!(?request, "an admin gave an order"),
+    }
     let accepted = |reply| match reply {
         Reply::Accepted => Some(message),
         Reply::AcceptedForNow => Some(format!("{message}. {NOT_DURABLE}")),

@@ -91,7 +91,8 @@ async fn refuse_other_heads(
     request: Request,
     next: Next,
 ) -> problem::Result<Response> {
-    let says_whose = matches!(request.uri().path(), "/v1/status" | "/v1/manifest");
+    let says_whose =
+        matches!(request.uri().path(), "/v1/status" | "/v1/manifest" | "/v1/manifest/newest");
     if let Some(named) = request.headers().get(HEAD_HEADER).filter(|_| !says_whose) {
         let named = named.to_str().ok().and_then(|text| text.parse::<HeadId>().ok());
         let named =

@@ -105,7 +105,7 @@ async fn feed(
         let left = deadline.saturating_duration_since(Instant::now());
         if !found.movements.is_empty() || left.is_zero() || app.is_stopping() {
             found.caught_up &= barrier.is_some();
-            let manifest = app.backend.manifest.clone();
+            let manifest = app.backend.manifest();
             return app
                 .off_thread(move || Ok(Json(page(found, &manifest, place)).into_response()))
                 .await;

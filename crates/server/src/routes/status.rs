@@ -16,6 +16,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .route("/v1/status", get(status))
         .route("/v1/manifest", get(manifest))
+        .route("/v1/manifest/newest", get(newest_manifest))
         .route("/v1/exit-kit", get(exit_kit))
 }
 
@@ -39,7 +40,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     history.missing_snapshots = app.gauge.missing_snapshots(&app.backend.db, &member);
     Ok(NodeStatus {
         member,
-        names: app.backend.names.clone(),
+        names: app.backend.names.borrow().clone(),
         version,
         recent,
         link_bytes_sent,
@@ -51,14 +52,19 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
     })
 }
 
-async fn manifest(State(app): Shared) -> Json<Arc<Manifest>> {
-    Json(app.backend.manifest.clone())
+async fn manifest(State(app): Shared) -> Json<Manifest> {
+    Json(app.backend.manifest().first().clone())
+}
+
+async fn newest_manifest(State(app): Shared) -> Json<Arc<Manifest>> {
+    Json(app.backend.manifest())
 }
 
 async fn exit_kit(State(app): Shared) -> Result<Json<ExitKit>> {
-    let certificate = app.best_certificate().await?.ok_or_else(|| {
+    let kit = app.best_certificate().await?.and_then(|it| ExitKit::of(&app.backend.manifest(), it));
+    let kit = kit.ok_or_else(|| {
         let message = "this member has no certificate yet: wait until it has met all its peers";
         Problem::new(ErrorCode::NotSaved, message)
     })?;
-    Ok(Json(ExitKit { manifest: Manifest::clone(&app.backend.manifest), certificate }))
+    Ok(Json(kit))
 }

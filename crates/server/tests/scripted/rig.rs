@@ -68,12 +68,13 @@ impl Rig {
         let mut backend = Backend {
             shares_fuel_key: watch::channel(false).1,
             calls: send,
-            names: Vec::new(),
+            names: watch::channel(Vec::new()).1,
+            preparations: mpsc::channel(1).0,
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
             tuning: Tuning::default(),
             db: db.clone(),
-            manifest: head.manifest.clone().into(),
+            manifest: watch::channel(head.manifest.clone().into()).1,
             // Never asked here.
             ledger: LedgerClient::new(&url, None).unwrap(),
             plain_cursors_until: 0,

@@ -29,6 +29,9 @@ pub struct EarlierPages<'a> {
 impl OwnerTree {
     /// Call before the round moves any leaf. `changes` has what it added to each owner's total.
     pub fn begin_round(&mut self, round: u64, changes: &[(u32, u64)], owners: &Slots<OwnerRecord>) {
+        if std::mem::take(&mut self.is_past_lost) {
+            return;
+        }
         self.forget_below(round.saturating_sub(MAX_OPEN_ROUNDS));
         let changes = changes.iter().map(|&(slot, change)| (&owners[slot], change));
         let leaves =
@@ -38,6 +41,11 @@ impl OwnerTree {
             });
         let undo = Undo { round, leaf_count: self.leaves.len(), leaves: leaves.collect() };
         self.undos.push_back(undo);
+    }
+
+    pub fn break_with_the_past(&mut self) {
+        self.undos.clear();
+        self.is_past_lost = true;
     }
 
     pub fn forget_below(&mut self, round: u64) {

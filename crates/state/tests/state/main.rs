@@ -2,6 +2,7 @@
 
 mod accounts;
 mod against_model;
+mod amendments;
 mod checkpoints;
 mod fixture;
 mod offers;

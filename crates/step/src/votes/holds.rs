@@ -61,6 +61,10 @@ impl Holds {
         }
     }
 
+    pub(super) fn reseat(&mut self, seat: Arc<Seat>) {
+        (self.members, self.seat) = (vec![MemberHolds::default(); seat.members()], seat);
+    }
+
     pub fn saved(&self) -> u64 {
         self.saved
     }

@@ -57,6 +57,14 @@ impl Tally {
         }
     }
 
+    /// For other members, or other keys. No vote that has come counts any longer.
+    pub fn reseat(&mut self, seat: Arc<Seat>) {
+        self.signing.reseat(seat.clone());
+        self.holds.reseat(seat.clone());
+        self.checking.clear();
+        self.seat = seat;
+    }
+
     pub fn on_unloaded(&mut self) {
         self.signing.forget_rounds();
         self.holds.on_unloaded();
@@ -67,7 +75,8 @@ impl Tally {
         let LogEnd { certified, certificates, approved, uncertified } = log_end;
         self.certificates.on_loaded(certified, certificates, approved);
         self.holds.on_loaded(certified, out);
-        if self.certificates.best().is_none() && executed == 0 {
+        if self.certificates.best().is_none() && executed == 0 && self.seat.manifest.edition() == 0
+        {
             self.signing.add_first(Header::first(&self.seat.manifest));
         }
         for round in uncertified {

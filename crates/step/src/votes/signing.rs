@@ -44,11 +44,11 @@ struct Uncertified {
 }
 
 impl Uncertified {
-    fn new(header: Header) -> Self {
+    fn new(header: Header, members: usize) -> Self {
         Self {
             round: None,
             hash: header.hash(),
-            signatures: vec![None; header.member_totals.len()],
+            signatures: vec![None; members],
             header,
             unpaid: Vec::new(),
             approved: Vec::new(),
@@ -69,6 +69,12 @@ impl Signing {
         Self { seat, rounds: VecDeque::new(), received: BTreeMap::new() }
     }
 
+    pub(super) fn reseat(&mut self, seat: Arc<Seat>) {
+        self.rounds.iter_mut().for_each(|it| it.signatures = vec![None; seat.members()]);
+        self.received.clear();
+        self.seat = seat;
+    }
+
     pub fn oldest(&self) -> Option<u64> {
         self.rounds.front().map(|it| it.header.number)
     }
@@ -85,8 +91,10 @@ impl Signing {
         self.rounds.get(usize::try_from(number.checked_sub(self.oldest()?)?).ok()?)
     }
 
+    /// Those whose lanes are the present members'. Any earlier one is certified already.
     pub fn rounds(&self) -> impl Iterator<Item = &Round> {
-        self.rounds.iter().filter_map(|it| it.round.as_deref())
+        let all = self.rounds.iter().filter_map(|it| it.round.as_deref());
+        all.filter(|round| round.header.edition() >= self.seat.manifest.edition())
     }
 
     /// Each with its header's number, rising.
@@ -100,7 +108,7 @@ impl Signing {
     }
 
     pub(super) fn add_first(&mut self, header: Header) {
-        self.rounds.push_back(Uncertified::new(header));
+        self.rounds.push_back(Uncertified::new(header, self.seat.members()));
     }
 
     pub(super) fn add(&mut self, executed: Executed, logged_at: LogPosition) {
@@ -114,7 +122,7 @@ impl Signing {
             unpaid,
             approved,
             logged_at,
-            ..Uncertified::new(header)
+            ..Uncertified::new(header, self.seat.members())
         });
     }
 

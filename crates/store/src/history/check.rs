@@ -37,7 +37,7 @@ pub fn check_rounds<'a>(
         )?;
         let is_recorded = match header.record() {
             Some(record) => Some(record) == record_of(round),
-            None => is_plausible(manifest, previous, round, &ids, &mut claims),
+            None => is_plausible(manifest.first(), previous, round, &ids, &mut claims),
         };
         require(is_recorded, "its record of payers, signatures or deposits is wrong")?;
         all_ids.push(ids);

@@ -142,6 +142,7 @@ impl Model {
             }
             Record::Group(group) => self.facts.group = Some(group),
             Record::Word(time_ms) => self.facts.word_ms = time_ms,
+            Record::Amending(all) => self.facts.amending = Some(all),
             Record::Successions(all) => self.facts.successions = Some(all),
             Record::Closers(all) => self.facts.closers = Some(all),
             Record::Settled(last) => self.facts.settled = Some(last),

@@ -17,11 +17,12 @@ impl Verifier {
     /// From behind the read barrier.
     pub async fn record(&self, client: &Client, account: Address) -> Result<Proven> {
         let receipt = client.account(&account).await?;
-        let verify =
-            || receipt.verify(&self.manifest, &account, self.settled.get().map(|it| &it.header));
-        let (snapshot, record) = match verify() {
+        let verify = |manifest: &_| {
+            receipt.verify(manifest, &account, self.settled.get().map(|it| &it.header))
+        };
+        let (snapshot, record) = match self.check_proof(client, verify).await? {
             Err(BadReceipt::NeedsSettlement) => {
-                self.require_settled(client).await.map(|_| verify())?
+                self.require_settled(client).await.map(|_| verify(&self.manifest()))?
             }
             verdict => verdict,
         }

@@ -34,7 +34,7 @@ impl Verifier {
         accounts: Hash,
     ) -> Result<(u64, u64)> {
         let certificate = client.snapshot(snapshot).await?;
-        let header = self.certified(certificate.clone())?;
+        let header = self.certified(client, certificate.clone()).await?;
         let root = header.summary().and_then(|it| it.accounts).unwrap_or_default();
         if (header.number, root) != (snapshot, accounts) {
             Err(lie(format!("its snapshot {snapshot} is of another chain than the book")))?;
@@ -140,7 +140,7 @@ impl Verifier {
             let round = &self.rounds(client, after + 1..=after + 1).await?[0];
             return Ok(vec![round.applied.header.clone()]);
         };
-        self.certified(last.clone())?;
+        self.certified(client, last.clone()).await?;
         Ok(run.into_iter().map(|it| it.header).collect())
     }
 }

@@ -75,6 +75,14 @@ impl Offsite {
         .await;
     }
 
+    /// Readers need a new manifest for the parts that follow, and an audit stores it.
+    pub(super) async fn follow_manifest(&self) {
+        let mut manifest = self.manifest.clone();
+        while manifest.changed().await.is_ok() {
+            self.findings.borrow_mut().next_audit = None;
+        }
+    }
+
     /// The store may have rounds that the settlement undid, or get them from a mate that has yet to
     /// hear of it. Readers stop at this.
     async fn store_settlement(&self) -> Result<()> {
@@ -98,7 +106,8 @@ impl Offsite {
 
         self.findings.borrow_mut().has_settlement = false;
         // With it, the folder is an archive.
-        self.bucket.put(MANIFEST_FILE, pretty_json(&self.manifest).into()).await?;
+        let manifest = pretty_json(&*self.manifest.borrow());
+        self.bucket.put(MANIFEST_FILE, manifest.into()).await?;
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);

@@ -23,13 +23,17 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 struct Offsite {
     db: Database,
     bucket: Bucket,
-    manifest: Arc<Manifest>,
+    manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
     /// Held while the marker is looked for, or replaced.
     marking: Mutex<()>,
     findings: RefCell<audit::Findings>,
 }
 
-pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io::Result<()> {
+pub fn use_bucket(
+    db: &Database,
+    bucket: Bucket,
+    manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
+) -> io::Result<()> {
     if let Some(reload) = bucket.key_reloader() {
         let db = db.clone();
         on_hangup("the object store's key", move || {
@@ -56,6 +60,7 @@ pub fn use_bucket(db: &Database, bucket: Bucket, manifest: Arc<Manifest>) -> io:
             offsite.keep_uploading(),
             offsite.keep_restoring(),
             offsite.keep_auditing(),
+            offsite.follow_manifest(),
             offsite.keep_scrubbing(),
             offsite.serve(&wanted),
         )

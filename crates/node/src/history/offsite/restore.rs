@@ -94,7 +94,7 @@ impl Offsite {
     async fn restore(&self, part: PartName, is_tied: bool) -> Result<Option<String>> {
         let bytes = Arc::new(self.bucket.get_whole(part).await?.context("it is gone")?);
         for _ in 0..HEADER_TRIES {
-            let (manifest, bytes) = (self.manifest.clone(), bytes.clone());
+            let (manifest, bytes) = (self.manifest.borrow().clone(), bytes.clone());
             let began = Instant::now();
             let adopt = move |db: &Database| match is_tied {
                 true => db.adopt_part(&manifest, part, &bytes),

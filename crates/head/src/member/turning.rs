@@ -1,0 +1,156 @@
+//! Takes a member from one manifest to the next.
+//!
+//! Its best certificate alone says under which manifest it links and votes, so a restart or a lost
+//! disk at any step needs no rule of its own. If the members and their keys stay, only the terms
+//! change. Otherwise it drops its links, takes its new place, and recovers as after a start, with its
+//! state and its clients' transfers kept.
+
+use std::sync::Arc;
+
+use headwater_api::Approval;
+use headwater_format::{Changing, Header};
+use headwater_guard::Guard;
+
+use super::keeper::Keeper;
+use super::voter::Voter;
+use super::{Member, Role};
+use crate::config::NodeKeys;
+use crate::intake::Mail;
+use crate::interface::Effect;
+use crate::notice::{Halt, Notice};
+use crate::request::{Failure, Reply, Ticket};
+use crate::stall::OwedProposals;
+
+/// The edition of the round after `header`.
+fn edition_after(header: &Header) -> u32 {
+    header.edition() + u32::from(header.turns_to().is_some())
+}
+
+impl Member {
+    /// With no amendment, this costs a poll two comparisons.
+    pub(super) fn follow_amendments(&mut self) {
+        let keeper = &mut self.keeper;
+        let edition = keeper.votes.certificates().best().map_or(0, |it| edition_after(&it.header));
+        if !std::mem::take(&mut keeper.amending.has_news) && edition == keeper.edition {
+            return;
+        }
+        let known = keeper.identity.known.get();
+        if let Role::Voter(_) = self.role {
+            keeper.amending.log(&mut keeper.out);
+        }
+        keeper.duties.guard_mut().expect(keeper.amending.coming().cloned());
+        keeper.edition = edition;
+        if known.edition() == 0 {
+            return;
+        }
+        keeper.executor.learn_manifest();
+        keeper.out.push(Effect::Manifest { known: known.clone(), edition });
+        keeper.countdown.set_limit(known.at(edition).terms.stall_limit_blocks);
+        let seating = known.seating(edition);
+        if seating <= keeper.identity.manifest.edition() {
+            return;
+        }
+        match keeper.amending.keys_under(known.at(seating)).cloned() {
+            Some(keys) => self.reseat(seating, keys),
+            None if keeper.amending.place_under(known.at(seating)).is_none() => {
+                keeper.halt(Halt::Left)
+            }
+            None => keeper.halt(Halt::LacksKeys),
+        }
+    }
+
+    fn reseat(&mut self, edition: u32, keys: NodeKeys) {
+        let keeper = &mut self.keeper;
+        if let Some(best) = keeper.votes.certificates().best().cloned() {
+            // A peer that lacks it would otherwise have to wait until the ledger shows it.
+            let message = crate::message::Message::Certificates(vec![best]);
+            keeper.links.broadcast(message, &mut keeper.out);
+        }
+        let identity = Arc::new(keeper.identity.under(edition, keys.head.clone()));
+        let (manifest, incarnation) = (identity.manifest.clone(), identity.incarnation);
+        keeper.out.push(Effect::Reseated { manifest, head_key: Box::new(keys.head), incarnation });
+        self.start_afresh();
+        let keeper = &mut self.keeper;
+        let mut guard = Guard::new((*identity.known.get()).clone(), keys.fuel, None)
+            .having_owed_a_header(keeper.votes.least_to_publish().is_some());
+        keeper.amending.keys().iter().for_each(|keys| guard.add_key(keys.head.clone()));
+        *keeper.duties.guard_mut() = guard;
+        if let Role::Voter(voter) = &mut self.role {
+            **voter = Voter::new(&identity, voter.term.take());
+        }
+        keeper.out.outdate_places();
+        keeper.links.reseat(identity.clone());
+        keeper.votes.reseat(identity.clone());
+        keeper.reads.reseat(identity.clone());
+        keeper.retirements.reseat(identity.clone());
+        keeper.filling.reseat(identity.clone());
+        keeper.intake.post(Mail::Reseated { me: identity.me });
+        (keeper.proposals, keeper.paths) = (OwedProposals::default(), 0);
+        keeper.life.on_reseated(&mut keeper.out);
+        keeper.out.notify(Notice::Reseated { edition, member: identity.me });
+        keeper.identity = identity;
+        keeper.follow_ledger();
+    }
+
+    /// With no `approval`, takes the last one back.
+    pub(super) fn on_approval(&mut self, ticket: Ticket, approval: Option<Box<Approval>>) {
+        match self.take_approval(approval) {
+            Ok(()) => {
+                self.follow_amendments();
+                self.keeper.reads.accept(ticket, &self.keeper.out);
+            }
+            Err(why) => self.keeper.out.reply(ticket, Reply::Failed(Failure::Amendment(why))),
+        }
+    }
+
+    fn take_approval(&mut self, approval: Option<Box<Approval>>) -> Result<(), String> {
+        let Keeper { amending, executor, identity, ledger, life, .. } = &mut self.keeper;
+        let voter = self.role.voter().ok_or("the group has no leader")?;
+        let header = executor.header().ok_or("the member is starting: try again shortly")?;
+        let Some(approval) = approval else { return amending.take_back(header) };
+        if !life.may_vote() || header.last {
+            return Err("the member is not saving, and `headwater status` says why".into());
+        }
+        let place = amending.place_under(&approval.manifest);
+        let keys = place.map(|place| approval.manifest.members[place].keys);
+        if voter.term.is_some()
+            && keys.is_some_and(|it| it != identity.manifest.members[identity.me].keys)
+        {
+            return Err("a group cannot change its keys yet, as its nodes know each other by the \
+                        head key"
+                .into());
+        }
+        amending.approve(*approval, header)?;
+        ledger.view().into_iter().for_each(|view| amending.on_view(view));
+        Ok(())
+    }
+}
+
+impl Keeper {
+    /// Whether it has the manifest of its best certificate, and of the round after that.
+    pub(super) fn knows_its_manifest(&self) -> bool {
+        self.edition == 0 || self.edition <= self.identity.known.get().edition()
+    }
+
+    /// Keys that have left the head could show one with an empty disk a chain of their own.
+    pub(super) fn may_link(&self) -> bool {
+        let has_had_other_keys =
+            self.identity.manifest.edition() > 0 || self.amending.keys().len() > 1;
+        !has_had_other_keys
+            || self.votes.certificates().best().is_some()
+            || self.ledger.view().is_some()
+    }
+
+    /// Whether `round` is one that its present links and manifests allow.
+    pub(super) fn is_seated_for(&self, round: u64) -> bool {
+        let Some(header) = self.executor.header() else { return false };
+        let seat = self.identity.manifest.edition();
+        match header.changing() {
+            Some(Changing::Turning { round: first, .. }) if round >= first => {
+                let (known, next) = (self.identity.known.get(), header.edition() + 1);
+                next <= known.edition() && known.seating(next) == seat
+            }
+            _ => header.edition() >= seat,
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What a node's shell does about amendments: it follows the manifest, and checks before an approval
+//! all that the member itself cannot see.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result, ensure};
+use headwater_format::{HeadAsset, Manifest};
+use headwater_head::{Event, Incarnation, NodeKeys};
+use headwater_ledger_net::LedgerClient;
+use headwater_server::Preparation;
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+
+use crate::Setup;
+use crate::config::Directory;
+use crate::driver::Inputs;
+use crate::link::{Addresses, Identity, connect};
+
+/// What the node's parts must know of the head's manifests.
+pub struct Membership {
+    /// The newest that the head is known to have.
+    pub manifest: watch::Sender<Arc<Manifest>>,
+    pub addresses: watch::Sender<Addresses>,
+    pub names: watch::Sender<Vec<Option<String>>>,
+    /// The manifest that numbers the members, and what the settings say of them.
+    listing: Mutex<(Manifest, Directory)>,
+}
+
+impl Membership {
+    pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
+        let (manifest, (addresses, names)) =
+            (watch::Sender::new(Arc::new(manifest)), <_>::default());
+        let this = Self { manifest, addresses, names, listing: Mutex::new((seat, directory)) };
+        this.list(|_| {});
+        Arc::new(this)
+    }
+
+    pub fn learn(&self, found: &Manifest) {
+        if found.includes(&self.manifest.borrow().clone()) {
+            self.manifest.send_replace(Arc::new(found.clone()));
+        }
+    }
+
+    pub fn set_seat(&self, seat: &Manifest) {
+        self.list(|listing| listing.0 = seat.clone());
+    }
+
+    pub fn set_directory(&self, directory: Directory) {
+        self.list(|listing| listing.1 = directory);
+    }
+
+    fn list(&self, change: impl FnOnce(&mut (Manifest, Directory))) {
+        let mut listing = self.listing.lock().expect("a panic aborts the process");
+        change(&mut listing);
+        let (members, Directory { addresses, names }) = (listing.0.funds_keys(), &listing.1);
+        let placed = |(place, key)| Some((place, addresses.get(key)?.clone()));
+        self.addresses.send_replace(members.iter().enumerate().filter_map(placed).collect());
+        self.names.send_replace(members.iter().map(|key| names.get(key).cloned()).collect());
+    }
+}
+
+pub struct Preparer {
+    /// Of the node's settings.
+    pub path: PathBuf,
+    pub membership: Arc<Membership>,
+    pub ledger: LedgerClient,
+    pub inputs: Inputs,
+}
+
+impl Preparer {
+    pub fn start(self) -> mpsc::Sender<Preparation> {
+        let (sender, mut wanted) = mpsc::channel::<Preparation>(1);
+        tokio::spawn(async move {
+            while let Some((manifest, reply)) = wanted.recv().await {
+                let _ = reply.send(self.prepare(manifest).await.map_err(|why| format!("{why:#}")));
+            }
+        });
+        sender
+    }
+
+    /// Reads the settings again, so that new keys and addresses need no restart.
+    async fn prepare(&self, next: Manifest) -> Result<()> {
+        let (path, known) = (self.path.clone(), self.membership.manifest.borrow().clone());
+        let present = known.through(next.edition().saturating_sub(1));
+        next.check_alone().context("the manifest is wrong")?;
+        next.may_replace(&present).context("the manifest cannot replace the head's")?;
+        let setup = spawn_blocking(move || Setup::load(&path)).await??;
+        let issued = self.ledger.units().await.context("the main ledger")?;
+        for HeadAsset { unit, .. } in &next.assets {
+            ensure!(issued.contains(unit), "the main ledger has no such asset as {}", unit.code);
+        }
+        let keys = NodeKeys { head: setup.head_key, fuel: setup.fuel_key };
+        let is_listed = |it: &NodeKeys| next.member_of(&it.head.public()).is_some();
+        let next_keys = setup.next_keys.filter(is_listed);
+        if let Some(keys) = next_keys.clone() {
+            self.require_fuel(&next, &keys).await?;
+            let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
+        }
+        if let Some(keys) = next_keys.or(Some(keys).filter(is_listed)) {
+            meet_joiners(&present, next, keys, &setup.directory).await?;
+        }
+        self.membership.set_directory(setup.directory);
+        Ok(())
+    }
+
+    async fn require_fuel(&self, next: &Manifest, keys: &NodeKeys) -> Result<()> {
+        let member =
+            crate::member_of(next, &keys.head, &keys.fuel).context("under that manifest")?;
+        crate::check_keys_unused(&self.ledger, next, [member]).await?;
+        let (head, fuel) = (next.head_id(), keys.fuel.public());
+        let query =
+            headwater_format::ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
+        let view = self.ledger.view(&query, None).await.context("the main ledger")?;
+        let is_present = |it: &Manifest| it.members.iter().any(|card| card.keys.fuel == fuel);
+        ensure!(
+            is_present(&self.membership.manifest.borrow().clone())
+                || headwater_guard::Guard::has_reserve_for(&view, next),
+            "the new fuel key has no final reserve: pay it these entries, and wait 10 blocks: {:?}",
+            headwater_guard::fuel_plan(&next.terms)
+        );
+        Ok(())
+    }
+}
+
+/// The head would stall at the turn without them. That a joiner's node runs under this very manifest
+/// is also its operator's approval.
+async fn meet_joiners(
+    present: &Manifest,
+    next: Manifest,
+    keys: NodeKeys,
+    directory: &Directory,
+) -> Result<()> {
+    let (members, me) = (next.funds_keys(), crate::member_of(&next, &keys.head, &keys.fuel)?);
+    let guest = Incarnation::guest(next.head_id(), &keys.head);
+    let identity = Identity::new(Arc::new(next), me, keys.head, guest)?;
+    let joiners = members.iter().enumerate().filter(|it| present.member_funded_by(it.1).is_none());
+    for (joiner, funds) in joiners {
+        let addresses = directory.addresses.get(funds).filter(|all| !all.is_empty());
+        let addresses = addresses.with_context(|| {
+            format!("member {joiner} joins: add `{funds} = \"HOST:PORT\"` to [peers] in the node's settings")
+        })?;
+        let identity = &identity;
+        let dials = addresses.iter().map(|address| {
+            Box::pin(async move { identity.dial(connect(address).await?, joiner).await.map(drop) })
+        });
+        futures_util::future::select_ok(dials.collect::<Vec<_>>()).await.with_context(|| {
+            format!("member {joiner} joins, so its node must run under that manifest first")
+        })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Gives the book other members.
+
+use headwater_format::Manifest;
+
+use super::Book;
+use crate::records::{Charge, NO_SLOT, OTHERS};
+use crate::turn::new_places;
+
+impl Book {
+    /// For a book that is about to be loaded.
+    pub fn expect_members(&mut self, manifest: &Manifest) {
+        self.members = manifest.funds_keys();
+    }
+
+    /// Call at the start of a round, with no image reading the records. A joiner gives up its leaves,
+    /// and a leaver gets its own when the round ends.
+    pub fn reseat(&mut self, old: &Manifest, new: &Manifest) {
+        self.members = new.funds_keys();
+        self.tree.break_with_the_past();
+        for card in old.members.iter().chain(&new.members) {
+            let member = new.member_funded_by(&card.keys.funds);
+            for unit in new.units() {
+                let Some(slot) = self.find_owner(&card.keys.funds, unit.asset) else { continue };
+                let owner = &self.owners.slots[slot];
+                self.totals.add(owner, owner.total.get().wrapping_neg());
+                owner.member.set(member.map_or(OTHERS, |place| place as u32));
+                self.totals.add(owner, owner.total.get());
+                match (member, owner.leaf.get()) {
+                    (None, _) => self.touched.push((slot, 0)),
+                    (Some(_), NO_SLOT) => {}
+                    (Some(_), leaf) => {
+                        let moved = self.tree.swap_remove(leaf, &self.owners.slots);
+                        self.owners.slots[moved].leaf.set(leaf);
+                        owner.leaf.set(NO_SLOT);
+                    }
+                }
+            }
+        }
+        self.move_charges(&new_places(old, new));
+    }
+
+    /// A leaver's charges lapse. This is the one step that reads every entry, and a join skips it.
+    fn move_charges(&mut self, places: &[Option<usize>]) {
+        if places.iter().enumerate().all(|(was, place)| *place == Some(was)) {
+            return;
+        }
+        let moved = |charge: u32| {
+            let place = charge.checked_sub(1).and_then(|lane| *places.get(lane as usize)?);
+            place.map_or(Charge::NONE, Charge::to).0
+        };
+        for (charge, count) in (0..).zip(std::mem::replace(&mut self.charges, [0; _])) {
+            self.charges[moved(charge) as usize] += count;
+        }
+        self.entries.all().for_each(|(_, entry)| entry.charge.set(moved(entry.charge.get())));
+        for (&sequence, &(open, charge)) in self.offers.all.clone().iter() {
+            self.offers.remove(sequence);
+            self.offers.insert(sequence, open, moved(charge.into()) as u8);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Operators amend a running head with the commands, while its members go on paying.
+
+use std::cell::Cell;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use headwater_client::Client;
+use headwater_client::api::AmendmentStep;
+use headwater_devnet::{Plan, Process, wait_for};
+use headwater_files::read_key;
+use headwater_format::{Address, Answer, Entry, Output, Refusal, TransferId, encode};
+use headwater_guard::fuel_plan;
+use serde_json::Value;
+
+use crate::support::*;
+
+fn node(net: &Net, index: usize) -> String {
+    let (url, folder) = (net.plan().member(member(index)).api_url(), net.folder(member(index)));
+    format!("--url {url} --token-file {}", folder.join("token").display())
+}
+
+fn ledger(net: &Net) -> String {
+    format!("--ledger {}", net.plan().ledger_url())
+}
+
+/// Returns the command that approves it.
+fn propose(net: &Net, file: &str, changes: &str) -> String {
+    let command = format!("amend propose {file} {} {} {changes}", net.naming(), ledger(net));
+    format!(
+        "amend approve {file} --fingerprint {}",
+        text(&run(net.root(), &command)["fingerprint"])
+    )
+}
+
+fn at(net: &Net, index: usize, command: &str) -> Result<Value, String> {
+    try_run(net.root(), &format!("{command} {}", node(net, index)))
+}
+
+#[track_caller]
+fn assert_refused(result: Result<Value, String>, with: &str) {
+    assert!(result.as_ref().is_err_and(|it| it.contains(with)), "{result:?}");
+}
+
+/// Member 0 pays member 1 all the while, and nothing may be refused. Returns what it paid.
+async fn finish(net: &Net, approve: &str, last: usize, edition: u32) -> Vec<TransferId> {
+    let (is_done, client) = (Cell::new(false), net.client(member(0)).unwrap());
+    let paying = async {
+        let (mut paid, mut longest) = (Vec::new(), Duration::ZERO);
+        while !is_done.get() {
+            let output = Output::new(1, net.address(member(1)));
+            let (began, transfer) = (Instant::now(), net.prepare(member(0), output).await.unwrap());
+            let answer = client.submit(&encode(&transfer), Duration::from_secs(30)).await.unwrap();
+            assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+            longest = longest.max(began.elapsed());
+            paid.push(transfer.id());
+        }
+        println!(
+            "edition {edition}: {} payments, of which the slowest took {longest:?}",
+            paid.len()
+        );
+        paid
+    };
+    let amending = async {
+        at(net, last, approve).unwrap();
+        net.wait_for_status(member(0), |it| it.edition == edition && it.amendment.is_none()).await;
+        is_done.set(true);
+    };
+    tokio::join!(amending, paying).1
+}
+
+async fn fuel(net: &Net, key: &Path) {
+    let address = Address::owner_only(read_key(key).unwrap().public());
+    let amounts = fuel_plan(&net.plan().spec.terms).into_iter();
+    let entries: Vec<_> = amounts.map(|amount| Entry::new(amount, address)).collect();
+    net.ledger_admin().unwrap().faucet(&entries).await.unwrap();
+}
+
+/// Makes `PREFIXhead.key`, `PREFIXfuel.key` and their card, for the folder's funds key.
+fn card(folder: &Path, prefix: &str, address: &str) -> PathBuf {
+    for key in ["head", "fuel"].map(|it| format!("{prefix}{it}.key")) {
+        if !folder.join(&key).exists() {
+            run(folder, &format!("keygen {key}"));
+        }
+    }
+    let funds = read_key(&folder.join("funds.key")).unwrap().public();
+    let keys = format!("--head-key {prefix}head.key --fuel-key {prefix}fuel.key --funds {funds}");
+    run(folder, &format!("card new {prefix}card.json {keys} --address {address}"));
+    run(folder, &format!("card sign {prefix}card.json"));
+    folder.join(format!("{prefix}card.json"))
+}
+
+fn edit_settings(net: &Net, index: usize, edit: impl Fn(String) -> String) {
+    for machine in net.plan().machines(member(index)) {
+        let path = net.machine_folder(machine.machine_id()).join("node.toml");
+        std::fs::write(&path, edit(std::fs::read_to_string(&path).unwrap())).unwrap();
+    }
+}
+
+async fn copy_kit(net: &Net, index: usize) {
+    let kit = net.client(member(index)).unwrap().exit_kit().await.unwrap();
+    kit.write(&net.root().join("old-kit.json")).unwrap();
+}
+
+fn exit_with_old_kit(net: &Net, index: usize, fuel_key: &str) -> u64 {
+    let (kit, ledger) = (net.root().join("old-kit.json"), ledger(net));
+    let command =
+        format!("exit {} --key funds.key --fuel-key {fuel_key} {ledger} --yes", kit.display());
+    text(&run(&net.folder(member(index)), &command)["amount"]).parse().unwrap()
+}
+
+/// Receipts from all steps, a statement and an archive, under the manifest that the ledger has.
+async fn check_papers(net: &Net, paid: &[TransferId]) {
+    run(net.root(), &format!("amend fetch newest.json {} {}", net.naming(), ledger(net)));
+    let manifest = headwater_files::read_manifest(&net.root().join("newest.json")).unwrap();
+    let client = net.client(member(0)).unwrap();
+    for &id in paid.iter().step_by(7) {
+        client.receipt(id).await.unwrap().verify(&manifest, None).unwrap();
+    }
+    let owner = net.address(member(1)).owner;
+    let statement = at(net, 0, &format!("statement --owner {owner}")).unwrap();
+    std::fs::write(net.root().join("statement.json"), statement.to_string()).unwrap();
+    run(net.root(), "statement --verify statement.json --manifest newest.json");
+    at(net, 0, "archive save archive").unwrap();
+    run(net.root(), "archive verify archive --manifest newest.json");
+}
+
+#[tokio::test]
+async fn terms_change_and_an_asset_is_added() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::funded(spec).await;
+    let propose_fails = |changes, with| {
+        let command = format!("amend propose x.json {} {} {changes}", net.naming(), ledger(&net));
+        assert_fails(net.root(), &command, with);
+    };
+    propose_fails("", "changes nothing");
+    propose_fails("--term window-blocks=1", "window_blocks must be from");
+    propose_fails("--term colour=1", "the terms are");
+    propose_fails("--leave 1", "2 to 16 members");
+    propose_fails("--asset EUR", "EUR");
+    let euro = net.ledger_admin().unwrap().issue("EUR", 2).await.unwrap().asset;
+    let approve = propose(&net, "next.json", "--asset EUR --term dispute-fee=20000");
+    assert_refused(at(&net, 0, "amend approve next.json --fingerprint 1"), "another fingerprint");
+
+    at(&net, 0, &approve).unwrap();
+    let waits = |it: &headwater_client::api::AmendmentStatus| {
+        it.step == AmendmentStep::Approving && it.waiting_for == [1]
+    };
+    net.wait_for_status(member(1), |it| it.amendment.as_ref().is_some_and(waits)).await;
+    let rival = propose(&net, "rival.json", "--term min-deposit=5");
+    assert_refused(at(&net, 0, &rival), "take that back first");
+    at(&net, 0, "amend take-back").unwrap();
+    net.wait_for_status(member(1), |it| it.amendment.is_none()).await;
+
+    at(&net, 0, &approve).unwrap();
+    net.member(member(0)).kill();
+    net.member(member(0)).start().unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    let paid = finish(&net, &approve, 1, 1).await;
+    assert_refused(at(&net, 0, &rival), "not written to replace");
+    net.deposit_in(&[euro], &[(member(0), 500)]).await.unwrap();
+    // With the first manifest and no ledger, as the same keys still sign.
+    let (key, to) = (net.folder(member(0)).join("funds.key"), net.head_address(member(1)));
+    let pay = format!("pay {to} 150 --id one --key {} {}", key.display(), net.naming());
+    at(&net, 0, &pay).unwrap();
+    check_papers(&net, &paid).await;
+}
+
+#[tokio::test]
+async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays() {
+    let (mut plan, spare) = (Plan::new(spec(2)).unwrap(), Plan::new(spec(2)).unwrap());
+    let listen = spare.member(member(0)).peer_address();
+    plan.member_mut(member(1)).tower = Some((format!("http://{listen}"), "t".repeat(40)));
+    let net = Net::lay_out(plan);
+    let folder = net.folder(member(1));
+    net.start_ledger().await.unwrap();
+    run(&folder, "keygen tower.key");
+    fuel(&net, &folder.join("tower.key")).await;
+    let (naming, ledger, at_folder) = (net.naming(), ledger(&net), folder.display());
+    let watch = format!(
+        "watch {naming} {ledger} --listen {listen} --fuel-key {at_folder}/tower.key \
+         --data {at_folder}/tower --token-file {at_folder}/tower.token"
+    );
+    let _tower = background(&Vec::from_iter(watch.split_whitespace()), &folder.join("tower.log"));
+    net.start_members().unwrap();
+    net.fund().await;
+    copy_kit(&net, 1).await;
+
+    let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
+    let approve = propose(&net, "next.json", &format!("--card {}", card.display()));
+    assert_refused(at(&net, 1, &approve), "next_head_key");
+    let next_keys = "next_head_key = \"new-head.key\"\nnext_fuel_key = \"new-fuel.key\"\n";
+    edit_settings(&net, 1, |settings| format!("{next_keys}{settings}"));
+    assert_refused(at(&net, 1, &approve), "no final reserve");
+    fuel(&net, &folder.join("new-fuel.key")).await;
+    at(&net, 1, &approve).unwrap();
+    let paid = finish(&net, &approve, 0, 1).await;
+    replace_disk(&net, 1).await;
+    check_papers(&net, &paid).await;
+
+    net.members().for_each(|(_, process)| process.kill());
+    assert_eq!(exit_with_old_kit(&net, 1, "fuel.key"), DEPOSIT + paid.len() as u64);
+}
+
+async fn start_joiner(net: &Net, folder: &Path, api: &str) -> (Process, Client) {
+    std::fs::copy(net.root().join("next.json"), folder.join("manifest.json")).unwrap();
+    let card_of = |it| card(&net.folder(member(it)), "", &addresses(net, it)).display().to_string();
+    let cards = [0, 2].map(card_of).join(" ");
+    run(folder, &format!("configure card.json {cards} {} --api {api}", ledger(net)));
+    fuel(net, &folder.join("fuel.key")).await;
+    let settings = folder.join("node.toml").display().to_string();
+    let process = background(&["node", &settings], &folder.join("log"));
+    let token = std::fs::read_to_string(folder.join("admin.token")).unwrap();
+    let client = Client::new(format!("http://{api}").as_str(), &token, None).unwrap();
+    wait_for(Some(&process), || async { Ok(client.status().await?) }).await.unwrap();
+    (process, client)
+}
+
+fn addresses(net: &Net, index: usize) -> String {
+    Vec::from_iter(net.plan().machines(member(index)).map(|it| it.peer_address())).join(",")
+}
+
+#[tokio::test]
+async fn one_firm_leaves_and_another_joins() {
+    let mut spec = spec(3);
+    spec.groups.insert(member(2));
+    let (net, spare) = (Net::funded(spec).await, Plan::new(crate::support::spec(2)).unwrap());
+    let [address, api] = [0, 1].map(|it| spare.member(member(it)).peer_address());
+    copy_kit(&net, 2).await;
+    let folder = net.root().join("joiner");
+    std::fs::create_dir(&folder).unwrap();
+    run(&folder, "keygen funds.key");
+    let funds = read_key(&folder.join("funds.key")).unwrap().public();
+    let changes = format!("--leave 1 --card {}", card(&folder, "", &address).display());
+    let approve = propose(&net, "next.json", &changes);
+
+    assert_refused(at(&net, 0, &approve), "to [peers]");
+    for index in [0, 2] {
+        edit_settings(&net, index, |it| {
+            it.replace("[peers]", &format!("[peers]\n{funds} = \"{address}\""))
+        });
+    }
+    assert_refused(at(&net, 0, &approve), "its node must run");
+    let (process, joiner) = start_joiner(&net, &folder, &api).await;
+    assert_refused(at(&net, 1, &approve), "still owns 1000000");
+    at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
+    at(&net, 2, &approve).unwrap();
+    let paid = finish(&net, &approve, 0, 1).await;
+
+    let leaver = net.client(member(1)).unwrap();
+    assert!(leaver.status().await.unwrap().member.halted.unwrap().contains("has left"));
+    let transfer =
+        net.prepare(member(2), Output::new(7, Address::owner_only(funds))).await.unwrap();
+    let answer = leaver.submit(&encode(&transfer), Duration::from_secs(5)).await.unwrap();
+    assert_eq!(answer, Answer::Refused(Refusal::Amending));
+    net.member(member(1)).kill();
+    let is_saved = || async {
+        let answer = joiner.submit(&encode(&transfer), Duration::from_secs(5)).await?;
+        anyhow::ensure!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+        Ok(())
+    };
+    wait_for(Some(&process), is_saved).await.unwrap();
+    replace_disk(&net, 0).await;
+    check_papers(&net, &paid).await;
+
+    assert_eq!(exit_with_old_kit(&net, 2, "../member-1/fuel.key"), DEPOSIT - 7);
+    // What the leaver kept is paid by a page.
+    for (owner, due) in [(funds, 7), (net.address(member(1)).owner, DEPOSIT + paid.len() as u64)] {
+        let is_paid = || async {
+            let address = Address::owner_only(owner);
+            let all = net.ledger_client().all_entries(&address, Default::default()).await?;
+            anyhow::ensure!(all.iter().any(|it| it.entry.amount == due), "{all:?}");
+            Ok(())
+        };
+        wait_for(None, is_paid).await.unwrap();
+    }
+}
