@@ -15,6 +15,11 @@ def head_id(manifest: Json) -> str:
     return digest("head", data)
 
 
+def beat_signed_by(key: str, parts: str, signature: str) -> bool:
+    """`parts` are the head's id, a header's hash, and the digest of the rest."""
+    return signed_by(key, "headwater/beat", digest("beat", raw(parts)), signature)
+
+
 def certificate_bytes(certificate: Json) -> bytes:
     signatures = counted(map(raw, certificate["signatures"]))
     return header_bytes(certificate["header"]) + signatures + counted(map(entry_bytes, certificate["unpaid"]))
@@ -23,7 +28,7 @@ def certificate_bytes(certificate: Json) -> bytes:
 def skim_certificate(reader: Reader) -> tuple[int, str]:
     """Reads past one binary certificate, and gives its number and its header's hash."""
     header = read_header(reader)
-    reader.take(64 * reader.number(4))
+    reader.take((96 if header["version"] >= 3 else 64) * reader.number(4))
     for _ in range(reader.number(4)):
         reader.take(8 + 1 + 32)
         reader.take(32 * reader.number(1))
@@ -43,7 +48,11 @@ def signatures_flaw(manifest: Json, certificate: Json) -> str | None:
         return "it lacks one signature for each member"
     hashed = header_hash(header)
     for key, signature in zip(keys, certificate["signatures"], strict=True):
-        if not signed_by(key, "headwater/header", hashed, signature):
+        if "accounts" in header:
+            is_signed = beat_signed_by(key, header["head"] + hashed + signature[128:], signature[:128])
+        else:
+            is_signed = signed_by(key, "headwater/header", hashed, signature)
+        if not is_signed:
             return "a signature is false"
     return None
 

@@ -3,7 +3,7 @@
 from .codec import Json, digest, raw, signed_by, u64
 from .headers import header_hash, outer_hash
 from .merkle import parent, proves
-from .proofs import head_keys, signatures_flaw
+from .proofs import beat_signed_by, head_keys, signatures_flaw
 from .transfers import transfer_id
 
 OPEN_ROUNDS = 64
@@ -36,7 +36,11 @@ def _is_valid_hold(key: str, hold: Json, certified: Json, chain: dict[int, str])
     named = hold.get("header")
     hashed = digest("hold", raw(certified["head"]) + u64(hold["number"]) + raw(named or ""))
     is_on_chain = certified.get("version") == 1 or (named is not None and chain.get(hold["number"]) == named)
-    is_signed = signed_by(key, "headwater/hold", hashed, hold["signature"])
+    signature, header, seal = hold["signature"][:128], hold["signature"][128:192], hold["signature"][192:]
+    if header:
+        is_signed = beat_signed_by(key, certified["head"] + header + digest("beat-rest", raw(seal + hashed)), signature)
+    else:
+        is_signed = signed_by(key, "headwater/hold", hashed, signature)
     return hold["number"] >= certified["number"] and is_on_chain and is_signed
 
 

@@ -103,7 +103,7 @@ fn rule_1_catches_a_saved_answer_with_no_certificate_behind_it() {
         head.traces[step].snapshot += 1;
     });
     assert_breaks(1, "false signature", |head| {
-        head.snapshots[2].certificate.signatures[1].0[9] ^= 1
+        head.snapshots[2].certificate.signatures[1].signature.0[9] ^= 1
     });
     assert_breaks(1, "does not cover", |head| head.snapshots[0].ids.push(head.ids[1]));
 }

@@ -153,7 +153,7 @@ async fn statements_archives_and_the_payout_agree() {
     for (doctored, complaint) in [
         (sound[..sound.len() - 1].to_vec(), "damaged"),
         (
-            doctor(&sound, |it| it.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1),
+            doctor(&sound, |it| it.certificate.as_mut().unwrap().signatures[1].signature.0[0] ^= 1),
             "signature up to it is wrong",
         ),
         (doctor(&sound, |it| it.header.time_ms += 1), "another header's"),

@@ -170,7 +170,7 @@ def test_header(case):
     assert parse(header.Header, case["header"]).hash == case["hash"]
 
 
-@each(HEAD["certificates"] + HEAD_V2["certificates"])
+@each(HEAD["certificates"] + HEAD_V2["certificates"] + HEAD_V3["certificates"])
 def test_certificate(case):
     certificate = parse(Certificate, case["certificate"])
     manifest = parse(Manifest, HEAD["manifest"])

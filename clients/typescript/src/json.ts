@@ -33,6 +33,9 @@ export const Amount = decimal(64n);
 export const Total = decimal(128n);
 export const Hex32 = hexOf(32);
 export const Signature = hexOf(64);
+/** From version 3 on, these are followed by the digests of the other parts of their beat. */
+export const HeaderSignature = z.union([Signature, hexOf(96)]);
+export const HoldSignature = z.union([Signature, hexOf(128)]);
 export const Reference = z.codec(z.string().regex(/^([0-9a-fA-F]{2})*$/), z.custom<Uint8Array>(), {
   decode: (text) => hex.decode(text),
   encode: (bytes) => hex.encode(bytes),

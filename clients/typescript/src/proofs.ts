@@ -4,9 +4,10 @@ import * as P from "micro-packed";
 import { z } from "zod";
 
 import { ADDRESS } from "./address.js";
+import { signsHeader } from "./beat.js";
 import { ensure, Invalid } from "./errors.js";
-import { Header, headerHash, type ShownHeader } from "./header.js";
-import { Amount, fromJson, Hex32, Signature, U32, U8, U64 } from "./json.js";
+import { accountsDigest, Header, headerHash, type ShownHeader } from "./header.js";
+import { Amount, fromJson, HeaderSignature, Hex32, Signature, U32, U8, U64 } from "./json.js";
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
 import { COIN, Unit } from "./units.js";
@@ -39,7 +40,7 @@ export type Manifest = z.output<typeof Manifest>;
 
 export const Certificate = z.object({
   header: Header,
-  signatures: z.array(Signature),
+  signatures: z.array(HeaderSignature),
   unpaid: z.array(z.object({ amount: Amount, asset: U32.optional(), address: z.string() })),
 });
 export type Certificate = z.output<typeof Certificate>;
@@ -163,9 +164,9 @@ export function verifySigned(header: ShownHeader, signatures: string[], manifest
   ensure(isOurs, "OtherHead", "the certificate is from another head");
   const fits = signatures.length === manifest.members.length;
   ensure(fits, "MemberCount", "it needs one signature for each member");
-  const hash = headerHash(header);
+  const [hash, inBeat] = [headerHash(header), accountsDigest(header) !== undefined];
   const areValid = everyPair(manifest.members, signatures, (card, signature) =>
-    isSigned("headwater/header", hash, card.keys.head, signature),
+    signsHeader(signature, card.keys.head, head, hash, inBeat),
   );
   ensure(areValid, "Signature", "a member's signature is wrong");
 }

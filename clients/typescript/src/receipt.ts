@@ -3,10 +3,10 @@
 import * as P from "micro-packed";
 import { z } from "zod";
 
+import { signsHold } from "./beat.js";
 import { ensure } from "./errors.js";
 import { chainedHash, type Header, headerHash, ShownHeader } from "./header.js";
-import { fromJson, Hex32, Signature, toJson, U32, U64 } from "./json.js";
-import { isSigned } from "./keys.js";
+import { fromJson, HeaderSignature, Hex32, HoldSignature, toJson, U32, U64 } from "./json.js";
 import { merkleRoot, parent } from "./merkle.js";
 import { checkManifest, everyPair, type Manifest, verifySigned } from "./proofs.js";
 import { Body, bodyId } from "./transfer.js";
@@ -25,9 +25,9 @@ type HeaderLink = z.output<typeof HeaderLink>;
 /** The part of a receipt which shows that a snapshot is saved. */
 export const SavedHeader = z.object({
   links: z.array(HeaderLink),
-  certificate: z.object({ header: ShownHeader, signatures: z.array(Signature) }),
+  certificate: z.object({ header: ShownHeader, signatures: z.array(HeaderSignature) }),
   later: z.array(HeaderLink).optional(),
-  holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: Signature })),
+  holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: HoldSignature })),
 });
 type SavedHeader = z.output<typeof SavedHeader>;
 
@@ -104,7 +104,7 @@ export function verifySaved(
       header === undefined
         ? hashOf("hold", HOLD_V1, [certified.head, number])
         : hashOf("hold", HOLD, [certified.head, number, header]);
-    return covers && isSigned("headwater/hold", digest, card.keys.head, signature);
+    return covers && signsHold(signature, card.keys.head, certified.head, digest);
   });
   ensure(areHeld, "Holds", "not every member has a valid hold for that snapshot");
 }

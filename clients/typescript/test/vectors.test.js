@@ -136,7 +136,7 @@ each("headers", [...head.headers, ...headV2.headers, ...headV3.headers], ({ head
   assert.equal(format.headerHash(parse(format.Header, header)), hash);
 });
 
-each("certificates", [...head.certificates, ...headV2.certificates], (one) => {
+each("certificates", [...head.certificates, ...headV2.certificates, ...headV3.certificates], (one) => {
   const certificate = parse(format.Certificate, one.certificate);
   const broken = brokenRule(() => hw.verifyCertificate(certificate, manifestOf(head)));
   assert.equal(broken, one.error);

@@ -5,21 +5,40 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::beat::FIRST_VERSION_IN_BEATS;
 use crate::header_proof::header_claims;
 use crate::limits::MAX_UNPAID;
 use crate::version::{read_start, write_start};
 use crate::{
-    AssetTotals, Claim, Domain, Entry, Hash, HeadId, Header, Manifest, PublicKey, SecretKey,
-    Signature, all_valid, hash_of, unpaid_hash,
+    AssetTotals, Beat, Claim, Entry, Hash, HeadId, Header, HeaderRef, HeaderSignature, Manifest,
+    PartSignature, PublicKey, SecretKey, all_valid, hash_of, unpaid_hash,
 };
 
 /// A header with every member's signature, and the withdrawals that it leaves unpaid.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+///
+/// A member may sign one header in several beats, so compare certificates by their headers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     pub header: Header,
     /// In the manifest's order.
-    pub signatures: Vec<Signature>,
+    pub signatures: Vec<HeaderSignature>,
     pub unpaid: Vec<Entry>,
+}
+
+impl BorshSerialize for Certificate {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.header, writer)?;
+        HeaderSignature::write_list(&self.signatures, self.header.version_number(), writer)?;
+        BorshSerialize::serialize(&self.unpaid, writer)
+    }
+}
+
+impl BorshDeserialize for Certificate {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let header = Header::deserialize_reader(reader)?;
+        let signatures = HeaderSignature::read_list(header.version_number(), reader)?;
+        Ok(Self { header, signatures, unpaid: <_>::deserialize_reader(reader)? })
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
@@ -74,7 +93,7 @@ impl Certificate {
         if !header.conserves_value() || !header.assets().iter().all(is_named) {
             return Err(BadCertificate::Unbalanced);
         }
-        Ok(header_claims(header.hash(), &self.signatures, manifest))
+        header_claims((head, header.hash()), header.version_number(), &self.signatures, manifest)
     }
 }
 
@@ -85,22 +104,30 @@ pub struct Hold {
     /// The hash of the snapshot's header. None in version 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub header: Option<Hash>,
-    pub signature: Signature,
+    pub signature: PartSignature,
 }
 
 impl Hold {
-    pub fn new(head: HeadId, number: u64, header: Hash, key: &SecretKey) -> Self {
-        let header = Some(header);
-        Self { number, header, signature: key.sign(Domain::Hold, &digest(head, number, header)) }
+    /// In a beat that has nothing else.
+    pub fn new(head: HeadId, number: u64, hash: Hash, key: &SecretKey) -> Self {
+        let beat = Beat { hold: Some(HeaderRef { number, hash }), ..Beat::default() };
+        beat.signed_by(head, key).parts(head).hold.expect("the beat has a hold")
     }
 
     pub fn claim(&self, head: HeadId, key: PublicKey) -> Claim {
-        let hash = digest(head, self.number, self.header);
-        Claim { domain: Domain::Hold, hash, key, signature: self.signature }
+        self.signature.claim_on_hold(head, hold_digest(head, self.number, self.header), key)
+    }
+
+    fn version(&self) -> u8 {
+        match (self.header, self.signature.beside) {
+            (None, _) => 1,
+            (Some(_), None) => 2,
+            (Some(_), Some(_)) => FIRST_VERSION_IN_BEATS,
+        }
     }
 }
 
-fn digest(head: HeadId, number: u64, header: Option<Hash>) -> Hash {
+pub(crate) fn hold_digest(head: HeadId, number: u64, header: Option<Hash>) -> Hash {
     match header {
         None => hash_of("hold", &(head, number)),
         Some(header) => hash_of("hold", &(head, number, header)),
@@ -109,15 +136,15 @@ fn digest(head: HeadId, number: u64, header: Option<Hash>) -> Hash {
 
 impl BorshSerialize for Hold {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_start(self.number, self.header.map(|header| (2, header)), writer)?;
-        BorshSerialize::serialize(&self.signature, writer)
+        write_start(self.number, self.header.map(|header| (self.version(), header)), writer)?;
+        self.signature.write(self.version(), writer)
     }
 }
 
 impl BorshDeserialize for Hold {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (number, added) = read_start(2, reader)?;
-        let header = added.map(|(_, header)| header);
-        Ok(Self { number, header, signature: Signature::deserialize_reader(reader)? })
+        let (number, added) = read_start(FIRST_VERSION_IN_BEATS, reader)?;
+        let (version, header) = added.unzip();
+        Ok(Self { number, header, signature: PartSignature::read(version.unwrap_or(1), reader)? })
     }
 }

@@ -17,7 +17,7 @@ const SIFTED_BATCH: usize = 512;
 const LARGEST_BATCH: usize = 5000;
 
 /// A signature to check: the claim that `key` signed `hash` for `domain`.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Claim {
     pub domain: Domain,
     pub hash: Hash,

@@ -1,11 +1,13 @@
 //! Proof that every member signed a header, which shows as little of it as its version allows.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Asset, BadCertificate, BadReceipt, Certificate, Claim, Domain, Hash, HeadId, Header,
-    HeaderSummary, Manifest, Signature, TotalProof, all_valid, chained_hash,
+    Asset, BadCertificate, BadReceipt, Certificate, Claim, Hash, HeadId, Header, HeaderSignature,
+    HeaderSummary, Manifest, TotalProof, all_valid, chained_hash,
 };
 
 /// A header after version 1, with no amounts in it.
@@ -114,10 +116,26 @@ impl HeaderLink {
 }
 
 /// A certificate without its amounts and withdrawals.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedLink {
     pub header: HeaderLink,
-    pub signatures: Vec<Signature>,
+    pub signatures: Vec<HeaderSignature>,
+}
+
+impl BorshSerialize for SignedLink {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&self.header, writer)?;
+        let version = self.header.version_number().unwrap_or_default();
+        HeaderSignature::write_list(&self.signatures, version, writer)
+    }
+}
+
+impl BorshDeserialize for SignedLink {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let header = HeaderLink::deserialize_reader(reader)?;
+        let version = header.version_number().unwrap_or_default();
+        Ok(Self { header, signatures: HeaderSignature::read_list(version, reader)? })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -181,7 +199,8 @@ impl HeaderProof {
         if signatures.len() != manifest.members.len() {
             return Err(BadCertificate::MemberCount.into());
         }
-        if !all_valid(&header_claims(certified.hash, signatures, manifest)) {
+        let version = header.version_number().ok_or(BadReceipt::Links)?;
+        if !all_valid(&header_claims((head, certified.hash), version, signatures, manifest)?) {
             return Err(BadCertificate::Signature.into());
         }
         let mut chain = self.links.iter().chain([header]);
@@ -192,13 +211,16 @@ impl HeaderProof {
     }
 }
 
+/// The header's `version` decides how it must be signed.
 pub(crate) fn header_claims(
-    hash: Hash,
-    signatures: &[Signature],
+    (head, hash): (HeadId, Hash),
+    version: u8,
+    signatures: &[HeaderSignature],
     manifest: &Manifest,
-) -> Vec<Claim> {
+) -> Result<Vec<Claim>, BadCertificate> {
+    if !signatures.iter().all(|signature| signature.fits(version)) {
+        return Err(BadCertificate::Signature);
+    }
     let signers = manifest.members.iter().map(|card| card.keys.head).zip(signatures);
-    signers
-        .map(|(key, &signature)| Claim { domain: Domain::Header, hash, key, signature })
-        .collect()
+    Ok(signers.map(|(key, signature)| signature.claim(head, hash, key)).collect())
 }

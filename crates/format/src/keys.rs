@@ -14,6 +14,7 @@ pub enum Domain {
     Hold,
     Possession,
     Link,
+    Beat,
 }
 
 impl Domain {
@@ -25,6 +26,7 @@ impl Domain {
             Self::Hold => "headwater/hold",
             Self::Possession => "headwater/possession",
             Self::Link => "headwater/link",
+            Self::Beat => "headwater/beat",
         }
     }
 }

@@ -9,8 +9,8 @@ use prefetch_index::prefetch_index;
 use crate::limits::{MAX_CHUNK_BYTES, MAX_HEIGHT_LAG};
 use crate::version::{read_start, write_start};
 use crate::{
-    AmendProposal, CheckpointRef, Debit, DepositId, Hash, HeadEvent, HeadId, Header, Invalid, Salt,
-    SealVersion, Signature, TransferId, Witness, hash_of,
+    AmendProposal, CheckpointRef, Debit, DepositId, Hash, HeadEvent, HeadId, Header, Invalid,
+    PartSignature, Salt, SealVersion, TransferId, Witness, hash_of,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -196,16 +196,26 @@ impl BorshDeserialize for Seal {
 }
 
 /// One member's share of a round.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Parcel {
     pub seal: Seal,
-    pub signature: Signature,
+    pub signature: PartSignature,
     pub chunks: Vec<Chunk>,
+}
+
+impl BorshSerialize for Parcel {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.seal.serialize(writer)?;
+        self.signature.write(self.seal.version.number(), writer)?;
+        self.chunks.serialize(writer)
+    }
 }
 
 impl BorshDeserialize for Parcel {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (seal, signature, count) = <(Seal, Signature, u32)>::deserialize_reader(reader)?;
+        let seal = Seal::deserialize_reader(reader)?;
+        let signature = PartSignature::read(seal.version.number(), reader)?;
+        let count = u32::deserialize_reader(reader)?;
         // Without its hash, an empty chunk would take twenty times its size in memory.
         if count as usize > seal.chunks.len() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "more chunks than were sealed"));

@@ -79,14 +79,13 @@ impl Member {
         if let Role::Voter(voter) = &mut self.role {
             voter.greet(&mut self.keeper);
             self.keeper.run_intake(Some(&mut voter.lanes));
-            voter.seal(&mut self.keeper);
             voter.execute(&mut self.keeper);
-            voter.sign(&mut self.keeper);
+            voter.beat(&mut self.keeper);
         }
         self.certify();
         self.keeper.feed_tower();
         match &mut self.role {
-            Role::Voter(voter) => voter.hold(&mut self.keeper),
+            Role::Voter(voter) => voter.save(&mut self.keeper),
             Role::Follower(_) => self.keeper.save_as_logged(),
         }
         self.settle();

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_api::Standing;
-use headwater_format::{Certificate, Chunk, Hash, Header, Hold, Parcel, Seal, Signature};
+use headwater_format::{
+    Beat, Certificate, Chunk, Hash, Header, HeaderRef, HeaderSignature, Parcel, PartSignature,
+    Seal, Signature,
+};
 pub(crate) use headwater_step::MAX_LISTED_CERTIFICATES;
 pub use headwater_step::{Announced, Offence, Slice};
 pub use headwater_store::FetchedRound;
@@ -22,15 +25,12 @@ pub enum Message {
     Certificates(Vec<Arc<Certificate>>),
     /// Extends the unsealed tail of the sender's lane.
     Chunk(Chunk),
-    /// Makes a parcel of the first `seal.chunks.len()` chunks of that tail.
-    Seal {
-        seal: Seal,
-        signature: Signature,
-    },
+    /// Its seal makes a parcel of the first `seal.chunks.len()` chunks of that tail.
+    Beat(Box<Beat>),
     /// A parcel sent again on a new link: the sender's own, or the receiver's handed back.
     Parcel {
         member: u8,
-        parcel: Parcel,
+        parcel: Box<Parcel>,
         is_bulk: bool,
         /// Bulk data may overtake the greeting's certificates, so it brings the sender's best.
         best: Option<Arc<Certificate>>,
@@ -40,11 +40,11 @@ pub enum Message {
         /// How many of the receiver's parcels it hands back as bulk data.
         in_bulk: u32,
     },
+    /// One that is sent again on a new link, or is on a header before version 3.
     Signature {
-        number: u64,
-        signature: Signature,
+        header: HeaderRef,
+        signature: HeaderSignature,
     },
-    Hold(Hold),
     /// Carries the sender's clock, which the `Pong` echoes.
     Ping(u64),
     Pong(u64),
@@ -73,7 +73,7 @@ pub enum Message {
     /// That reply, passed on to the process that it names.
     Superseded(Succession),
     /// Every member's, for the sender's oldest uncertified round.
-    Seals(Vec<(Seal, Signature)>),
+    Seals(Vec<(Seal, PartSignature)>),
     /// The reply to `Supersedes`: the process that it names gets no more links.
     Fenced,
     /// The nodes that the sender's group has retired, for the receiver to keep.
@@ -111,7 +111,22 @@ pub struct Retirement {
     pub(crate) signature: Signature,
 }
 
+impl From<Beat> for Message {
+    fn from(beat: Beat) -> Self {
+        Self::Beat(Box::new(beat))
+    }
+}
+
 impl Message {
+    /// The header that it signs.
+    pub fn signed_header(&self) -> Option<HeaderRef> {
+        match self {
+            Self::Beat(beat) => beat.header,
+            Self::Signature { header, .. } => Some(*header),
+            _ => None,
+        }
+    }
+
     /// Whether it needs no order with any other message. Others may then overtake it, and a pause
     /// in reading need stop only these.
     pub fn is_bulk(&self) -> bool {

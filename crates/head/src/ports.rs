@@ -28,7 +28,10 @@ impl step::Out for Outbox {
     }
 
     fn send(&mut self, links: Vec<LinkId>, message: step::Message) {
-        self.push(Effect::Send { links, message: message.into() });
+        match links.is_empty() {
+            true => self.rules.check_votes(&message.into()),
+            false => self.push(Effect::Send { links, message: message.into() }),
+        }
     }
 
     fn push(&mut self, effect: step::Effect) {
@@ -80,9 +83,8 @@ impl From<step::Message> for Message {
             Announce { first, chunks } => Self::Announce { first, chunks },
             Slice(slice) => Self::Slice(slice),
             Want(numbers) => Self::Want(numbers),
-            Seal { seal, signature } => Self::Seal { seal, signature },
-            Signature { number, signature } => Self::Signature { number, signature },
-            Hold(hold) => Self::Hold(hold),
+            Beat(beat) => Self::Beat(beat),
+            Signature { header, signature } => Self::Signature { header, signature },
             Certificates(all) => Self::Certificates(all),
         }
     }

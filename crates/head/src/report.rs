@@ -341,7 +341,7 @@ impl Report<'_> {
             peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
             stall_ms: self.stall_us() / 1000,
-            signed: signed.map_or(certificates.best_number(), |(number, _)| number),
+            signed: signed.map_or(certificates.best_number(), |(header, _)| header.number),
             certified: header.map(|header| header.number),
             saved: self.votes.holds().told().min(self.ledger.last_snapshot()),
             history_from: self.filling.payers_from(),

@@ -63,20 +63,23 @@ impl Rules {
         }
     }
 
+    /// A beat comes here as it is signed, even if no link is there to take it.
+    pub fn check_votes(&mut self, message: &Message) {
+        if let Some(header) = message.signed_header() {
+            let is_synced = self.unsynced_rounds.iter().all(|it| it.1 != header.number);
+            assert_rule(is_synced, "a round is signed only once it is on disk");
+            self.signed = self.signed.max(header.number);
+        }
+        let Message::Beat(beat) = message else { return };
+        let only_signs = beat.seal.is_none() && beat.hold.is_none();
+        assert_rule(only_signs || !self.is_closing, "a closing member neither seals nor holds");
+        let is_enforceable = beat.hold.is_none_or(|hold| hold.number <= self.enforceable);
+        assert_rule(is_enforceable, "a hold has its certificate on disk");
+    }
+
     pub fn check(&mut self, effect: &Effect) {
         match effect {
-            Effect::Send { message: Message::Signature { number, .. }, .. } => {
-                let is_synced = self.unsynced_rounds.iter().all(|it| it.1 != *number);
-                assert_rule(is_synced, "a round is signed only once it is on disk");
-                self.signed = self.signed.max(*number);
-            }
-            Effect::Send { message: Message::Hold(hold), .. } => {
-                assert_rule(!self.is_closing, "a closing member neither seals nor holds");
-                assert_rule(hold.number <= self.enforceable, "a hold has its certificate on disk");
-            }
-            Effect::Send { message: Message::Seal { .. }, .. } => {
-                assert_rule(!self.is_closing, "a closing member neither seals nor holds");
-            }
+            Effect::Send { message, .. } => self.check_votes(message),
             Effect::Saved(saved) => {
                 assert_rule(self.saved.replace(*saved) < Some(*saved), "saved snapshots rise");
             }

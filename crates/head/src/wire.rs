@@ -9,13 +9,13 @@ use crate::jobs::fetch::REPLY_BYTES;
 use crate::message::{Fetch, MAX_MESSAGE_BYTES, Message, Slice};
 
 /// The place of `Message::Slice` among the variants.
-const SLICE_TAG: u8 = 14;
+const SLICE_TAG: u8 = 13;
 /// A chunk that shares a message's bytes keeps them all alive, so a small one gets its own.
 const LEAST_SHARE: usize = 4;
 
 /// Likewise for `Message::Fetched`, and for `Message::Seals`, which may list 16 full parcels' hashes.
-const FETCHED_TAG: u8 = 12;
-const SEALS_TAG: u8 = 19;
+const FETCHED_TAG: u8 = 11;
+const SEALS_TAG: u8 = 18;
 /// Room for a full parcel, or a full list of certificates.
 const MOST_USUAL_BYTES: usize = 2 * MAX_PARCEL_BYTES;
 
@@ -112,7 +112,7 @@ mod tests {
             proposals,
         };
         let parcel = Parcel { seal, signature: Default::default(), chunks };
-        Message::Parcel { member: 0, parcel, is_bulk: false, best: None }
+        Message::Parcel { member: 0, parcel: Box::new(parcel), is_bulk: false, best: None }
     }
 
     #[test]

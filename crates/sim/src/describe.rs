@@ -61,7 +61,6 @@ pub fn message(message: &Message) -> String {
             format!("Slice of {author}: {} from {first}", chunks.len())
         }
         Message::Seals(seals) => format!("Seals of round {:?}", seals.first().map(|it| it.0.round)),
-        Message::Seal { seal, .. } => format!("{seal:?}"),
         Message::Parcel { member, parcel, .. } => format!("Parcel of {member}: {:?}", parcel.seal),
         Message::Fetched { found: Found::Rounds(rounds), .. } => {
             format!(

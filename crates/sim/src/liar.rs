@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Chunk, Domain, Hash, HeadView, Hold, Operation, Phase, Seal, SealVersion,
-    SecretKey, Signature, Transfer, decode, encode,
+    Beat, Certificate, Chunk, Hash, HeadView, HeaderRef, HeaderSignature, Operation, PartSignature,
+    Phase, Seal, SealVersion, SecretKey, Transfer, decode, encode,
 };
 use headwater_head::{
     Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing, Succession,
@@ -34,13 +34,13 @@ pub struct Plot {
     /// Offered again whenever the head is open.
     pub standing_close: Option<Transfer>,
     /// The honest members' signatures on each header.
-    signatures: BTreeMap<(u64, Hash), BTreeMap<usize, Signature>>,
+    signatures: BTreeMap<(u64, Hash), BTreeMap<usize, HeaderSignature>>,
     /// What was added to each round's lane.
     padding: BTreeMap<u64, Chunk>,
     /// By honest member: its processes, what they have said of each other, and its first seals.
     processes: BTreeMap<usize, Vec<Incarnation>>,
     successions: BTreeMap<usize, Vec<Succession>>,
-    seals: BTreeMap<(usize, u64), (Seal, Signature)>,
+    seals: BTreeMap<(usize, u64), (Seal, PartSignature)>,
 }
 
 impl Plot {
@@ -86,6 +86,7 @@ impl World {
 
     /// Keeps what could be used against its sender later.
     fn remember(&mut self, node: usize, event: &Event) {
+        let id = self.heads[self.nodes[node].head].id;
         let plot = &mut self.heads[self.nodes[node].head].plot;
         let sender = |link| Some(self.nodes[self.network.peer_on(link)?].member);
         match *event {
@@ -98,8 +99,9 @@ impl World {
                     .into_iter()
                     .for_each(|it| plot.successions.entry(it).or_default().push(proof));
             }
-            Event::Message { link, message: Message::Seal { ref seal, signature } } => {
-                let Some(member) = sender(link) else { return };
+            Event::Message { link, message: Message::Beat(ref beat) } => {
+                let Some((member, seal)) = sender(link).zip(beat.seal.as_ref()) else { return };
+                let signature = beat.parts(id).of_seal;
                 plot.seals.entry((member, seal.round)).or_insert_with(|| (seal.clone(), signature));
             }
             _ => {}
@@ -149,48 +151,19 @@ impl World {
     fn twist(&mut self, (node, to): (usize, usize), lie: Lie, message: Message) -> Vec<Message> {
         let head = self.nodes[node].head;
         match (lie, message) {
-            (Lie::HideCertificates, Message::Signature { .. } | Message::Certificates(_))
-            | (Lie::WithholdHolds, Message::Hold(_)) => Vec::new(),
-            (Lie::FalseHolds, Message::Hold(hold)) => {
-                let number = hold.number + self.dice.up_to(1000);
-                let signed = Hold::new(
-                    self.heads[head].id,
-                    number,
-                    hold.header.unwrap_or_default(),
-                    &self.head_key(node),
-                );
-                vec![Message::Hold(self.dice.one_of(&[signed, Hold { number, ..hold }]))]
+            (_, Message::Beat(beat)) if lie != Lie::Babble => {
+                self.twist_beat((node, to), lie, *beat)
             }
-            (Lie::TwoLanes, Message::Seal { mut seal, .. }) => {
-                let chunk = self.padding(head, seal.round);
-                seal.chunks.push(chunk.hash());
-                vec![Message::Chunk(chunk), self.seal_as(node, seal)]
-            }
-            (Lie::FutureTime, Message::Seal { mut seal, .. }) => {
-                seal.clock_ms = seal.clock_ms.saturating_add(365 * 86_400_000);
-                vec![self.seal_as(node, seal)]
-            }
-            (Lie::PastTime, Message::Seal { seal, .. }) => {
-                vec![self.seal_as(node, Seal { clock_ms: 0, ..seal })]
-            }
-            (Lie::InflatedHeight, Message::Seal { mut seal, .. }) => {
-                let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
-                (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
-                vec![self.seal_as(node, seal)]
-            }
-            // A garbled seal can be for round 0, which version 1 has no bytes for.
-            (Lie::OldSeals, Message::Seal { seal, .. }) if seal.round > 0 => {
-                vec![self.seal_as(node, Seal { version: SealVersion::V1, ..seal })]
+            (Lie::HideCertificates, Message::Signature { .. } | Message::Certificates(_)) => {
+                Vec::new()
             }
             (Lie::TwoLeaders | Lie::TwoRuns | Lie::UnsignedSeals, mut message) => {
                 match &mut message {
-                    Message::Seal { seal, signature } => {
-                        *signature = self.fork((node, to), lie, seal)
-                    }
                     Message::Parcel { member, parcel, .. }
                         if usize::from(*member) == self.nodes[node].member =>
                     {
-                        parcel.signature = self.fork((node, to), lie, &mut parcel.seal);
+                        let key = self.fork((node, to), lie, &mut parcel.seal);
+                        parcel.signature = parcel.seal.signed_by(self.heads[head].id, &key);
                     }
                     // Its own core has a third version, which would give it away.
                     Message::Seals(_) | Message::Signature { .. } => return Vec::new(),
@@ -199,12 +172,8 @@ impl World {
                 vec![message]
             }
             (Lie::FalseSeals, Message::Certificates(_)) => Vec::new(),
-            (Lie::FalseSeals, Message::Signature { number, .. }) => {
-                // Later, when its victim is sure to have run the round.
-                let shown = self.false_seals(node, number).zip(self.nodes[node].link_to(to));
-                if let Some((shown, link)) = shown {
-                    self.agenda.after(100_000, Action::Send(link, Box::new(shown)));
-                }
+            (Lie::FalseSeals, Message::Signature { header, .. }) => {
+                self.show_false_seals((node, to), header.number);
                 Vec::new()
             }
             (Lie::InRecovery, Message::Certificates(_)) => {
@@ -218,9 +187,8 @@ impl World {
             (Lie::InRecovery, Message::Parcel { member, mut parcel, is_bulk, best }) => {
                 if usize::from(member) == self.nodes[node].member {
                     parcel.seal.clock_ms ^= 1;
-                    parcel.signature = self
-                        .head_key(node)
-                        .sign(Domain::Seal, &parcel.seal.digest(self.heads[head].id));
+                    parcel.signature =
+                        parcel.seal.signed_by(self.heads[head].id, &self.head_key(node));
                 } else if self.dice.percent(70) {
                     return Vec::new();
                 } else {
@@ -266,7 +234,10 @@ impl World {
                     final_height: 0,
                     proposals,
                 };
-                let pair = [Message::Chunk(chunk), self.seal_as(node, seal)];
+                let pair = [
+                    Message::Chunk(chunk),
+                    self.beat_of(node, Beat { seal: Some(seal), ..Beat::default() }),
+                ];
                 std::iter::repeat_n(pair, 40).flatten().chain([next]).collect()
             }
             (
@@ -285,11 +256,6 @@ impl World {
             (Lie::FalseTrouble, Message::Standing(standing)) => {
                 vec![Message::Standing(Standing { can_vote: false, ..standing })]
             }
-            (Lie::FalseTwin, Message::Seal { .. }) => {
-                let (victim, key) = (self.nodes[to].incarnation(), self.head_key(node));
-                let proof = victim.map(|it| Succession::new(&it, self.heads[head].id, &key));
-                proof.map(Message::Superseded).into_iter().collect()
-            }
             (Lie::ReplayedTwin, next @ Message::Synced { .. }) => {
                 [next].into_iter().chain(self.replays((node, to))).collect()
             }
@@ -305,16 +271,75 @@ impl World {
         }
     }
 
-    /// A version of the liar's seal for `to` alone.
-    fn fork(&self, (node, to): (usize, usize), lie: Lie, seal: &mut Seal) -> Signature {
+    fn twist_beat(&mut self, (node, to): (usize, usize), lie: Lie, true_one: Beat) -> Vec<Message> {
+        let (head, mut beat) = (self.nodes[node].head, true_one.clone());
+        let (id, mut key, mut before) = (self.heads[head].id, self.head_key(node), Vec::new());
+        match (lie, &mut beat.seal, &mut beat.hold) {
+            (Lie::HideCertificates, ..) => beat.header = None,
+            (Lie::WithholdHolds, ..) => beat.hold = None,
+            (Lie::FalseHolds, _, Some(hold)) => {
+                hold.number = hold.number.saturating_add(self.dice.up_to(1000));
+                if self.dice.percent(50) {
+                    return vec![beat.into()];
+                }
+            }
+            (Lie::TwoLanes, Some(seal), _) => {
+                let chunk = self.padding(head, seal.round);
+                seal.chunks.push(chunk.hash());
+                before.push(Message::Chunk(chunk));
+            }
+            (Lie::FutureTime, Some(seal), _) => {
+                seal.clock_ms = seal.clock_ms.saturating_add(365 * 86_400_000);
+            }
+            (Lie::PastTime, Some(seal), _) => seal.clock_ms = 0,
+            (Lie::InflatedHeight, Some(seal), _) => {
+                let more = [5, 10, 11, 1000, u64::MAX][seal.round as usize % 5];
+                (seal.final_height, seal.clock_ms) = (seal.final_height.saturating_add(more), more);
+            }
+            // A garbled seal can be for round 0, which version 1 has no bytes for.
+            (Lie::OldSeals, Some(seal), _) if seal.round > 0 => seal.version = SealVersion::V1,
+            (Lie::TwoLeaders | Lie::TwoRuns | Lie::UnsignedSeals, seal, _) => {
+                key = seal.as_mut().map_or(key, |seal| self.fork((node, to), lie, seal));
+                // Its own core has a third version, which would give it away.
+                beat.header = None;
+                let hold = beat.hold.take().map(|it| Beat { hold: Some(it), ..Beat::default() });
+                before.extend(hold.map(|hold| self.beat_of(node, hold)));
+            }
+            (Lie::FalseSeals, ..) => {
+                if let Some(header) = beat.header.take() {
+                    self.show_false_seals((node, to), header.number);
+                }
+            }
+            (Lie::FalseTwin, Some(_), _) => {
+                let proof = self.nodes[to].incarnation().map(|it| Succession::new(&it, id, &key));
+                before.extend(proof.map(Message::Superseded));
+                beat.seal = None;
+            }
+            _ => {}
+        }
+        if beat.seal.is_some() || beat.header.or(beat.hold).is_some() {
+            before.push(if beat == true_one { beat } else { beat.signed_by(id, &key) }.into());
+        }
+        before
+    }
+
+    /// Later, when its victim is sure to have run the round.
+    fn show_false_seals(&mut self, (node, to): (usize, usize), round: u64) {
+        let shown = self.false_seals(node, round).zip(self.nodes[node].link_to(to));
+        if let Some((shown, link)) = shown {
+            self.agenda.after(100_000, Action::Send(link, Box::new(shown)));
+        }
+    }
+
+    /// Makes a version of the liar's seal for `to` alone, and returns the key to sign it with.
+    fn fork(&self, (node, to): (usize, usize), lie: Lie, seal: &mut Seal) -> SecretKey {
         seal.clock_ms ^= to as u64;
         if lie == Lie::TwoRuns
             && let SealVersion::V2(salt) | SealVersion::V3(salt) = &mut seal.version
         {
             salt.0[0] ^= to as u8;
         }
-        let domain = if lie == Lie::UnsignedSeals { Domain::Link } else { Domain::Seal };
-        self.head_key(node).sign(domain, &seal.digest(self.heads[self.nodes[node].head].id))
+        if lie == Lie::UnsignedSeals { SecretKey::from_seed([7; 32]) } else { self.head_key(node) }
     }
 
     /// Each member's first seal of the round, or one that it never made.
@@ -345,9 +370,13 @@ impl World {
         messages.into_iter().chain(best.map(|&it| Message::Superseded(it))).collect()
     }
 
-    fn seal_as(&self, node: usize, seal: Seal) -> Message {
-        let digest = seal.digest(self.heads[self.nodes[node].head].id);
-        Message::Seal { signature: self.head_key(node).sign(Domain::Seal, &digest), seal }
+    /// The beat, signed with that node's head key.
+    pub fn beat_of(&self, node: usize, beat: Beat) -> Message {
+        beat.signed_by(self.heads[self.nodes[node].head].id, &self.head_key(node)).into()
+    }
+
+    pub fn hold_of(&self, node: usize, number: u64, hash: Hash) -> Message {
+        self.beat_of(node, Beat { hold: Some(HeaderRef { number, hash }), ..Beat::default() })
     }
 
     fn padding(&mut self, head: usize, round: u64) -> Chunk {
@@ -416,7 +445,7 @@ impl World {
         signer: usize,
         number: u64,
         hash: Hash,
-        signature: Signature,
+        signature: HeaderSignature,
     ) {
         let (head, member) = (self.nodes[signer].head, self.nodes[signer].member);
         let plot = &mut self.heads[head].plot;
@@ -426,10 +455,8 @@ impl World {
         }
         for liar in self.liars(head) {
             let Some(link) = self.nodes[liar].link_to(signer) else { continue };
-            let key = self.head_key(liar);
-            let signature = key.sign(Domain::Header, &hash);
-            self.send(link, &Message::Signature { number, signature });
-            self.send(link, &Message::Hold(Hold::new(self.heads[head].id, number, hash, &key)));
+            let header = Some(HeaderRef { number, hash });
+            self.send(link, &self.beat_of(liar, Beat { header, hold: header, ..Beat::default() }));
         }
     }
 
@@ -439,7 +466,8 @@ impl World {
         let ((_, hash), signed) =
             head.plot.signatures.iter().rfind(|(_, by)| by.len() == honest)?;
         let snapshot = head.model.executed(hash)?;
-        let own = head.cast.firms[honest..].iter().map(|firm| firm.head.sign(Domain::Header, hash));
+        let own =
+            head.cast.firms[honest..].iter().map(|firm| snapshot.header.signed_by(&firm.head));
         Some(Certificate {
             header: snapshot.header.clone(),
             signatures: signed.values().copied().chain(own).collect(),

@@ -1,6 +1,6 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
-use headwater_format::{Claim, Domain, Hash, Header, Hold, Signature, Transfer};
+use headwater_format::{Header, HeaderRef, HeaderSignature, Hold, Transfer};
 use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
@@ -53,37 +53,34 @@ impl World {
 
     pub(crate) fn on_send(&mut self, node: usize, link: LinkId, message: &Message) -> Verdict {
         match *message {
-            Message::Signature { number, signature } => match self
-                .signed_header(node, number, signature)
-            {
-                Some(hash) => self.on_signature(node, (number, hash), signature),
-                None => broken!(P1, "node {node} signed a header {number} that nobody has logged"),
-            },
+            Message::Signature { header, signature } => self.on_signature(node, header, signature),
+            Message::Beat(ref beat) => {
+                let parts = beat.parts(self.heads[self.nodes[node].head].id);
+                beat.header.map_or(Ok(()), |it| self.on_signature(node, it, parts.of_header))?;
+                parts.hold.map_or(Ok(()), |hold| self.on_hold(node, hold))
+            }
             Message::Synced { .. } => self.check_greeting(node, link),
             Message::Parcel { ref parcel, .. } if self.setup.is_relaying() => {
                 let is_aside = parcel.chunks.is_empty() || message.is_bulk();
                 require!(Progress, is_aside, "node {node} sent a heavy parcel ahead of its votes");
                 Ok(())
             }
-            Message::Hold(hold) => self.on_hold(node, hold),
             _ => Ok(()),
         }
-    }
-
-    fn signed_header(&self, node: usize, number: u64, signature: Signature) -> Option<Hash> {
-        let head = &self.heads[self.nodes[node].head];
-        let key = head.cast.firms[self.nodes[node].member].head.public();
-        let first = (number == 0).then(|| Header::first(&head.cast.manifest).hash());
-        let mut known = head.versions.get(&number).into_iter().flatten().copied().chain(first);
-        known.find(|&hash| Claim { domain: Domain::Header, hash, key, signature }.is_valid())
     }
 
     fn on_signature(
         &mut self,
         node: usize,
-        (number, hash): (u64, Hash),
-        signature: Signature,
+        HeaderRef { number, hash }: HeaderRef,
+        signature: HeaderSignature,
     ) -> Verdict {
+        let head = &self.heads[self.nodes[node].head];
+        let is_known = match number {
+            0 => hash == Header::first(&head.cast.manifest).hash(),
+            _ => head.versions.get(&number).is_some_and(|known| known.contains(&hash)),
+        };
+        require!(P1, is_known, "node {node} signed a header {number} that nobody has logged");
         let this = &mut self.nodes[node];
         let highest = &mut self.heads[this.head].highest_signed[this.member];
         *highest = number.max(*highest);

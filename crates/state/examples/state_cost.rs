@@ -88,7 +88,7 @@ impl Traffic {
                 final_height: number,
                 proposals: Proposals::default(),
             };
-            Parcel { seal, signature: Signature::default(), chunks }
+            Parcel { seal, signature: Default::default(), chunks }
         };
         let parcels = (0..MEMBERS).map(parcel).collect();
         RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() }

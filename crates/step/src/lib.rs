@@ -25,4 +25,4 @@ pub use message::{Announced, MAX_LISTED_CERTIFICATES, Message, Offence, Slice};
 pub use pacing::Pacer;
 pub use ports::{Effect, LinkId, LogPosition, Out, Peers, Record};
 pub use seat::Seat;
-pub use votes::{Certificates, Executed, Holds, LogEnd, Outranked, Signing, Tally};
+pub use votes::{Certificates, Executed, Holds, LogEnd, Outranked, Ready, Signing, Tally};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, Chunk, Hash, Hold, Seal, Signature};
+use headwater_format::{Beat, Certificate, Chunk, Hash, HeaderRef, HeaderSignature};
 
 pub const MAX_LISTED_CERTIFICATES: usize = 2 * MAX_OPEN_ROUNDS as usize;
 
@@ -18,9 +18,8 @@ pub enum Message {
     Announce { first: u64, chunks: Vec<Announced> },
     Slice(Slice),
     Want(Vec<u64>),
-    Seal { seal: Seal, signature: Signature },
-    Signature { number: u64, signature: Signature },
-    Hold(Hold),
+    Beat(Box<Beat>),
+    Signature { header: HeaderRef, signature: HeaderSignature },
     Certificates(Vec<Arc<Certificate>>),
 }
 

@@ -1,5 +1,9 @@
 //! When to seal the next round. Nothing here affects safety.
 //!
+//! A member seals while fewer than W of its sealed rounds are unsigned, if a peer has begun the round,
+//! or if it has work and its tick has come. At one site W is 1 and there is no tick, so each seal
+//! leaves with the signature of the round before. Between sites, W ticks outlast the delay.
+//!
 //! Under steady traffic members keep a common tick without comparing clocks: a seal's arrival, less
 //! half the link's best round trip, says when its sender ticked. Every member then seals when the
 //! earliest of them does, which saves the one-way delay of waiting to see that seal.
@@ -12,11 +16,14 @@ const DISTANT_ROUND_TRIP_US: u64 = 15_000;
 const DISTANT_TICK_US: u64 = 5_000;
 /// A peer cannot slow the tick without limit by answering pings late.
 const LONGEST_ROUND_TRIP_US: u64 = 2_000_000;
-/// Rounds that may be unsaved on a fast network while members have whole parcels waiting. Fewer
+/// Rounds that may be unsigned on a fast network while members have whole parcels waiting. Fewer
 /// would leave the workers, the member's thread and the disk idle in turn.
-const BACKLOG_WINDOW_ROUNDS: u64 = 8;
-/// Traffic counts as steady while transfers come at least this many ticks apart.
-const STEADY_TICKS: u64 = 2;
+const BACKLOG_WINDOW_ROUNDS: u64 = 6;
+/// Traffic counts as steady while one in this many rounds has transfers, and those rounds overlap.
+/// A member then seals without work of its own, as waiting for a peer's seal would take another beat.
+const STEADY_ROUNDS: u64 = 2;
+/// About how long it takes to check, run and sync a round.
+const STEP_TICKS: u64 = 2;
 /// Groups make links under load, when a pong also waits for two busy threads. Taking that for distance
 /// would open more rounds, which keep those threads busy. So it takes the best of this many.
 const LEAST_PONGS: u32 = 8;
@@ -26,14 +33,10 @@ const LEAST_PONGS: u32 = 8;
 pub enum Demand {
     Nothing,
     News,
+    /// A peer has sealed the round.
+    Begun,
+    /// This member, or the peer that began the round, has a whole parcel for it.
     Backlog,
-}
-
-#[derive(Clone, Copy)]
-pub struct Progress {
-    pub saved: u64,
-    /// The newest certificate on this member's disk.
-    pub durable: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,9 +52,10 @@ pub struct Pacer {
     peers: Vec<PeerPace>,
     has_groups: bool,
     sealed_us: Option<u64>,
-    /// The newest round seen with transfers, and when.
-    newest_traffic: (u64, u64),
-    steady_until_us: u64,
+    /// The newest round seen with transfers.
+    newest_traffic: u64,
+    /// The last round that some member is expected to have transfers for.
+    steady_through: u64,
 }
 
 impl Pacer {
@@ -61,8 +65,8 @@ impl Pacer {
             peers: vec![PeerPace::default(); members],
             has_groups: false,
             sealed_us: None,
-            newest_traffic: (0, 0),
-            steady_until_us: 0,
+            newest_traffic: 0,
+            steady_through: 0,
         }
     }
 
@@ -80,36 +84,36 @@ impl Pacer {
         *best = Some(best.unwrap_or(LONGEST_ROUND_TRIP_US).min(round_trip_us));
     }
 
-    pub fn on_peer_seal(&mut self, peer: usize, round: u64, has_transfers: bool, now_us: u64) {
+    pub fn on_peer_seal(&mut self, peer: usize, round: u64, now_us: u64) {
         self.peers[peer].newest_seal = Some((round, now_us));
-        if has_transfers {
-            self.on_traffic(round, now_us);
-        }
     }
 
-    pub fn on_own_seal(&mut self, round: u64, has_transfers: bool, now_us: u64) {
+    pub fn on_own_seal(&mut self, now_us: u64) {
         self.sealed_us = Some(now_us);
-        if has_transfers {
-            self.on_traffic(round, now_us);
-        }
     }
 
-    /// When to start `round`, which no peer has been seen to seal. None for not yet.
-    pub fn due_us(&self, round: u64, at: Progress, demand: Demand, now_us: u64) -> Option<u64> {
-        let tick_us = self.tick_us();
-        // Two peers may be further from each other than either is from this member.
-        let in_flight = self.longest_round_trip_us() * 5 / 2 / tick_us;
-        // Each of a group's two syncs crosses a link too, and back.
-        let in_flight = in_flight.max(self.has_groups.into());
-        if demand == Demand::Backlog && round <= at.saved + BACKLOG_WINDOW_ROUNDS + in_flight {
-            return Some(now_us);
+    /// Some member has put transfers in `round`.
+    pub fn on_traffic(&mut self, round: u64, saved: u64, sealed: u64) {
+        let before = self.newest_traffic;
+        if before > saved && (before + 1..=before + STEADY_ROUNDS).contains(&round) {
+            self.steady_through = round.max(sealed) + STEADY_ROUNDS;
         }
-        // A round starts as the one before is held, so that the seal and the hold leave together.
-        // Sooner, it would only queue for the same thread and disk.
-        let is_open = round <= at.durable.min(at.saved + 1) + 1 + in_flight;
-        let is_steady = now_us < self.steady_until_us;
-        if !is_open || (demand == Demand::Nothing && !is_steady) {
+        self.newest_traffic = round.max(before);
+    }
+
+    /// When to seal `round`, at a member that has `signed` so far. None for not yet.
+    pub fn due_us(&self, round: u64, signed: u64, demand: Demand) -> Option<u64> {
+        let (tick_us, round_trip_us) = (self.tick_us(), self.longest_round_trip_us());
+        let is_one_site = round_trip_us <= tick_us;
+        // Two peers may be twice as far from each other as either is from this member.
+        let in_flight = if is_one_site { 0 } else { round_trip_us / tick_us + STEP_TICKS };
+        let window = in_flight + if demand == Demand::Backlog { BACKLOG_WINDOW_ROUNDS } else { 1 };
+        let is_steady = round <= self.steady_through;
+        if round > signed + window || (demand == Demand::Nothing && !is_steady) {
             return None;
+        }
+        if is_one_site || matches!(demand, Demand::Begun | Demand::Backlog) {
+            return Some(0);
         }
         let own_us = self.sealed_us.map_or(0, |sealed_us| sealed_us + tick_us);
         let predicted = self.peers.iter().filter(|_| is_steady).filter_map(|peer| {
@@ -142,59 +146,63 @@ impl Pacer {
     fn longest_round_trip_us(&self) -> u64 {
         self.peers.iter().filter_map(|peer| self.round_trip_us(peer)).max().unwrap_or(0)
     }
-
-    fn on_traffic(&mut self, round: u64, now_us: u64) {
-        let (newest_round, newest_us) = self.newest_traffic;
-        let span_us = STEADY_TICKS * self.tick_us();
-        if round != newest_round && now_us <= newest_us + span_us {
-            self.steady_until_us = now_us + span_us;
-        }
-        self.newest_traffic = (round, now_us);
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The last round that may start when round 10 is saved.
-    fn last_open(round_trip_us: u64, durable: u64, demand: Demand) -> Option<u64> {
+    fn pacer(round_trip_us: u64) -> Pacer {
         let mut pacer = Pacer::new(2, 2_000);
         pacer.on_round_trip(1, round_trip_us);
-        last_open_of(&pacer, durable, demand)
+        pacer
     }
 
-    fn last_open_of(pacer: &Pacer, durable: u64, demand: Demand) -> Option<u64> {
-        let at = Progress { saved: 10, durable };
-        (11..200).take_while(|&round| pacer.due_us(round, at, demand, 0).is_some()).last()
-    }
-
-    #[test]
-    fn on_a_fast_network_a_round_waits_for_the_certificate_before_it() {
-        assert_eq!(last_open(300, 10, Demand::Nothing), None);
-        assert_eq!(last_open(300, 10, Demand::News), Some(11));
-        assert_eq!(last_open(300, 11, Demand::News), Some(12));
-        assert_eq!(last_open(300, 12, Demand::News), Some(12));
-        assert_eq!(last_open(300, 10, Demand::Backlog), Some(18));
+    /// The last round that may be sealed when round 10 is signed.
+    fn last_open(pacer: &Pacer, demand: Demand) -> Option<u64> {
+        (11..200).take_while(|&round| pacer.due_us(round, 10, demand).is_some()).last()
     }
 
     #[test]
-    fn a_head_with_a_group_has_one_more_round_open_and_late_pongs_add_none() {
+    fn at_one_site_a_seal_waits_for_the_signature_before_it_and_for_no_tick() {
+        let mut pacer = pacer(300);
+        let demands = [Demand::Nothing, Demand::News, Demand::Begun, Demand::Backlog];
+        assert_eq!(demands.map(|it| last_open(&pacer, it)), [None, Some(11), Some(11), Some(16)]);
+        pacer.on_own_seal(7_000);
+        assert_eq!(pacer.due_us(11, 10, Demand::News), Some(0));
+    }
+
+    #[test]
+    fn only_transfers_that_overlap_bring_seals_without_work() {
+        let mut pacer = pacer(300);
+        pacer.on_traffic(8, 7, 8);
+        pacer.on_traffic(9, 8, 9);
+        assert_eq!(pacer.due_us(10, 9, Demand::Nothing), None);
+        pacer.on_traffic(10, 8, 10);
+        let is_sealed = |round| pacer.due_us(round, round - 1, Demand::Nothing).is_some();
+        assert_eq!([11, 12, 13].map(is_sealed), [true, true, false]);
+    }
+
+    #[test]
+    fn a_groups_late_pongs_do_not_pass_for_distance() {
         let mut pacer = Pacer::new(2, 2_000);
         pacer.on_group_seen();
         for pong_us in [40_000, 9_000, 20_000, 7_000, 8_000, 300, 30_000, 6_000, 9_000] {
             pacer.on_round_trip(1, pong_us);
-            assert_eq!(last_open_of(&pacer, 10, Demand::News), Some(12));
+            assert_eq!(last_open(&pacer, Demand::News), Some(11));
         }
         pacer.forget(1);
         (0..LEAST_PONGS).for_each(|_| pacer.on_round_trip(1, 8_000));
-        assert_eq!(last_open_of(&pacer, 10, Demand::News), Some(21));
+        assert_eq!(last_open(&pacer, Demand::News), Some(17));
     }
 
     #[test]
     fn a_member_between_two_sites_leaves_room_for_the_link_that_it_cannot_time() {
-        // Its peers may be 60 ms apart, and then a save takes it 75 ms.
-        let open_rounds = last_open(30_000, 10, Demand::News).unwrap() - 10;
-        assert!(open_rounds * DISTANT_TICK_US > 75_000);
+        // Its peers may be 60 ms apart, so a seal may take 30 ms to reach one of them.
+        let mut pacer = pacer(30_000);
+        assert!((last_open(&pacer, Demand::News).unwrap() - 10) * DISTANT_TICK_US > 35_000);
+        pacer.on_own_seal(7_000);
+        assert_eq!(pacer.due_us(11, 10, Demand::News), Some(7_000 + DISTANT_TICK_US));
+        assert_eq!(pacer.due_us(11, 10, Demand::Begun), Some(0));
     }
 }

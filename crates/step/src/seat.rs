@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Claim, Domain, HeadId, Manifest, Seal, SecretKey, Signature};
+use headwater_format::{HeadId, Manifest, PartSignature, PublicKey, Seal, SecretKey};
 
 /// What never changes under one manifest.
 pub struct Seat {
@@ -22,9 +22,12 @@ impl Seat {
         self.manifest.members.len()
     }
 
-    pub fn is_sealed_by(&self, member: usize, seal: &Seal, signature: Signature) -> bool {
-        let (hash, key) = (seal.digest(self.head), self.manifest.members[member].keys.head);
-        Claim { domain: Domain::Seal, hash, key, signature }.is_valid()
+    pub fn key_of(&self, member: usize) -> PublicKey {
+        self.manifest.members[member].keys.head
+    }
+
+    pub fn is_sealed_by(&self, member: usize, seal: &Seal, signature: PartSignature) -> bool {
+        seal.is_signed(self.head, self.key_of(member), &signature)
     }
 
     /// The other members.

@@ -104,7 +104,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
         (SealVersion::V2(Salt::default()), Vec::new(), Proposals::default());
     let seal = Seal { round: number, version, chunks, clock_ms: 0, final_height: 0, proposals };
     let mut parcels =
-        vec![Parcel { seal, signature: Signature::default(), chunks: Vec::new() }; MEMBERS];
+        vec![Parcel { seal, signature: Default::default(), chunks: Vec::new() }; MEMBERS];
     parcels[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
     let mut header: Header = Header::deserialize(&mut &[&[1], &[0; 500][..]].concat()[..]).unwrap();
     let (manifest, record) = (Hash::default(), Hash(rng.random()));
@@ -114,7 +114,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
         [(); 4].map(|()| Hash(rng.random()));
     header.member_totals = (0..MEMBERS).map(|_| (1 << 40) + rng.random_range(0..1 << 24)).collect();
     (header.transfer_count, header.time_ms) = (count as u32, number * count / 20);
-    let signatures = (0..MEMBERS).map(|_| Signature(rng.random())).collect();
+    let signatures = (0..MEMBERS).map(|_| Signature(rng.random()).into()).collect();
     let certificate = Certificate { header: header.clone(), signatures, unpaid: Vec::new() };
     let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
     let (ids, debits) = (

@@ -82,7 +82,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
             final_height: 0,
             proposals,
         };
-        parcels.push(Parcel { seal, signature, chunks });
+        parcels.push(Parcel { seal, signature: signature.into(), chunks });
     }
     parcels.rotate_right(number as usize % MEMBERS);
     let debits = (0..)
@@ -93,7 +93,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let (ledger, nonce, terms, members) = Default::default();
     let first = Header::first(&Manifest::new(ledger, nonce, terms, members));
     let header = Header { number, member_totals: vec![1; MEMBERS], ..first };
-    let (signatures, unpaid) = (vec![signature; MEMBERS], Vec::new());
+    let (signatures, unpaid) = (vec![signature.into(); MEMBERS], Vec::new());
     let certificate = Certificate { header: header.clone(), signatures, unpaid };
     let inputs = RoundInputs { number, parcels, events: Vec::new(), forged: Vec::new() };
     let round =

@@ -93,7 +93,7 @@ async fn a_watchtower_with_a_damaged_vault_contests_with_its_kit() -> Result<()>
     let data = tower.folder.path().join("data");
     let kit = wait_for_kit(&data, saved).await?;
     tower.process.kill();
-    spoil(&data.join("vault"), &kit.certificate.signatures[0].0)?;
+    spoil(&data.join("vault"), &kit.certificate.signatures[0].signature.0)?;
     tower.process.start()?;
     stage.see_the_tower_alone_win(stale, saved).await
 }
@@ -306,7 +306,7 @@ async fn an_exit_uses_all_that_is_sound_and_names_what_is_damaged() -> Result<()
         path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"log-"))
     };
     for log in files_in(&data)?.into_keys().filter(is_log) {
-        spoil(&log, &newest.certificate.signatures[0].0)?;
+        spoil(&log, &newest.certificate.signatures[0].signature.0)?;
     }
     let (_, warnings) = dry_run("data/exit-kit.json old.json").await?;
     assert!(warnings.contains("its log is damaged"), "{warnings}");

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use headwater_client::Journal;
 use headwater_client::api::{Condition, Payment, PaymentKind};
 use headwater_files::read_key;
-use headwater_format::{Answer, Body, Domain, EntryId, Output, Rejection, TransferId};
+use headwater_format::{Answer, Body, EntryId, Output, Rejection, TransferId};
 use headwater_wallet::Time;
 use headwater_wallet::engine::{IdHash, old::Memo};
 use reqwest::Method;
@@ -200,7 +200,7 @@ async fn a_withdrawal_is_not_final_because_a_rival_chain_has_paid_its_number() {
     (rival.header.withdrawals.count, rival.header.withdrawals.first_unpaid) = (1, 1);
     for (at, signature) in rival.signatures.iter_mut().enumerate() {
         let key = read_key(&firm.net.folder(member(at as _)).join("head.key")).unwrap();
-        *signature = key.sign(Domain::Header, &rival.header.hash());
+        *signature = rival.header.signed_by(&key);
     }
     liar.tell(Lie::Rival(rival.into()));
     assert_eq!(command(&firm, &liar, "withdraw 7 --id out --no-wait").unwrap()["final"], false);

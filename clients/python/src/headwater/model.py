@@ -73,6 +73,13 @@ Amount = Annotated[U64, _FROM_DIGITS, _TO_DIGITS]
 Total = Annotated[int, Field(strict=True, ge=0, lt=2**128), _FROM_DIGITS, _TO_DIGITS]
 Hex32 = Annotated[str, StringConstraints(pattern="^[0-9a-fA-F]{64}$", to_lower=True)]
 Signature = Annotated[str, StringConstraints(pattern="^[0-9a-fA-F]{128}$", to_lower=True)]
+# From version 3 on, these are followed by the digests of the other parts of their beat.
+HeaderSignature = Annotated[
+    str, StringConstraints(pattern="^[0-9a-fA-F]{128}([0-9a-fA-F]{64})?$", to_lower=True)
+]
+HoldSignature = Annotated[
+    str, StringConstraints(pattern="^([0-9a-fA-F]{128}){1,2}$", to_lower=True)
+]
 Reference = Annotated[
     bytes, PlainValidator(_reference), PlainSerializer(lambda raw: raw.hex(), when_used="json")
 ]

@@ -7,6 +7,7 @@ from typing import Self
 from pydantic import Field, model_validator
 
 from . import wire
+from .beat import signs_header
 from .errors import require
 from .header import Header, PublicHeader
 from .keys import has_small_order, is_signed
@@ -17,6 +18,7 @@ from .model import (
     AddressField,
     Amount,
     Asset,
+    HeaderSignature,
     Hex32,
     Model,
     Signature,
@@ -123,7 +125,7 @@ class Entry(Model):
 
 class Certificate(Model):
     header: Header
-    signatures: tuple[Signature, ...]
+    signatures: tuple[HeaderSignature, ...]
     unpaid: tuple[Entry, ...]
 
     def verify(self, manifest: Manifest) -> None:
@@ -150,7 +152,7 @@ def verify_signed(
     require(is_ours, "OtherHead", "the certificate is from another head")
     fits = len(signatures) == len(manifest.members)
     require(fits, "MemberCount", "it needs one signature for each member")
-    digest = header.hash
+    digest, in_beat = header.hash, header.accounts is not None
     for card, signature in zip(manifest.members, signatures, strict=True):
-        is_valid = is_signed("headwater/header", digest, card.keys.head, signature)
+        is_valid = signs_header(signature, card.keys.head, header.head, digest, in_beat=in_beat)
         require(is_valid, "Signature", "a member's signature is wrong")

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from . import merkle, wire
+from .beat import signs_hold
 from .errors import Invalid, require
 from .header import Header, PublicHeader, chained_hash
-from .keys import is_signed
-from .model import U32, U64, Hex32, Model, Signature, SparseModel
+from .model import U32, U64, HeaderSignature, Hex32, HoldSignature, Model, SparseModel
 from .proofs import Manifest, verify_signed
 from .transfer import Body
 
@@ -28,17 +28,17 @@ class _Place(NamedTuple):
 class Hold(SparseModel):
     number: U64
     header: Hex32 | None = None
-    signature: Signature
+    signature: HoldSignature
 
     def is_by(self, key: str, head: str) -> bool:
         layout = wire.HOLD_V1 if self.header is None else wire.HOLD
         digest = wire.hash_of("hold", layout, {"head": head, **self.model_dump()})
-        return is_signed("headwater/hold", digest, key, self.signature)
+        return signs_hold(self.signature, key, head, digest)
 
 
 class SignedHeader(Model):
     header: Header | PublicHeader
-    signatures: tuple[Signature, ...]
+    signatures: tuple[HeaderSignature, ...]
 
 
 class SavedHeader(SparseModel):

@@ -361,7 +361,7 @@ pub fn round_v3() -> RoundInputs {
     let mut inputs = round(true);
     for (parcel, key) in inputs.parcels.iter_mut().zip(head_keys()) {
         parcel.seal.version = SealVersion::V3(key.seal_salt(header().head, 7));
-        parcel.signature = key.sign(Domain::Seal, &parcel.seal.digest(header().head));
+        parcel.signature = parcel.seal.signed_by(header().head, &key);
     }
     inputs
 }

@@ -96,7 +96,7 @@ pub fn header() -> Header {
 }
 
 pub fn certify(header: Header) -> Certificate {
-    let signatures = head_keys().map(|key| key.sign(Domain::Header, &header.hash())).into();
+    let signatures = head_keys().map(|key| header.signed_by(&key)).into();
     Certificate { header, signatures, unpaid: unpaid() }
 }
 
@@ -111,7 +111,13 @@ pub fn header_v2() -> Header {
 
 pub fn hold_v1(number: u64, key: &SecretKey) -> Hold {
     let signature = key.sign(Domain::Hold, &hash_of("hold", &(header().head, number)));
-    Hold { number, header: None, signature }
+    Hold { number, header: None, signature: signature.into() }
+}
+
+pub fn hold_v2(held: &Header, key: &SecretKey) -> Hold {
+    let signature =
+        key.sign(Domain::Hold, &hash_of("hold", &(held.head, held.number, held.hash())));
+    Hold { number: held.number, header: Some(held.hash()), signature: signature.into() }
 }
 
 pub fn round(is_v2: bool) -> RoundInputs {
@@ -140,7 +146,7 @@ fn seal_round(is_v2: bool) -> RoundInputs {
                 amend: None,
             },
         };
-        let signature = key.sign(Domain::Seal, &seal.digest(header().head));
+        let signature = seal.signed_by(header().head, key);
         inputs.parcels.push(Parcel { seal, signature, chunks });
     }
     let absorbed = EventKind::Absorbed { number: 3, id: approved()[0], entries: unpaid() };

@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod beats;
 mod fixture;
 mod heads;
 mod merkle_trees;

@@ -40,7 +40,13 @@ impl Chain {
 
     fn holds(&self, numbers: [u64; 3]) -> Vec<Hold> {
         let hold = |(key, number): (&SecretKey, u64)| {
-            Hold::new(header().head, number, self.headers[number as usize - 7].hash(), key)
+            let held = &self.headers[number as usize - 7];
+            let beat = crate::beats::full_beat(self.headers.last().unwrap(), held, key);
+            if held.is_signed_in_beats() {
+                beat.parts(held.head).hold.unwrap()
+            } else {
+                hold_v2(held, key)
+            }
         };
         head_keys().iter().zip(numbers).map(hold).collect()
     }

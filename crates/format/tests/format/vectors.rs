@@ -7,7 +7,7 @@ use headwater_format::*;
 use serde_json::{Value, json};
 
 use crate::fixture::*;
-use crate::{accounts, addresses, heads, signatures, trades, transfers};
+use crate::{accounts, addresses, beats, heads, signatures, trades, transfers};
 
 /// Cases at the size limits would swamp the files.
 const LARGEST_CASE_BYTES: usize = 1024;
@@ -144,7 +144,7 @@ fn head_v2() {
         json!({ "header": header, "bytes": bytes(header), "summary": header.summary(), "hash": header.hash() })
     });
     let certificates = heads::certificates_v2().into_iter().map(certificate);
-    let hold = Hold::new(header.head, 7, header.hash(), &head_keys()[0]);
+    let hold = hold_v2(&header, &head_keys()[0]);
     let digest = hold.claim(header.head, head_keys()[0].public()).hash;
     let vectors = json!({
         "manifest": manifest(),
@@ -191,6 +191,7 @@ fn accounts() {
 
 #[test]
 fn head_v3() {
+    let beat = beats::full_beat(&accounts::header_v3(), &header_v2(), &head_keys()[0]);
     let headers = [accounts::header_v3(), accounts::with_asset(5)].map(|header| {
         json!({ "header": header, "bytes": bytes(&header), "summary": header.summary(), "hash": header.hash() })
     });
@@ -202,6 +203,8 @@ fn head_v3() {
         "headers": headers,
         "header_proof": HeaderProof::new(&[], &certify(accounts::header_v3())),
         "account_proofs": array(proofs),
+        "beat": { "bytes": bytes(&beat), "digest": beat.parts(header().head).digest },
+        "certificates": array(beats::certificates().into_iter().map(certificate)),
         "receipts": crate::receipts::of_version_3(),
     });
     pin("head_v3", vectors);

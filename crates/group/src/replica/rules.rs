@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use headwater_head::{Effect, Message};
+use headwater_head::Effect;
 use headwater_mutants::assert_rule;
 
 use super::Replica;
@@ -39,8 +39,13 @@ impl Replica {
             rules.committed_round = round;
         }
         for effect in effects {
-            if let Effect::Send { message: Message::Signature { number, .. }, .. } = effect {
-                assert_rule(*number <= rules.committed_round, "a majority has what is signed");
+            if let Effect::Send { message, .. } = effect
+                && let Some(header) = message.signed_header()
+            {
+                assert_rule(
+                    header.number <= rules.committed_round,
+                    "a majority has what is signed",
+                );
             }
         }
     }

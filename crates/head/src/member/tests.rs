@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Chunk, Domain, Hash, HeadOnLedger, Header, Phase as LedgerPhase, Proposals, Seal,
-    SealVersion, decode, encode,
+    Beat, Certificate, Chunk, Hash, HeadOnLedger, Header, HeaderRef, Phase as LedgerPhase,
+    Proposals, Seal, SealVersion, decode, encode,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::{self, TestHead};
@@ -57,8 +57,7 @@ fn far_behind() -> (Member, TestHead) {
 
 #[test]
 fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified() {
-    let (mut member, head) = far_behind();
-    let signature = head.members[1].head.sign(Domain::Seal, &Hash::default());
+    let (mut member, _) = far_behind();
     let chunk = Chunk::pack([&[0; 100][..]]).remove(0);
     for round in 1..1_000 {
         let (chunks, proposals) = (vec![chunk.hash()], Proposals::default());
@@ -72,8 +71,12 @@ fn a_member_far_behind_keeps_nothing_that_a_liar_sends_for_rounds_long_certified
         };
         for message in [
             Message::Chunk(chunk.clone()),
-            Message::Seal { seal, signature },
-            Message::Signature { number: round, signature },
+            Beat { seal: Some(seal), ..Beat::default() }.into(),
+            Beat {
+                header: Some(HeaderRef { number: round, hash: Hash::default() }),
+                ..Beat::default()
+            }
+            .into(),
         ] {
             member.handle(at(0), Event::Message { link: LINK, message });
         }
@@ -134,7 +137,6 @@ fn a_peer_is_not_asked_again_for_a_reply_that_is_still_on_its_way() {
 #[test]
 fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
     let (mut member, head) = far_behind();
-    let signature = head.members[1].head.sign(Domain::Seal, &Hash::default());
     let chunk = Chunk::pack(std::iter::repeat_n(&[0; 250][..], 1000)).remove(0);
     let (mut checks, mut sent, mut is_paused) = (Vec::new(), 0, false);
     while !is_paused {
@@ -150,7 +152,9 @@ fn a_peer_whose_chunks_pile_up_under_check_is_not_read_until_they_are_done() {
             final_height: 0,
             proposals,
         };
-        for message in [Message::Chunk(chunk.clone()), Message::Seal { seal, signature }] {
+        for message in
+            [Message::Chunk(chunk.clone()), Beat { seal: Some(seal), ..Beat::default() }.into()]
+        {
             member.handle(at(0), Event::Message { link: LINK, message });
             for effect in member.poll(at(0)) {
                 match effect {

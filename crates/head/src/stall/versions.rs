@@ -5,7 +5,7 @@
 //! lanes have one salt for each round, and a run ends with its process, its term or a reload.
 
 use headwater_format::limits::MAX_MEMBERS;
-use headwater_format::{Hash, Parcel, Round, Seal, Signature};
+use headwater_format::{Hash, Parcel, PartSignature, Round, Seal};
 use headwater_mutants::mutant;
 use headwater_step::Seat;
 
@@ -55,7 +55,7 @@ impl Versions {
 
     pub fn compare(
         &mut self,
-        (peer, shown): (usize, Vec<(Seal, Signature)>),
+        (peer, shown): (usize, Vec<(Seal, PartSignature)>),
         round: &Round,
         seat: &Seat,
         links: &Links,
@@ -89,7 +89,7 @@ impl Versions {
 fn judge(
     author: usize,
     own: &Parcel,
-    (other, signature): &(Seal, Signature),
+    (other, signature): &(Seal, PartSignature),
     seat: &Seat,
 ) -> Option<Finding> {
     if !seat.is_sealed_by(author, &own.seal, own.signature) {

@@ -32,7 +32,7 @@ pub(crate) fn greet(
     // This member's seal for a round would have a running peer seal it too, so its own come first.
     messages.extend(handed_back.into_iter().chain(sealed_by(me)));
     let signatures = votes.signing().own_signatures();
-    messages.extend(signatures.map(|(number, signature)| Message::Signature { number, signature }));
+    messages.extend(signatures.map(|(header, signature)| Message::Signature { header, signature }));
     messages.push(Message::Synced { in_bulk });
     links.greet(peer, messages, out);
     lanes.stream_again(peer, links, out);
@@ -50,7 +50,7 @@ pub(crate) fn parcel_messages(
     let message = |parcel: Parcel| {
         let is_bulk = is_heavy && !parcel.chunks.is_empty();
         let best = votes.certificates().best().filter(|_| is_bulk).cloned();
-        Message::Parcel { member: member as u8, parcel, is_bulk, best }
+        Message::Parcel { member: member as u8, parcel: Box::new(parcel), is_bulk, best }
     };
     parcels.into_iter().map(message).collect()
 }

@@ -5,9 +5,9 @@ mod bidder;
 
 use headwater_format::limits::{MIN_WINDOW_BLOCKS, PAGE_OWNERS};
 use headwater_format::{
-    Address, Asset, AssetTotals, Body, Certificate, Deposit, DepositId, Domain, Entry, HeadAsset,
-    HeadId, Header, LedgerId, Manifest, Operation, OtherOwners, Output, OwnerTotal, Page,
-    RoundInputs, SecretKey, Terms, Transfer, approved_hash, hash_of, merkle, unpaid_hash,
+    Address, Asset, AssetTotals, Body, Certificate, Deposit, DepositId, Entry, HeadAsset, HeadId,
+    Header, LedgerId, Manifest, Operation, OtherOwners, Output, OwnerTotal, Page, RoundInputs,
+    SecretKey, Terms, Transfer, approved_hash, hash_of, merkle, unpaid_hash,
 };
 
 pub use self::bidder::{Bidder, Move};
@@ -115,8 +115,7 @@ impl TestHead {
 
     /// Has every member sign `header`, whatever it says.
     pub fn sign(&self, header: Header, unpaid: Vec<Entry>) -> Certificate {
-        let hash = header.hash();
-        let signatures = self.members.iter().map(|keys| keys.head.sign(Domain::Header, &hash));
+        let signatures = self.members.iter().map(|keys| header.signed_by(&keys.head));
         Certificate { signatures: signatures.collect(), header, unpaid }
     }
 

@@ -1,8 +1,8 @@
 //! Operations that are almost valid.
 
 use headwater_format::{
-    Asset, BadCertificate, Certificate, Hash, Header, Invalid, LedgerId, Manifest, Operation,
-    OwnerTotal, Page, Signature, Transfer, decode, encode, unpaid_hash,
+    Asset, BadCertificate, Certificate, Hash, Header, HeaderSignature, Invalid, LedgerId, Manifest,
+    Operation, OwnerTotal, Page, Transfer, decode, encode, unpaid_hash,
 };
 use headwater_ledger::testkit::{self, TestHead};
 use headwater_ledger::{Config, Offered, Violation};
@@ -104,7 +104,7 @@ fn an_old_heads_certificate_does_nothing_to_a_new_head_of_the_same_members() {
 #[test]
 fn a_certificate_needs_each_members_signature_exactly_once() {
     for (name, mut world, operation) in valid_operations() {
-        type Tamper = fn(&mut Vec<Signature>);
+        type Tamper = fn(&mut Vec<HeaderSignature>);
         let tamperings: [(Tamper, BadCertificate); 5] = [
             (|all| all.clear(), BadCertificate::MemberCount),
             (|all| all.truncate(2), BadCertificate::MemberCount),

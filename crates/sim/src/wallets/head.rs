@@ -146,7 +146,7 @@ impl Head {
                 final_height: height,
                 proposals: Proposals::default(),
             };
-            Parcel { seal, signature: Signature::default(), chunks }
+            Parcel { seal, signature: Default::default(), chunks }
         };
         let events = self.events.drain(..).map(|kind| HeadEvent { height, kind }).collect();
         let mut withdrawals = self.header().withdrawals.count;

@@ -23,7 +23,7 @@ fn two_members() -> Verdict<World> {
 
 /// Bytes that only the record of that round has.
 fn mark_of(db: &Database, number: u64) -> [u8; 64] {
-    db.round(number).unwrap().unwrap().inputs.parcels[0].signature.0
+    db.round(number).unwrap().unwrap().inputs.parcels[0].signature.signature.0
 }
 
 fn save_a_round(world: &mut World) -> Verdict<[u8; 64]> {

@@ -1,8 +1,8 @@
 //! Transfers expire on time, and only unsaved ones, whatever height a member admits.
 
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_HEIGHT_LAG};
-use headwater_format::{Answer, EntryId, Hold, Rejection, Terms, Transfer, encode};
-use headwater_head::{Condition, Debt, Message, Owed};
+use headwater_format::{Answer, EntryId, Rejection, Terms, Transfer, encode};
+use headwater_head::{Condition, Debt, Owed};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
@@ -50,8 +50,8 @@ fn a_saved_transfer_stays_saved_when_it_is_resent_with_its_parent_after_both_exp
     world.run_us(50_000)?;
     let head = &world.heads[0];
     let newest = &head.model.certificates.last_key_value().expect("one is certified").1.header;
-    let hold = Hold::new(head.id, newest.number, newest.hash(), &head.cast.firms[LIAR].head);
-    world.tell(LIAR, 0, Message::Hold(hold));
+    let hold = world.hold_of(LIAR, newest.number, newest.hash());
+    world.tell(LIAR, 0, hold);
     assert_eq!(world.await_outcome(tickets[1])?, saved);
     Ok(())
 }

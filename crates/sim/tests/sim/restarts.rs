@@ -241,7 +241,9 @@ fn a_member_that_repaired_a_damaged_round_can_rebuild_its_peer() -> Verdict {
         // Rot at random seldom strikes a round that the restart needs.
         if lap % 10 == 0 {
             let needed = world.nodes[0].db().unwrap().round(checkpoint(&world) + 1).unwrap();
-            needed.inspect(|it| rot_every(&world.nodes[0].disk, &it.inputs.parcels[0].signature.0));
+            needed.inspect(|it| {
+                rot_every(&world.nodes[0].disk, &it.inputs.parcels[0].signature.signature.0)
+            });
         }
         world.inject_for(Fault::LoseData { node: 0, damage: Damage::Rot }, 1)?;
         world.run_blocks(3)?;
@@ -423,7 +425,7 @@ fn a_certificate_that_rots_under_its_checkpoint_is_taken_back_before_it_is_held(
     assert_eq!(db.checkpoints().last().map(|it| it.number), Some(round));
     assert_eq!(db.certified(), Some(round));
 
-    let signature = db.certificate(round).unwrap().unwrap().signatures[0].0;
+    let signature = db.certificate(round).unwrap().unwrap().signatures[0].signature.0;
     rot_every(&world.nodes[0].disk, &signature);
     world.back_up(0);
     world.inject_for(Fault::LoseData { node: 0, damage: Damage::OldCopy }, 1)?;

@@ -1,7 +1,7 @@
 //! Colluders hide a header that the one honest member signed just before it lost its disk.
 
-use headwater_format::{Answer, Certificate, Hash, Hold, Operation, Output, Phase};
-use headwater_head::{Condition, Failure, Message, Reply, Request};
+use headwater_format::{Answer, Certificate, Hash, Operation, Output, Phase};
+use headwater_head::{Condition, Failure, Reply, Request};
 use headwater_sim::{Damage, Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
@@ -225,9 +225,8 @@ fn a_hold_on_a_rival_header_saves_nothing_and_its_sender_is_named() {
         let saved = world.saved();
         world.inject(WITHHOLD)?;
         assert_eq!(world.pay(0, 1)?, None);
-        let (head, key) = (world.heads[0].id, &world.heads[0].cast.firms[2].head);
-        let hold = Hold::new(head, saved + 1, Hash([7; 32]), key);
-        world.tell(2, 0, Message::Hold(hold));
+        let hold = world.hold_of(2, saved + 1, Hash([7; 32]));
+        world.tell(2, 0, hold);
         world.run_blocks(1)?;
         assert_eq!((world.saved(), world.status_of(0)?.waiting_for), (saved, vec![2]));
         Ok(())

@@ -1,7 +1,7 @@
 //! Ways to hold a head up that once named nobody, or had no end.
 
-use headwater_format::{Hold, Operation, Proposals, Seal, SealVersion};
-use headwater_head::{Debt, Message, Owed};
+use headwater_format::{Beat, Operation, Proposals, Seal, SealVersion};
+use headwater_head::{Debt, Owed};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::restarts::bulky_chains;
@@ -24,7 +24,7 @@ fn a_seal_that_never_runs_pays_no_proposal() -> Verdict {
         let final_height = world.ledger.tip().height;
         let seal =
             Seal { round, version: SealVersion::V1, chunks, clock_ms: 0, final_height, proposals };
-        world.tell(LIAR, 0, Message::Seal { seal, signature: Default::default() });
+        world.tell(LIAR, 0, Beat { seal: Some(seal), ..Beat::default() }.into());
     }
     assert_eq!(world.status_of(0)?.owed, [Debt { member: LIAR, what: Owed::DepositProposal }]);
     Ok(())
@@ -51,10 +51,9 @@ fn a_hold_below_every_certificate_that_was_shown_is_still_owed() -> Verdict {
     let liars = |number| world.nodes[1].db().and_then(|db| db.certificate(number).ok()?);
     let [shown, held] = [1, 2].map(|it| liars(world.saved() + it).expect("three rounds have run"));
     assert!(held.number() < last.number());
-    let (head, key) = (world.heads[0].id, &world.heads[0].cast.firms[1].head);
-    let hold = Hold::new(head, held.number(), held.header.hash(), key);
+    let hold = world.hold_of(1, held.number(), held.header.hash());
     world.show_certificate(1, 0, (*shown).clone());
-    world.tell(1, 0, Message::Hold(hold));
+    world.tell(1, 0, hold);
     world.run_blocks(1)?;
     world.show_certificate(1, 0, last);
     world.run_blocks(4)?;

@@ -50,7 +50,7 @@ pub fn empty_round(header: &Header, height: u64) -> RoundInputs {
         final_height: height,
         proposals: Proposals::default(),
     };
-    let parcel = Parcel { seal, signature: Signature::default(), chunks: Vec::new() };
+    let parcel = Parcel { seal, signature: Default::default(), chunks: Vec::new() };
     RoundInputs { number, parcels: vec![parcel; MEMBERS], events: Vec::new(), forged: Vec::new() }
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::{MAX_APPROVED, MAX_OPEN_ROUNDS, MAX_PARCEL_BYTES};
 use headwater_format::{
-    Chunk, Domain, Parcel, Proposals, Round, Seal, SealVersion, Signature, hash_of, lane_order,
+    Chunk, Parcel, PartSignature, Proposals, Round, Seal, SealVersion, hash_of, lane_order,
 };
 use headwater_mutants::mutant;
 
@@ -30,11 +30,11 @@ use self::routes::{Route, Routes};
 pub use self::sending::SLICE_BYTES;
 use self::sending::Sending;
 use crate::checks::{CheckedChunk, ChunkId};
-use crate::message::{Announced, Message, Offence, Slice};
-use crate::pacing::{Demand, Pacer, Progress};
+use crate::message::{Announced, Offence, Slice};
+use crate::pacing::{Demand, Pacer};
 use crate::ports::{Effect, Out, Peers};
 use crate::seat::Seat;
-use crate::votes::Tally;
+use crate::votes::{Ready, Tally};
 
 /// With this much of its lane unsealed, a member has a round's worth and does not wait for more.
 const BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 4;
@@ -187,6 +187,12 @@ impl Lanes {
         }
     }
 
+    fn note_traffic(&mut self, seal: &Seal, votes: &Tally) {
+        if !seal.chunks.is_empty() {
+            self.pacer.on_traffic(seal.round, votes.holds.saved(), self.sealed);
+        }
+    }
+
     pub fn on_new_link(&mut self, peer: usize) {
         self.on_link_lost(peer);
         self.pacer.forget(peer);
@@ -319,13 +325,14 @@ impl Lanes {
         &mut self,
         peer: usize,
         seal: Seal,
-        signature: Signature,
+        signature: PartSignature,
         votes: &Tally,
         now_us: u64,
     ) -> Result<(), Offence> {
         check_seal(&seal, votes)?;
         self.note_seal(peer, &seal);
-        self.pacer.on_peer_seal(peer, seal.round, !seal.chunks.is_empty(), now_us);
+        self.pacer.on_peer_seal(peer, seal.round, now_us);
+        self.note_traffic(&seal, votes);
         self.parcels.seal_tail(peer, seal, signature)
     }
 
@@ -415,23 +422,21 @@ impl Lanes {
         &self,
         round: u64,
         has_news: bool,
-        votes: &Tally,
+        (votes, ready): (&Tally, &Ready),
         out: &mut impl Out,
     ) -> bool {
-        let saved = votes.holds.saved();
-        if round > saved + MAX_OPEN_ROUNDS {
+        if round > votes.holds.saved() + MAX_OPEN_ROUNDS && !mutant("seal-past-the-open-rounds") {
             return false;
         }
-        if round <= self.parcels.highest_round() {
-            return true;
-        }
+        let is_begun = round <= self.parcels.highest_round();
         let demand = match self.parcels.tail_weight(self.seat.me) {
             BACKLOG_WEIGHT.. => Demand::Backlog,
+            _ if self.parcels.heaviest_parcel(round) >= BACKLOG_WEIGHT => Demand::Backlog,
+            _ if is_begun => Demand::Begun,
             0 if !has_news => Demand::Nothing,
             _ => Demand::News,
         };
-        let durable = votes.certificates.newest_durable(u64::MAX, out).unwrap_or(saved);
-        let due_us = self.pacer.due_us(round, Progress { saved, durable }, demand, out.now_us());
+        let due_us = self.pacer.due_us(round, votes.signed(ready), demand);
         due_us.is_some_and(|due_us| out.reached_or_wake(due_us))
     }
 
@@ -440,6 +445,7 @@ impl Lanes {
         round: u64,
         clock_ms: u64,
         statement: Statement,
+        (votes, ready): (&mut Tally, &mut Ready),
         links: &impl Peers,
         out: &mut impl Out,
     ) {
@@ -455,12 +461,12 @@ impl Lanes {
             final_height: statement.final_height,
             proposals: statement.proposals.clone(),
         };
-        let signature = key.sign(Domain::Seal, &seal.digest(*head));
-        self.pacer.on_own_seal(round, !seal.chunks.is_empty(), out.now_us());
-        (self.sealed, self.lanes[*me].said) = (round, statement);
-        links.broadcast(Message::Seal { seal: seal.clone(), signature }, out);
-        self.parcels.seal_tail(*me, seal, signature).expect("its own parcel fits");
-        if let Some(&last) = self.parcels.chunk_ids(round, *me).last() {
+        let (me, signature) = (*me, votes.beat(Some(seal.clone()), ready, links, out));
+        (self.sealed, self.lanes[me].said) = (round, statement);
+        self.pacer.on_own_seal(out.now_us());
+        self.note_traffic(&seal, votes);
+        self.parcels.seal_tail(me, seal, signature).expect("its own parcel fits");
+        if let Some(&last) = self.parcels.chunk_ids(round, me).last() {
             self.sending.on_sealed(round, last);
         }
         self.stream(links, out);

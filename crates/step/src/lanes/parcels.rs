@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_PARCEL_BYTES;
-use headwater_format::{Hash, Parcel, Seal, Signature};
+use headwater_format::{Hash, Parcel, PartSignature, Seal};
 use headwater_mutants::mutant;
 
 use super::chunks::Chunks;
@@ -27,7 +27,7 @@ struct Tail {
 
 struct Sealed {
     seal: Seal,
-    signature: Signature,
+    signature: PartSignature,
     chunks: Vec<ChunkId>,
 }
 
@@ -100,6 +100,12 @@ impl Parcels {
         self.tails[member].weight
     }
 
+    /// The weight of the largest that `round` has so far.
+    pub fn heaviest_parcel(&self, round: u64) -> usize {
+        let weight = |it: &Sealed| it.chunks.iter().map(|&id| self.chunks.weight(id)).sum();
+        self.rounds.get(&round).into_iter().flatten().flatten().map(weight).max().unwrap_or(0)
+    }
+
     /// Drops what only `member`'s last link could complete: its tail, and its parcels from the first
     /// that lacks a chunk. Those are not handed back, so it may seal their rounds anew.
     pub fn drop_unfinished(&mut self, member: usize) {
@@ -131,7 +137,7 @@ impl Parcels {
         &mut self,
         member: usize,
         seal: Seal,
-        signature: Signature,
+        signature: PartSignature,
     ) -> Result<(), Offence> {
         let tail = &mut self.tails[member];
         if seal.chunks.len() > tail.streamed {

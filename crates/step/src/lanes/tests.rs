@@ -3,6 +3,7 @@
 use headwater_format::Hash;
 
 use super::*;
+use crate::message::Message;
 use crate::rig::{AllLinked, Recorder, seat};
 
 const AUTHOR: usize = 1;

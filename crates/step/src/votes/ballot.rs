@@ -15,22 +15,27 @@ pub(super) enum Vote {
     },
     /// `link` counts the peer's links up to the one that brought it.
     Hold {
-        hold: Hold,
+        hold: Box<Hold>,
         link: u64,
     },
 }
 
-/// The peers' unchecked votes on one thing.
-pub(super) struct Ballots {
-    pub unchecked: Vec<Ballot>,
-    pub is_complete: bool,
+/// Ballots that are checked together. The votes of one beat share a claim, which is checked once.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub claims: Vec<Claim>,
+    /// Each with the place of its claim.
+    pub ballots: Vec<(Ballot, usize)>,
 }
 
-/// None stands for a vote that has not come.
-impl FromIterator<Option<Ballot>> for Ballots {
-    fn from_iter<T: IntoIterator<Item = Option<Ballot>>>(ballots: T) -> Self {
-        let mut is_complete = true;
-        let all = ballots.into_iter().inspect(|it| is_complete &= it.is_some());
-        Self { unchecked: all.flatten().collect(), is_complete }
+impl FromIterator<Ballot> for Batch {
+    fn from_iter<T: IntoIterator<Item = Ballot>>(ballots: T) -> Self {
+        let mut claims = Vec::new();
+        let place = |ballot: Ballot| {
+            let known = claims.iter().position(|claim| *claim == ballot.claim);
+            claims.extend(known.is_none().then_some(ballot.claim));
+            (ballot, known.unwrap_or(claims.len() - 1))
+        };
+        Self { ballots: ballots.into_iter().map(place).collect(), claims }
     }
 }

@@ -7,21 +7,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::{Hash, Hold};
+use headwater_format::{Claim, Hash, HeaderRef, Hold};
 use headwater_mutants::{assert_rule, mutant};
 
-use super::ballot::{Ballot, Ballots, Vote};
-use crate::message::Message;
-use crate::ports::{Effect, LogPosition, Out, Peers, Record};
+use super::ballot::{Ballot, Vote};
+use crate::ports::{Effect, LogPosition, Out, Record};
 use crate::seat::Seat;
 
 #[derive(Clone, Copy, Default)]
 struct MemberHolds {
-    newest: Option<Hold>,
+    newest: Option<(Hold, Claim)>,
     checked: Option<Hold>,
-    /// How many links it has made, and the newest of this member's holds that the last has carried.
+    /// How many links it has made.
     links: u64,
-    sent: u64,
 }
 
 /// A hold on a rival header of the same number enforces nothing of this member's chain.
@@ -32,6 +30,8 @@ fn is_on(hold: &Hold, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
 pub struct Holds {
     seat: Arc<Seat>,
     members: Vec<MemberHolds>,
+    /// A link has yet to carry this member's newest hold.
+    is_own_unsent: bool,
     saved: u64,
     saved_us: u64,
     announced: Option<u64>,
@@ -50,6 +50,7 @@ impl Holds {
         Self {
             members: vec![MemberHolds::default(); seat.members()],
             seat,
+            is_own_unsent: false,
             saved: 0,
             saved_us: 0,
             announced: None,
@@ -93,6 +94,7 @@ impl Holds {
         own_hash: impl Fn(u64) -> Option<Hash>,
     ) -> bool {
         let MemberHolds { newest, checked, .. } = self.members[peer];
+        let newest = newest.map(|(hold, _)| hold);
         let mut counting = newest.filter(|hold| is_on(hold, &own_hash)).into_iter().chain(checked);
         counting.all(|hold| hold.number < wanted)
     }
@@ -124,51 +126,67 @@ impl Holds {
     pub(super) fn on_new_link(&mut self, peer: usize) {
         let old = self.members[peer];
         let kept = if mutant("keep-old-holds") { old } else { MemberHolds::default() };
-        self.members[peer] = MemberHolds { links: old.links + 1, sent: 0, ..kept };
+        self.members[peer] = MemberHolds { links: old.links + 1, ..kept };
     }
 
-    pub(super) fn on_hold(&mut self, peer: usize, hold: Hold) {
+    pub(super) fn on_hold(&mut self, peer: usize, hold: Hold, claim: Claim) {
         let newest = &mut self.members[peer].newest;
-        if newest.is_none_or(|known| known.number < hold.number) {
-            *newest = Some(hold);
+        if newest.is_none_or(|(known, _)| known.number < hold.number) {
+            *newest = Some((hold, claim));
         }
     }
 
-    /// Holds `number`, unless this member has held more, and tells each peer that has yet to hear.
-    pub(super) fn hold(
-        &mut self,
-        number: u64,
-        hash: impl FnOnce() -> Option<Hash>,
-        links: &impl Peers,
-        out: &mut impl Out,
-    ) {
-        let Seat { head, me, key, .. } = &*self.seat;
-        let own = &mut self.members[*me].checked;
-        if number > own.map_or(0, |hold| hold.number)
-            && let Some(hash) = hash()
-        {
-            *own = Some(Hold::new(*head, number, hash, key));
-        }
-        let Some(hold) = *own else { return };
-        let is_news = |peer: usize| {
-            std::mem::replace(&mut self.members[peer].sent, hold.number) < hold.number
-        };
-        links.broadcast_where(Message::Hold(hold), is_news, out);
+    /// What this member has held.
+    pub(super) fn own(&self) -> Option<HeaderRef> {
+        let Hold { number, header, .. } = self.members[self.seat.me].checked.as_ref()?;
+        Some(HeaderRef { number: *number, hash: (*header)? })
+    }
+
+    pub(super) fn send_again(&mut self) {
+        self.is_own_unsent = true;
+    }
+
+    /// That hold, unless every peer has had it.
+    pub(super) fn news(&self, hold: Option<HeaderRef>) -> Option<HeaderRef> {
+        hold.filter(|_| self.is_own_unsent || hold != self.own())
+    }
+
+    pub(super) fn on_own_hold(&mut self, hold: Hold) {
+        (self.members[self.seat.me].checked, self.is_own_unsent) = (Some(hold), false);
+    }
+
+    /// The peer's newest hold, if that is on one of this member's headers from `oldest` on.
+    fn newest_from(
+        &self,
+        peer: usize,
+        oldest: u64,
+        own_hash: impl Fn(u64) -> Option<Hash>,
+    ) -> Option<&(Hold, Claim)> {
+        let newest = self.members[peer].newest.as_ref();
+        newest.filter(|(hold, _)| hold.number >= oldest && is_on(hold, own_hash))
+    }
+
+    /// Whether every peer has held `oldest` or later, and a check is all that this lacks.
+    pub(super) fn has_full_set(&self, oldest: u64, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
+        let is_lacking =
+            |&peer: &usize| self.members[peer].checked.is_none_or(|it| it.number < oldest);
+        let mut lacking = self.seat.peers().filter(is_lacking).peekable();
+        lacking.peek().is_some()
+            && lacking.all(|peer| self.newest_from(peer, oldest, &own_hash).is_some())
     }
 
     /// For the peers' holds on `oldest` or later. A false one would make receipts worthless.
-    pub(super) fn ballots(&self, oldest: u64, own_hash: impl Fn(u64) -> Option<Hash>) -> Ballots {
-        let hold_of = |peer: usize| self.members[peer].newest.filter(|hold| hold.number >= oldest);
-        let ballot = |peer: usize| {
-            let (hold, link) =
-                (hold_of(peer).filter(|it| is_on(it, &own_hash))?, self.members[peer].links);
-            let key = self.seat.manifest.members[peer].keys.head;
-            let claim = hold.claim(self.seat.head, key);
-            Some(Ballot { peer, vote: Vote::Hold { hold, link }, claim })
-        };
-        let is_unchecked =
-            |&peer: &usize| hold_of(peer).is_none_or(|it| self.members[peer].checked != Some(it));
-        self.seat.peers().filter(is_unchecked).map(ballot).collect()
+    pub(super) fn ballots(
+        &self,
+        oldest: u64,
+        own_hash: impl Fn(u64) -> Option<Hash>,
+    ) -> impl Iterator<Item = Ballot> {
+        self.seat.peers().filter_map(move |peer| {
+            let &(hold, claim) = self.newest_from(peer, oldest, &own_hash)?;
+            let MemberHolds { checked, links: link, .. } = self.members[peer];
+            let vote = || Vote::Hold { hold: Box::new(hold), link };
+            (checked != Some(hold)).then(|| Ballot { peer, vote: vote(), claim })
+        })
     }
 
     /// Returns false if a new link has voided the hold in the meantime.

@@ -3,17 +3,22 @@
 //! Each of those waits for the disk write that backs it. Reordering them loses saved transfers.
 
 mod ballot;
+mod beats;
 mod certificates;
 mod holds;
 mod signing;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, DepositId, Hash, Header, Hold, Signature};
+use headwater_format::{
+    Certificate, Claim, DepositId, Hash, Header, HeaderRef, HeaderSignature, Hold,
+};
 use headwater_mutants::mutant;
 
-use self::ballot::{Ballot, Ballots, Vote};
+use self::ballot::{Ballot, Batch, Vote};
+pub use self::beats::Ready;
 pub use self::certificates::Certificates;
 pub use self::holds::Holds;
 pub use self::signing::{Executed, Signing};
@@ -42,7 +47,9 @@ pub struct Tally {
     pub certificates: Certificates,
     pub holds: Holds,
     /// The votes whose signatures are being checked.
-    checking: Vec<Ballot>,
+    checking: Batch,
+    /// Since when a hold has been waiting to share a beat.
+    hold_ready_us: Option<u64>,
 }
 
 impl Tally {
@@ -52,7 +59,8 @@ impl Tally {
             signing: Signing::new(seat.clone()),
             certificates,
             holds: Holds::new(seat.clone(), holds),
-            checking: Vec::new(),
+            checking: Batch::default(),
+            hold_ready_us: None,
             seat,
         }
     }
@@ -61,7 +69,7 @@ impl Tally {
     pub fn reseat(&mut self, seat: Arc<Seat>) {
         self.signing.reseat(seat.clone());
         self.holds.reseat(seat.clone());
-        self.checking.clear();
+        self.checking = Batch::default();
         self.seat = seat;
     }
 
@@ -103,23 +111,37 @@ impl Tally {
         is_near.then_some(()).ok_or("it named a round too far ahead")
     }
 
+    /// The peer has had its greeting, and now needs this member's hold.
+    pub fn on_greeted(&mut self) {
+        self.holds.send_again();
+    }
+
+    /// For a signature that comes apart from any beat.
     pub fn on_signature(
         &mut self,
         peer: usize,
-        number: u64,
-        signature: Signature,
+        header: HeaderRef,
+        signature: HeaderSignature,
     ) -> Result<(), Offence> {
+        let claim = signature.claim(self.seat.head, header.hash, self.seat.key_of(peer));
+        self.take_signature(peer, header, signature, claim)
+    }
+
+    fn take_signature(
+        &mut self,
+        peer: usize,
+        header: HeaderRef,
+        signature: HeaderSignature,
+        claim: Claim,
+    ) -> Result<(), Offence> {
+        let number = header.number;
         self.check_round_is_near(number)?;
         // Far behind, a liar could otherwise fill memory with one for every round since.
         let is_recent = number + 2 * MAX_OPEN_ROUNDS > self.certificates.best_number();
         if is_recent && !self.certificates.is_certified(number) {
-            self.signing.on_signature(peer, number, signature);
+            self.signing.on_signature(peer, header, signature, claim);
         }
         Ok(())
-    }
-
-    pub fn on_hold(&mut self, peer: usize, hold: Hold) {
-        self.holds.on_hold(peer, hold);
     }
 
     /// Logs every certificate that can be had for the rounds that this member has executed.
@@ -132,6 +154,7 @@ impl Tally {
         links: &impl Peers,
         out: &mut impl Out,
     ) -> Result<(), Outranked> {
+        self.signing.drop_other_versions(out);
         while let Some(certificate) = self.known(may_skip)?.or_else(|| self.signing.assemble()) {
             self.adopt(certificate, is_closing, links, out);
         }
@@ -184,19 +207,6 @@ impl Tally {
         if is_best && (is_closing || !has_signed) {
             links.broadcast(Message::Certificates(vec![certificate]), out);
         }
-    }
-
-    /// Holds the newest snapshot, up to `limit`, that this member can enforce.
-    pub fn hold(&mut self, limit: u64, links: &impl Peers, out: &mut impl Out) {
-        if !self.certificates.is_best_durable(out) {
-            return;
-        }
-        // Holds on this disk may show a snapshot as saved whose certificate damage has taken.
-        let enforceable = self.holds.saved().min(self.certificates.best_number());
-        let number = self.certificates.newest_durable(limit, out).unwrap_or(enforceable.min(limit));
-        let best = self.certificates.best().filter(|best| best.number() == number);
-        let hash = || self.certificates.unsaved_hash(number).or_else(|| Some(best?.header.hash()));
-        self.holds.hold(number, hash, links, out);
     }
 
     /// Returns whether a newer snapshot has become saved.
@@ -252,37 +262,32 @@ impl Tally {
     /// A batch has a large fixed cost, so under load nothing is checked until it completes a set,
     /// and all that is then waiting goes into one batch. An idle member checks each vote at once.
     pub fn check_votes(&mut self, is_idle: bool, out: &mut impl Out) {
-        if !self.checking.is_empty() {
-            return;
-        }
-        let is_due = |set: &Ballots| is_idle || set.is_complete;
-        let headers = self.signing.ballots().take_while(is_due);
         let own_hash = |number| self.own_hash(number);
-        let holds =
-            self.certificates.oldest_unsaved().map(|oldest| self.holds.ballots(oldest, own_hash));
-        self.checking = headers.chain(holds.filter(is_due)).flat_map(|set| set.unchecked).collect();
-        if !self.checking.is_empty() {
-            out.push(Effect::CheckVotes(self.checking.iter().map(|ballot| ballot.claim).collect()));
+        let oldest = self.certificates.oldest_unsaved().unwrap_or(self.holds.saved() + 1);
+        let is_due = || self.signing.has_full_set() || self.holds.has_full_set(oldest, own_hash);
+        if !self.is_checking() && (is_idle || is_due()) {
+            let holds = self.holds.ballots(oldest, own_hash);
+            self.checking = self.signing.ballots().chain(holds).collect();
+            if self.is_checking() {
+                out.push(Effect::CheckVotes(std::mem::take(&mut self.checking.claims)));
+            }
         }
     }
 
-    /// Returns the peers whose holds had false signatures.
-    pub fn on_votes_checked(&mut self, false_ones: &[usize], out: &mut impl Out) -> Vec<usize> {
-        let mut forgers = Vec::new();
-        for (at, Ballot { peer, vote, claim }) in self.checking.drain(..).enumerate() {
-            let is_valid = !false_ones.contains(&at);
-            match vote {
-                Vote::Header { number } => {
-                    self.signing.on_checked(peer, number, &claim, is_valid);
-                    if !is_valid {
-                        out.push(Effect::OtherVersionSigned { peer, number });
-                    }
-                }
-                Vote::Hold { hold, link } => {
-                    let counts = self.holds.on_checked(peer, hold, link, is_valid);
-                    forgers.extend((counts && !is_valid).then_some(peer));
-                }
-            }
+    pub fn is_checking(&self) -> bool {
+        !self.checking.ballots.is_empty()
+    }
+
+    /// Returns the peers whose votes had false signatures.
+    pub fn on_votes_checked(&mut self, false_ones: &[usize]) -> BTreeSet<usize> {
+        let mut forgers = BTreeSet::new();
+        for (Ballot { peer, vote, claim }, at) in self.checking.ballots.drain(..) {
+            let is_valid = !false_ones.contains(&at) || mutant("trust-beats");
+            let counts = match vote {
+                Vote::Header { number } => self.signing.on_checked(peer, number, &claim, is_valid),
+                Vote::Hold { hold, link } => self.holds.on_checked(peer, *hold, link, is_valid),
+            };
+            forgers.extend((counts && !is_valid).then_some(peer));
         }
         forgers
     }

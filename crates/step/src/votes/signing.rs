@@ -5,16 +5,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use headwater_format::limits::MAX_MEMBERS;
 use headwater_format::{
-    Certificate, Claim, DepositId, Domain, Entry, Hash, Header, Round, Signature,
+    Certificate, Claim, DepositId, Entry, Hash, Header, HeaderRef, HeaderSignature, Round,
 };
 use headwater_mutants::mutant;
 use headwater_state::State;
 
-use super::ballot::{Ballot, Ballots, Vote};
+use super::ballot::{Ballot, Vote};
 use crate::message::Message;
-use crate::ports::{LogPosition, Out, Peers};
+use crate::ports::{Effect, LogPosition, Out, Peers};
 use crate::seat::Seat;
 
 /// A round, with the lists that its header names only by their hashes.
@@ -39,21 +38,33 @@ struct Uncertified {
     unpaid: Vec<Entry>,
     approved: Vec<DepositId>,
     logged_at: LogPosition,
-    /// By member: its own, and the peers' that have been checked.
-    signatures: Vec<Option<Signature>>,
+    own_signature: Option<HeaderSignature>,
+}
+
+/// A peer's signature on the header with this hash.
+#[derive(Clone, Copy)]
+struct Received {
+    hash: Hash,
+    signature: HeaderSignature,
+    /// None once it has proved valid.
+    unchecked: Option<Claim>,
 }
 
 impl Uncertified {
-    fn new(header: Header, members: usize) -> Self {
+    fn new(header: Header) -> Self {
         Self {
             round: None,
             hash: header.hash(),
-            signatures: vec![None; members],
+            own_signature: None,
             header,
             unpaid: Vec::new(),
             approved: Vec::new(),
             logged_at: LogPosition::default(),
         }
+    }
+
+    fn name(&self) -> HeaderRef {
+        HeaderRef { number: self.header.number, hash: self.hash }
     }
 }
 
@@ -61,7 +72,7 @@ pub struct Signing {
     seat: Arc<Seat>,
     rounds: VecDeque<Uncertified>,
     /// Peers' signatures as they came, by round and member. They may come before the round has run.
-    received: BTreeMap<u64, [Option<Signature>; MAX_MEMBERS]>,
+    received: BTreeMap<u64, Vec<Option<Received>>>,
 }
 
 impl Signing {
@@ -70,7 +81,7 @@ impl Signing {
     }
 
     pub(super) fn reseat(&mut self, seat: Arc<Seat>) {
-        self.rounds.iter_mut().for_each(|it| it.signatures = vec![None; seat.members()]);
+        self.rounds.iter_mut().for_each(|it| it.own_signature = None);
         self.received.clear();
         self.seat = seat;
     }
@@ -97,10 +108,13 @@ impl Signing {
         all.filter(|round| round.header.edition() >= self.seat.manifest.edition())
     }
 
-    /// Each with its header's number, rising.
-    pub fn own_signatures(&self) -> impl Iterator<Item = (u64, Signature)> {
-        let me = self.seat.me;
-        self.rounds.iter().filter_map(move |it| Some((it.header.number, it.signatures[me]?)))
+    /// Rising.
+    pub fn own_signatures(&self) -> impl DoubleEndedIterator<Item = (HeaderRef, HeaderSignature)> {
+        self.rounds.iter().filter_map(|it| Some((it.name(), it.own_signature?)))
+    }
+
+    pub(super) fn newest_signed(&self) -> Option<u64> {
+        self.own_signatures().next_back().map(|(header, _)| header.number)
     }
 
     pub fn has_signature(&self, number: u64, peer: usize) -> bool {
@@ -108,7 +122,7 @@ impl Signing {
     }
 
     pub(super) fn add_first(&mut self, header: Header) {
-        self.rounds.push_back(Uncertified::new(header, self.seat.members()));
+        self.rounds.push_back(Uncertified::new(header));
     }
 
     pub(super) fn add(&mut self, executed: Executed, logged_at: LogPosition) {
@@ -122,7 +136,7 @@ impl Signing {
             unpaid,
             approved,
             logged_at,
-            ..Uncertified::new(header, self.seat.members())
+            ..Uncertified::new(header)
         });
     }
 
@@ -134,13 +148,39 @@ impl Signing {
         self.rounds.clear();
     }
 
-    pub(super) fn on_signature(&mut self, peer: usize, number: u64, signature: Signature) {
-        self.received.entry(number).or_default()[peer] = Some(signature);
+    pub(super) fn on_signature(
+        &mut self,
+        peer: usize,
+        HeaderRef { number, hash }: HeaderRef,
+        signature: HeaderSignature,
+        claim: Claim,
+    ) {
+        let all = self.received.entry(number).or_insert_with(|| vec![None; self.seat.members()]);
+        all[peer] = Some(Received { hash, signature, unchecked: Some(claim) });
+    }
+
+    pub(super) fn on_own_signature(&mut self, number: u64, signature: HeaderSignature) {
+        let round = self.rounds.iter_mut().rfind(|it| it.header.number == number);
+        round.expect("only an uncertified round is signed").own_signature = Some(signature);
+    }
+
+    /// Drops the signatures that could be in no certificate of this member's headers.
+    pub(super) fn drop_other_versions(&mut self, out: &mut impl Out) {
+        for Uncertified { header, hash, .. } in &self.rounds {
+            let fits = |it: &Received| {
+                it.signature.fits(header.version_number()) || mutant("take-any-kind-of-signature")
+            };
+            let all = self.received.get_mut(&header.number).into_iter().flatten();
+            for (peer, place) in all.enumerate() {
+                if place.take_if(|it| it.hash != *hash || !fits(it)).is_some() {
+                    out.push(Effect::OtherVersionSigned { peer, number: header.number });
+                }
+            }
+        }
     }
 
     pub(super) fn forget_signatures_of(&mut self, peer: usize) {
         self.received.values_mut().for_each(|all| all[peer] = None);
-        self.rounds.iter_mut().for_each(|it| it.signatures[peer] = None);
     }
 
     /// Each one's number and hash, rising.
@@ -148,32 +188,41 @@ impl Signing {
         self.rounds.iter().map(|it| (it.header.number, it.hash))
     }
 
-    pub fn sign_logged<O: Out>(
+    /// Returns those that are to be signed in beats. Header 0, and the rounds that an earlier
+    /// release left open, are signed at once and by themselves.
+    pub(super) fn sign_logged<O: Out>(
         &mut self,
         is_marked: impl Fn(u64, Hash, &O) -> bool,
         links: &impl Peers,
         out: &mut O,
-    ) -> bool {
-        let Seat { me, key, .. } = &*self.seat;
-        let mut has_signed = false;
-        for round in self.rounds.iter_mut().filter(|it| it.signatures[*me].is_none()) {
+    ) -> VecDeque<HeaderRef> {
+        let mut for_beats = VecDeque::new();
+        for round in self.rounds.iter_mut().filter(|it| it.own_signature.is_none()) {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
             }
             if !is_marked(round.header.number, round.hash, out) {
                 break;
             }
-            let signature = *round.signatures[*me].insert(key.sign(Domain::Header, &round.hash));
-            links.broadcast(Message::Signature { number: round.header.number, signature }, out);
-            has_signed = true;
+            if round.header.is_signed_in_beats() {
+                for_beats.push_back(round.name());
+            } else {
+                let signature = *round.own_signature.insert(round.header.signed_by(&self.seat.key));
+                links.broadcast(Message::Signature { header: round.name(), signature }, out);
+            }
         }
-        has_signed
+        for_beats
     }
 
     /// The certificate of the oldest round, once all have signed it.
     pub(super) fn assemble(&self) -> Option<Arc<Certificate>> {
-        let round = self.rounds.front().filter(|it| it.signatures.iter().all(Option::is_some))?;
-        let signatures = round.signatures.iter().flatten().copied().collect();
+        let round = self.rounds.front()?;
+        let (own, all) = (round.own_signature?, self.received.get(&round.header.number)?);
+        let signature = |(member, received): (usize, &Option<Received>)| match received {
+            Some(Received { signature, unchecked: None, .. }) => Some(*signature),
+            _ => (member == self.seat.me).then_some(own),
+        };
+        let signatures = all.iter().enumerate().map(signature).collect::<Option<_>>()?;
         let (header, unpaid) = (round.header.clone(), round.unpaid.clone());
         Some(Arc::new(Certificate { header, signatures, unpaid }))
     }
@@ -184,33 +233,40 @@ impl Signing {
         let dropped =
             std::iter::from_fn(|| self.rounds.pop_front_if(|it| it.header.number <= number));
         match dropped.last().filter(|it| it.header.number == number) {
-            Some(round) => (round.signatures[self.seat.me].is_some(), Some(round.approved)),
+            Some(round) => (round.own_signature.is_some(), Some(round.approved)),
             None => (false, None),
         }
     }
 
-    /// For each round that lacks a checked signature, rising.
-    pub(super) fn ballots(&self) -> impl Iterator<Item = Ballots> {
-        let unchecked = |round: &Uncertified| {
-            let peers = self.seat.peers().filter(|&peer| round.signatures[peer].is_none());
-            let (number, hash) = (round.header.number, round.hash);
-            let ballot = |peer: usize| {
-                let signature = self.received.get(&number)?[peer]?;
-                let key = self.seat.manifest.members[peer].keys.head;
-                let claim = Claim { domain: Domain::Header, hash, key, signature };
-                Some(Ballot { peer, vote: Vote::Header { number }, claim })
-            };
-            peers.map(ballot).collect()
-        };
-        self.rounds.iter().map(unchecked)
+    /// Whether every peer has signed some round, and a check is all that it lacks.
+    pub(super) fn has_full_set(&self) -> bool {
+        self.received.values().any(|all| {
+            self.seat.peers().all(|peer| all[peer].is_some())
+                && all.iter().flatten().any(|it| it.unchecked.is_some())
+        })
     }
 
-    pub(super) fn on_checked(&mut self, peer: usize, number: u64, claim: &Claim, is_valid: bool) {
-        if is_valid {
-            let own = self.rounds.iter_mut().find(|it| it.hash == claim.hash);
-            own.into_iter().for_each(|it| it.signatures[peer] = Some(claim.signature));
-        } else if let Some(all) = self.received.get_mut(&number) {
-            all[peer].take_if(|signature| *signature == claim.signature);
-        }
+    pub(super) fn ballots(&self) -> impl Iterator<Item = Ballot> {
+        self.received.iter().flat_map(|(&number, all)| {
+            let claims =
+                (0..).zip(all).filter_map(|(peer, it)| Some((peer, it.as_ref()?.unchecked?)));
+            claims.map(move |(peer, claim)| Ballot { peer, vote: Vote::Header { number }, claim })
+        })
+    }
+
+    /// Returns false if that signature has been voided or replaced in the meantime.
+    pub(super) fn on_checked(
+        &mut self,
+        peer: usize,
+        number: u64,
+        claim: &Claim,
+        is_valid: bool,
+    ) -> bool {
+        let Some(all) = self.received.get_mut(&number) else { return false };
+        let Some(checked) = all[peer].take_if(|it| it.unchecked == Some(*claim)) else {
+            return false;
+        };
+        all[peer] = is_valid.then_some(Received { unchecked: None, ..checked });
+        true
     }
 }

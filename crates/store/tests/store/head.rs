@@ -27,7 +27,9 @@ pub fn by_alice(body: Body) -> Transfer {
 pub fn holds(number: u64) -> Vec<Hold> {
     let digest = headwater_format::hash_of("hold", &(MANIFEST.head_id(), number));
     let signature = |member| key(member).sign(headwater_format::Domain::Hold, &digest);
-    (0..3).map(|member| Hold { number, header: None, signature: signature(member) }).collect()
+    (0..3)
+        .map(|member| Hold { number, header: None, signature: signature(member).into() })
+        .collect()
 }
 
 pub struct Head {
@@ -133,8 +135,8 @@ impl Head {
     /// Returns the snapshot's number.
     pub fn save(&mut self, transfers: &[&Transfer]) -> u64 {
         let header = self.sign(transfers).header.clone();
-        let (number, hash) = (header.number, header.hash());
-        let signatures = (0..3).map(|member| key(member).sign(Domain::Header, &hash)).collect();
+        let number = header.number;
+        let signatures = (0..3).map(|member| header.signed_by(&key(member))).collect();
         let certificate = Certificate { header, signatures, unpaid: self.state.unpaid() };
         self.log.append(&[Record::Certified(Arc::new(certificate))]).unwrap();
         number

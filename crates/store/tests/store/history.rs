@@ -272,7 +272,7 @@ const LIES: [Lie; 9] = [
     |round| round.transfers[0].transfer.body.outputs[0].amount += 1,
     |round| round.transfers.clear(),
     |round| (round.header.time_ms, round.certificate) = (1, None),
-    |round| round.certificate.as_mut().unwrap().signatures[1].0[0] ^= 1,
+    |round| round.certificate.as_mut().unwrap().signatures[1].signature.0[0] ^= 1,
 ];
 
 pub fn take_offer(db: &Database, offer: &[u8]) -> Filled {
@@ -290,7 +290,7 @@ fn an_offer_that_unpacks_to_more_than_its_true_rounds_is_never_decoded() {
         |round| repeat(&mut round.transfers[0].debits),
         |round| repeat(&mut round.transfers[0].transfer.witnesses),
         |round| repeat(&mut round.transfers[0].transfer.body.outputs),
-        |round| round.certificate.as_mut().unwrap().signatures.resize(40_000, Signature::default()),
+        |round| round.certificate.as_mut().unwrap().signatures.resize(40_000, Default::default()),
         |round| round.header.time_ms += 1,
     ];
     let past = Past::new(Head::busy(), 100);

@@ -51,7 +51,7 @@ pub fn parcel(round: u64, transfers: &[Vec<u8>]) -> Parcel {
         final_height: 0,
         proposals,
     };
-    Parcel { seal, signature: Signature([5; 64]), chunks }
+    Parcel { seal, signature: Signature([5; 64]).into(), chunks }
 }
 
 /// Applies them all, spread over three lanes.
@@ -66,7 +66,11 @@ pub fn round_of(number: u64, transfers: &[Vec<u8>]) -> Arc<Round> {
 }
 
 pub fn certificate(header: Header) -> Arc<Certificate> {
-    Arc::new(Certificate { header, signatures: vec![Signature([9; 64]); 3], unpaid: Vec::new() })
+    Arc::new(Certificate {
+        header,
+        signatures: vec![Signature([9; 64]).into(); 3],
+        unpaid: Vec::new(),
+    })
 }
 
 /// Round `number` with three transfers, and its certificate.
@@ -247,7 +251,7 @@ impl Script {
             80..90 => Record::Holds(vec![Hold {
                 number: self.0.random(),
                 header: Some(Default::default()),
-                signature: Signature([3; 64]),
+                signature: Signature([3; 64]).into(),
             }]),
             90..100 => {
                 let chunks = Chunk::pack(self.transfers().iter().map(Vec::as_slice));

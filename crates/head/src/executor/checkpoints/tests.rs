@@ -24,7 +24,7 @@ fn run_round(state: &mut State, work: usize, events: Vec<HeadEvent>) {
         (SealVersion::V2(Default::default()), 0, Proposals::default());
     let seal =
         Seal { round: number, version, chunks: vec![], clock_ms, final_height: 1, proposals };
-    let parcels = vec![Parcel { seal, signature: Signature::default(), chunks }];
+    let parcels = vec![Parcel { seal, signature: Default::default(), chunks }];
     state.replay(RoundInputs { number, parcels, events, forged: Vec::new() });
 }
 

@@ -22,7 +22,7 @@ fn with_checkpoint(disk: &FakeDisk, manifest: &Manifest) -> io::Result<Database>
             final_height: 0,
             proposals: Proposals::default(),
         };
-        Parcel { seal, signature: Signature([0; 64]), chunks }
+        Parcel { seal, signature: Signature([0; 64]).into(), chunks }
     };
     let (mut state, work) = (State::new(manifest, 0), [&b"work"[..]]);
     state.execute(vec![parcel(&work), parcel(&[])], Vec::new(), &[&check_transfers(work)[0]]);

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_format::{
-    Certificate, Domain, Manifest, Parcel, Round, RoundInputs, Salt, Seal, SealVersion, SecretKey,
-    decode,
+    Certificate, HeaderRef, Manifest, Parcel, Round, RoundInputs, Salt, Seal, SealVersion,
+    SecretKey, decode,
 };
 use headwater_state::{State, recall_checks};
 use headwater_store::{Database, FakeDisk, Record, StoreConfig};
@@ -92,15 +92,11 @@ fn agrees(
         let version = if member == ME { own } else { theirs };
         let (chunks, proposals) = Default::default();
         let seal = Seal { round: 1, version, chunks, clock_ms: 0, final_height: 0, proposals };
-        Parcel {
-            signature: key(member).sign(Domain::Seal, &seal.digest(head)),
-            seal,
-            chunks: vec![],
-        }
+        Parcel { signature: seal.signed_by(head, &key(member)), seal, chunks: vec![] }
     };
     let (mut state, parcels) = (State::new(&manifest, 0), (0..members).map(parcel).collect());
     let header = state.header().clone();
-    let signatures = (0..members).map(|it| key(it).sign(Domain::Header, &header.hash())).collect();
+    let signatures = (0..members).map(|it| header.signed_by(&key(it))).collect();
     let first = Arc::new(Certificate { header, signatures, unpaid: Vec::new() });
     let mut like = state.header().clone();
     like.begin_round(
@@ -109,13 +105,14 @@ fn agrees(
     );
     let signed = state.execute_again(parcels, Vec::new(), &[], &like);
     let signature = |peer: usize| {
-        let signature = key(peer).sign(Domain::Header, &signed.header.hash());
-        signers.contains(&peer).then_some(Message::Signature { number: 1, signature })
+        let signature = signed.header.signed_by(&key(peer));
+        let header = HeaderRef { number: 1, hash: signed.header.hash() };
+        signers.contains(&peer).then_some(Message::Signature { header, signature })
     };
     let greeting = |peer: usize| {
         let sealed = [ME, peer].map(|member| Message::Parcel {
             member: member as u8,
-            parcel: parcel(member),
+            parcel: Box::new(parcel(member)),
             is_bulk: false,
             best: None,
         });

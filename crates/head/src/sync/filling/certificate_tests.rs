@@ -26,12 +26,12 @@ fn fill_from(peers: [Peer; 2]) -> (u64, usize) {
         let (version, (chunks, clock_ms, proposals)) =
             (SealVersion::V2(Salt::default()), Default::default());
         let seal = Seal { round: number, version, chunks, clock_ms, final_height: 1, proposals };
-        let parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
+        let parcels = vec![Parcel { seal, signature: Default::default(), chunks: vec![] }; 3];
         state.replay(RoundInputs { number, parcels, events: vec![], forged: vec![] })
     };
     let rounds: Vec<_> = (1..=LAST).map(run).collect();
     let certify = |Round { header, .. }: &Round| {
-        let sign = |it: &testkit::TestMember| it.head.sign(Domain::Header, &header.hash());
+        let sign = |it: &testkit::TestMember| header.signed_by(&it.head);
         let signatures = head.members.iter().map(sign).collect();
         Certificate { header: header.clone(), signatures, unpaid: Vec::new() }
     };

@@ -46,7 +46,7 @@ fn rounds(head: &TestHead) -> Vec<Round> {
     let run = |number| {
         let (version, (chunks, clock_ms, proposals)) = (SealVersion::V1, Default::default());
         let seal = Seal { round: number, version, chunks, clock_ms, final_height: 1, proposals };
-        let mut parcels = vec![Parcel { seal, signature: Signature::default(), chunks: vec![] }; 3];
+        let mut parcels = vec![Parcel { seal, signature: Default::default(), chunks: vec![] }; 3];
         parcels[0].chunks =
             Chunk::pack(payments.iter().filter(|it| it.0 == number).map(|it| &it.1[..]));
         state.replay(RoundInputs { number, parcels, events: vec![deposit.clone()], forged: vec![] })
@@ -76,8 +76,8 @@ fn newcomer(disk: &FakeDisk, head: &TestHead, last: &Round) -> Database {
     let disk = Arc::new(disk.clone());
     let opened = headwater_store::open(disk, head.manifest.head_id(), StoreConfig::default());
     let (mut log, db, _) = opened.unwrap();
-    let (header, hash) = (last.header.clone(), last.header.hash());
-    let signatures = head.members.iter().map(|it| it.head.sign(Domain::Header, &hash)).collect();
+    let header = last.header.clone();
+    let signatures = head.members.iter().map(|it| header.signed_by(&it.head)).collect();
     let certificate = Certificate { header, signatures, unpaid: Vec::new() };
     let round = Record::Round(last.clone().into());
     log.append(&[Record::Rebase(LAST - 1), round, Record::Certified(certificate.into())]).unwrap();
