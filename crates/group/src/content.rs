@@ -205,6 +205,7 @@ impl Content {
             group: _,
             is_damaged: _,
             repairs: _,
+            chosen: _,
         } = self.facts.clone();
         records.extend(first.map(Record::Certified));
         records.extend(best.map(Record::Best));

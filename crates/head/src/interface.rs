@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use headwater_format::{Answer, Certificate, Manifest, SecretKey, Transfer, ViewQuery};
+use headwater_format::{Answer, Certificate, Manifest, Round, SecretKey, Transfer, ViewQuery};
 use headwater_lookout::Sighting;
 use headwater_marks::{Contact, Reply as TowerReply};
 use headwater_store::Record;
@@ -81,6 +81,8 @@ pub enum Effect {
         peer: usize,
     },
     Append(Record),
+    /// Only for those who watch. The round's `Append` may come later, even after its signature.
+    Executed(Arc<Round>),
     Run(Job),
     /// A ticket gets at most one `Pending`, and then exactly one other answer.
     Answers(Vec<(Ticket, Answer)>),

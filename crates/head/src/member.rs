@@ -51,6 +51,7 @@ mod grouped;
 mod keeper;
 mod old_rounds;
 mod recovery;
+mod running;
 #[cfg(test)]
 mod tests;
 mod turning;
@@ -83,11 +84,15 @@ impl Member {
             voter.beat(&mut self.keeper);
         }
         self.certify();
-        self.keeper.feed_tower();
         match &mut self.role {
-            Role::Voter(voter) => voter.save(&mut self.keeper),
+            Role::Voter(voter) => {
+                voter.save(&mut self.keeper);
+                voter.check(&mut self.keeper);
+                voter.choose(&mut self.keeper);
+            }
             Role::Follower(_) => self.keeper.save_as_logged(),
         }
+        self.keeper.feed_tower();
         self.settle();
         self.follow_amendments();
         match &mut self.role {

@@ -14,12 +14,17 @@ use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
 use crate::timing::{HUNG_LOOK_US, HUNG_LOOKS, LONGEST_SLEEP_US};
 
+/// Far longer than a step, so that only a stall gives a held record a sync of its own.
+const HELD_US: u64 = 50_000;
+
 pub(crate) struct Outbox {
     now: Now,
     effects: Vec<Effect>,
     wake_at_us: u64,
     appended: LogPosition,
     durable: LogPosition,
+    /// The last record, if it waits for another to share a sync with, and until when.
+    held: Option<(Record, u64)>,
     has_log_failed: bool,
     /// While records wait for this node's disk: the looks that found none synced, and the last one.
     unsynced_looks: Option<(u32, u64)>,
@@ -39,6 +44,7 @@ impl Outbox {
             wake_at_us: now.mono_us,
             appended,
             durable,
+            held: None,
             has_log_failed: false,
             unsynced_looks: None,
             era: 0,
@@ -97,10 +103,21 @@ impl Outbox {
     }
 
     pub fn append(&mut self, record: Record) -> LogPosition {
+        self.append_with_next(record);
+        self.release_held();
+        self.appended
+    }
+
+    /// For a record that nothing waits for. Each write is synced, and would hold up the next.
+    pub fn append_with_next(&mut self, record: Record) {
+        self.release_held();
         self.appended.0 += 1;
         self.rules.on_append(self.appended, &record);
-        self.effects.push(Effect::Append(record));
-        self.appended
+        self.held = Some((record, self.now_us() + HELD_US));
+    }
+
+    fn release_held(&mut self) {
+        self.effects.extend(self.held.take().map(|(record, _)| Effect::Append(record)));
     }
 
     pub fn on_durable(&mut self, records: u64) {
@@ -141,6 +158,9 @@ impl Outbox {
 
     /// A leader's records wait for a majority too, which says nothing about its own disk.
     pub fn watch_disk(&mut self, is_own_disk: bool) {
+        if self.held.as_ref().map(|it| it.1).is_some_and(|at_us| self.reached_or_wake(at_us)) {
+            self.release_held();
+        }
         if self.is_done_writing() || !is_own_disk {
             return self.unsynced_looks = None;
         }

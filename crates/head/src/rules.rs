@@ -4,10 +4,11 @@
 //! that is about to break one stops, before the effect has left.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use headwater_mutants::assert_rule;
 use headwater_step::LogPosition;
-use headwater_store::Record;
+use headwater_store::{Chosen, Record};
 
 use crate::interface::Effect;
 use crate::message::Message;
@@ -19,8 +20,10 @@ pub(crate) struct Rules {
     /// The numbers of those on their way to the disk, in the log's order.
     unsynced_rounds: VecDeque<(LogPosition, u64)>,
     unsynced_certificates: VecDeque<(LogPosition, u64)>,
+    chosen: Option<(LogPosition, Arc<Chosen>)>,
     /// The highest certificate on disk.
     enforceable: u64,
+    durable: LogPosition,
     is_closing: bool,
     signed: u64,
     saved: Option<u64>,
@@ -32,6 +35,10 @@ impl Rules {
     /// The disk has a certificate with this number.
     pub fn on_found(&mut self, number: u64) {
         self.enforceable = self.enforceable.max(number);
+    }
+
+    pub fn on_found_chosen(&mut self, chosen: Arc<Chosen>) {
+        self.chosen = Some((LogPosition::default(), chosen));
     }
 
     /// At a start, and at each change of role.
@@ -46,7 +53,13 @@ impl Rules {
 
     pub fn on_append(&mut self, at: LogPosition, record: &Record) {
         match record {
-            Record::Round(round) => self.unsynced_rounds.push_back((at, round.header.number)),
+            Record::Chosen(chosen) => self.chosen = Some((at, chosen.clone())),
+            Record::Round(round) => {
+                let chosen = self.chosen.take().filter(|(_, chosen)| chosen.leads_to(round));
+                let at = chosen.map_or(at, |(chosen_at, _)| chosen_at);
+                self.unsynced_rounds
+                    .extend((at > self.durable).then_some((at, round.header.number)));
+            }
             Record::Certified(certificate) | Record::Best(certificate) => {
                 self.unsynced_certificates.push_back((at, certificate.number()));
             }
@@ -56,6 +69,7 @@ impl Rules {
     }
 
     pub fn on_durable(&mut self, durable: LogPosition) {
+        self.durable = durable;
         while self.unsynced_rounds.pop_front_if(|it| it.0 <= durable).is_some() {}
         while let Some((_, number)) = self.unsynced_certificates.pop_front_if(|it| it.0 <= durable)
         {

@@ -42,6 +42,7 @@ pub fn record(record: &Record) -> String {
         Record::Certified(it) => {
             format!("Certified {} (checkpoint {})", it.number(), it.header.checkpoint.number)
         }
+        Record::Chosen(it) => format!("Chosen {}", it.parcels[0].seal.round),
         Record::Best(it) => format!("Best {}", it.number()),
         Record::Holds(holds) => format!("Holds {:?}", holds.iter().map(|it| it.number).min()),
         Record::Pending { replaces, chunks } => {

@@ -48,6 +48,7 @@ impl World {
                 trace!(self, "node {node}: drops link {link}: {why}");
                 self.close_link(link, true);
             }
+            Effect::Executed(round) => return self.on_executed(node, &round),
             Effect::Knock { peer } => self.knock(node, peer),
             Effect::Append(record) => {
                 let is_first = process.unwritten.is_empty() && !process.is_log_failing;

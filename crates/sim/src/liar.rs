@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use headwater_format::{
-    Beat, Certificate, Chunk, Hash, HeadView, HeaderRef, HeaderSignature, Operation, PartSignature,
-    Phase, Seal, SealVersion, SecretKey, Transfer, decode, encode,
+    Beat, Certificate, Chunk, Domain, Hash, HeadView, HeaderRef, HeaderSignature, Operation,
+    PartSignature, Phase, Seal, SealVersion, SecretKey, Transfer, decode, encode,
 };
 use headwater_head::{
     Debt, Event, Found, Incarnation, JobKind, LinkId, Message, Owed, Standing, Succession,
@@ -112,6 +112,21 @@ impl World {
         if self.nodes[node].lies {
             self.remember(node, event);
         }
+        if let Event::Message { link, message: Message::Beat(beat) } = event
+            && let Some(seal) = beat.seal.as_ref().filter(|_| self.is_telling(node, Lie::LowHeight))
+            && seal.round > self.nodes[node].executed + 1
+        {
+            // Its own core cannot run a round above its height, and so seals none after that.
+            let seal = Some(Seal {
+                round: seal.round,
+                version: SealVersion::V3(Default::default()),
+                chunks: Vec::new(),
+                clock_ms: 0,
+                final_height: 0,
+                proposals: Default::default(),
+            });
+            self.send(*link, &self.beat_of(node, Beat { seal, ..Beat::default() }));
+        }
         if let Event::Message { link, message: Message::Ping(sent_us) } = *event
             && self.is_telling(node, Lie::KeepOldLinks)
         {
@@ -171,7 +186,8 @@ impl World {
                 }
                 vec![message]
             }
-            (Lie::FalseSeals, Message::Certificates(_)) => Vec::new(),
+            (Lie::FalseSeals | Lie::ForgedBeats | Lie::OldSignatures, Message::Certificates(_))
+            | (Lie::ForgedBeats | Lie::OldSignatures, Message::Signature { .. }) => Vec::new(),
             (Lie::FalseSeals, Message::Signature { header, .. }) => {
                 self.show_false_seals((node, to), header.number);
                 Vec::new()
@@ -310,6 +326,26 @@ impl World {
                     self.show_false_seals((node, to), header.number);
                 }
             }
+            (Lie::SplitBeats, seal, _) => {
+                let (seal, header) = (seal.take(), beat.header.take());
+                let long_held = HeaderRef { number: 0, hash: Hash([to as u8; 32]) };
+                let parts = [
+                    Beat { header, hold: Some(long_held), ..Beat::default() },
+                    Beat { seal, ..Beat::default() },
+                ];
+                before.extend(parts.map(|part| self.beat_of(node, part)));
+            }
+            (Lie::ForgedBeats, seal, _) => {
+                let seal = seal.take().map(|seal| Beat { seal: Some(seal), ..Beat::default() });
+                before.extend(seal.map(|seal| self.beat_of(node, seal)));
+                key = SecretKey::from_seed([7; 32]);
+            }
+            (Lie::OldSignatures, ..) => {
+                before.extend(beat.header.take().map(|header| Message::Signature {
+                    header,
+                    signature: key.sign(Domain::Header, &header.hash).into(),
+                }))
+            }
             (Lie::FalseTwin, Some(_), _) => {
                 let proof = self.nodes[to].incarnation().map(|it| Succession::new(&it, id, &key));
                 before.extend(proof.map(Message::Superseded));
@@ -318,7 +354,8 @@ impl World {
             _ => {}
         }
         if beat.seal.is_some() || beat.header.or(beat.hold).is_some() {
-            before.push(if beat == true_one { beat } else { beat.signed_by(id, &key) }.into());
+            let is_true = beat == true_one && key.public() == self.head_key(node).public();
+            before.push(if is_true { beat } else { beat.signed_by(id, &key) }.into());
         }
         before
     }

@@ -56,12 +56,18 @@ pub enum Lie {
     FalseSeals,
     /// Seals in version 1, to keep a new head at that version.
     OldSeals,
+    /// Sends each part of a beat by itself, and signs a header in another beat for each member.
+    SplitBeats,
+    /// Gives its votes signatures that are false.
+    ForgedBeats,
+    /// Signs new headers in the way of version 2.
+    OldSignatures,
     Slices(SliceLie),
 }
 
 impl Lie {
     /// Those that can be told to any member, at any time.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 28] = [
         Self::HideCertificates,
         Self::WithholdHolds,
         Self::FalseHolds,
@@ -87,6 +93,9 @@ impl Lie {
         Self::TwoRuns,
         Self::UnsignedSeals,
         Self::FalseSeals,
+        Self::SplitBeats,
+        Self::ForgedBeats,
+        Self::OldSignatures,
     ];
 
     /// Whether the head must save again once the lie has stopped.
@@ -105,6 +114,9 @@ impl Lie {
                 | FalseTrouble
                 | ReplayedTwin
                 | FalseSeals
+                | SplitBeats
+                | ForgedBeats
+                | OldSignatures
                 | Slices(_)
         )
     }
@@ -149,6 +161,9 @@ impl Lie {
             Self::ReplayedTwin => "lie: replayed twin",
             Self::FalseTrouble => "lie: false trouble",
             Self::OldSeals => "lie: version 1 seal",
+            Self::SplitBeats => "lie: split beat",
+            Self::ForgedBeats => "lie: forged beat",
+            Self::OldSignatures => "lie: version 2 signature",
             Self::Babble => "lie: garbled message",
             Self::UnsealedTail => "lie: unsealed tail",
             Self::WithholdProposals => "lie: proposal withheld",

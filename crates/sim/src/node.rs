@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use headwater_format::{BlockRef, Chunk, Hash, HeadView, ViewQuery};
+use headwater_format::{BlockRef, Chunk, Hash, HeadView, Round, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, JobKind, LinkId, Member, Now};
 use headwater_marks::Contact;
@@ -118,9 +118,12 @@ pub struct Node {
     /// What it is known to have signed, and to have on disk.
     pub(crate) signed: BTreeMap<u64, Hash>,
     pub(crate) logged: BTreeMap<u64, Hash>,
+    pub(crate) executed: u64,
+    /// The rounds that it has run, until they are on its disk.
+    pub(crate) unlogged: BTreeMap<u64, Arc<Round>>,
     pub(crate) promised: Vec<Chunk>,
     pub(crate) durable_best: u64,
-    pub(crate) facts: Summary,
+    pub facts: Summary,
     /// It must start no close below this height.
     pub(crate) postponed_to: u64,
     pub(crate) has_postponed: bool,
@@ -168,6 +171,8 @@ impl Node {
             is_gone: false,
             signed: BTreeMap::new(),
             logged: BTreeMap::new(),
+            executed: 0,
+            unlogged: BTreeMap::new(),
             promised: Vec::new(),
             durable_best: 0,
             facts: Summary::default(),
@@ -216,7 +221,8 @@ impl Node {
         self.facts.apply(record);
         match record {
             Record::Round(round) => {
-                _ = self.logged.insert(round.header.number, round.header.hash())
+                self.logged.insert(round.header.number, round.header.hash());
+                self.unlogged.remove(&round.header.number);
             }
             Record::Certified(certificate) | Record::Best(certificate) => {
                 self.durable_best = self.durable_best.max(certificate.number());

@@ -1,6 +1,8 @@
 //! Watches what honest members write and send, for the rules that P1 and P4 rest on.
 
-use headwater_format::{Header, HeaderRef, HeaderSignature, Hold, Transfer};
+use std::sync::Arc;
+
+use headwater_format::{Header, HeaderRef, HeaderSignature, Hold, Round, Transfer};
 use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
@@ -19,18 +21,8 @@ impl World {
         let this = &mut self.nodes[node];
         let head = &mut self.heads[this.head];
         match record {
-            Record::Round(round) => {
-                head.versions.entry(round.header.number).or_default().insert(round.header.hash());
-                if this.lies {
-                    return Ok(());
-                }
-                // Another process with its key may have certified a different past.
-                if this.has_lost_data {
-                    this.signed.retain(|signed, _| *signed < round.header.number);
-                }
-                head.check_events(round)?;
-                head.model.execute(round)
-            }
+            // A follower logs rounds that it has not run.
+            Record::Round(round) if this.listed.is_some() => self.on_executed(node, round),
             // Damage has cost it its log, and the memory of what it signed.
             Record::Rebase(_) if this.has_lost_data => {
                 this.signed.clear();
@@ -49,6 +41,23 @@ impl World {
             Record::CloseReason(reason) if this.listed.is_none() => self.check_close(node, reason),
             _ => Ok(()),
         }
+    }
+
+    pub(crate) fn on_executed(&mut self, node: usize, round: &Arc<Round>) -> Verdict {
+        let this = &mut self.nodes[node];
+        let head = &mut self.heads[this.head];
+        head.versions.entry(round.header.number).or_default().insert(round.header.hash());
+        this.executed = round.header.number;
+        if this.lies {
+            return Ok(());
+        }
+        // Another process with its key may have certified a different past.
+        if this.has_lost_data {
+            this.signed.retain(|signed, _| *signed < round.header.number);
+        }
+        head.check_events(round)?;
+        this.unlogged.insert(round.header.number, round.clone());
+        head.model.execute(round)
     }
 
     pub(crate) fn on_send(&mut self, node: usize, link: LinkId, message: &Message) -> Verdict {
@@ -96,7 +105,10 @@ impl World {
             return Ok(());
         }
         let db = this.process.as_ref().map(|process| &process.db);
-        let is_logged = this.logged.get(&number) == Some(&hash)
+        let chosen = this.facts.chosen.as_ref().zip(this.unlogged.get(&number));
+        let is_logged = chosen
+            .is_some_and(|(it, round)| round.header.hash() == hash && it.leads_to(round))
+            || this.logged.get(&number) == Some(&hash)
             || db.and_then(|db| db.header(number).ok()?).is_some_and(|it| it.hash() == hash);
         require!(
             P1,

@@ -2,15 +2,20 @@
 //!
 //! Every frame starts with its segment's secret tag, which also seeds its checksums. So bytes left
 //! from the file's earlier use, and bytes that a client chose, never pass for a frame.
+//!
+//! A round that follows its `Chosen` record in one segment *borrows* the parcels from there, so that they
+//! are written once. Readers get the whole payload, and damage to the lender is damage to the round.
 
+use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::decode;
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{DiskFile, damaged};
+use crate::{Chosen, DiskFile, damaged};
 
 pub const HEADER_BYTES: usize = 41;
 const CHECKED_BYTES: usize = HEADER_BYTES - 8;
@@ -18,6 +23,8 @@ const CHECKED_BYTES: usize = HEADER_BYTES - 8;
 pub const BLOCK_BYTES: usize = 4096;
 
 const LONG_BYTES: usize = 256;
+/// No kind of record has this number.
+const BORROWS: u8 = u8::MAX;
 
 /// What a frame means to the log, which can so be rebuilt without decoding a round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,10 +57,61 @@ pub struct Frame {
     pub end: u32,
     /// How much of the segment was durable when this was written. Tells damage from a torn tail.
     pub synced: u32,
+    /// The offset of the frame that has its round's parcels.
+    pub lender: Option<u32>,
+}
+
+/// The start of a payload that lacks `bytes` bytes at `at`.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Loan {
+    lender: u32,
+    at: u32,
+    bytes: u32,
+}
+
+impl Loan {
+    /// With the rest of the payload.
+    fn of(kind: Kind, stored: &[u8]) -> Option<(Self, &[u8])> {
+        let mut rest = stored.strip_prefix(&[BORROWS]).filter(|_| kind == Kind::Round)?;
+        Some((Self::deserialize(&mut rest).ok()?, rest))
+    }
+
+    /// `lent` starts with the lender's payload. If they do not fit, the result decodes as nothing.
+    fn restore(&self, rest: &[u8], lent: &[u8]) -> Vec<u8> {
+        let parcels = lent.get(Chosen::PARCELS_AT..Chosen::PARCELS_AT + self.bytes as usize);
+        let pieces = rest.split_at_checked(self.at as usize).zip(parcels);
+        pieces
+            .map(|((before, after), parcels)| [before, parcels, after].concat())
+            .unwrap_or_default()
+    }
+}
+
+/// A round's `whole` payload, to be stored without its `parcels`.
+pub struct Borrowing {
+    pub whole: Vec<u8>,
+    pub parcels: Range<usize>,
+    pub lender: u32,
+}
+
+impl BorshSerialize for Borrowing {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { whole, parcels, lender } = self;
+        let loan = Loan { lender: *lender, at: parcels.start as u32, bytes: parcels.len() as u32 };
+        (BORROWS, loan).serialize(writer)?;
+        writer.write_all(&whole[..parcels.start])?;
+        writer.write_all(&whole[parcels.end..])
+    }
 }
 
 impl Frame {
-    pub fn payload<'a>(&self, segment: &'a [u8]) -> &'a [u8] {
+    pub fn payload<'a>(&self, segment: &'a [u8]) -> Cow<'a, [u8]> {
+        let stored = self.stored(segment);
+        Loan::of(self.kind, stored).map_or(stored.into(), |(loan, rest)| {
+            loan.restore(rest, &segment[loan.lender as usize + HEADER_BYTES..]).into()
+        })
+    }
+
+    pub fn stored<'a>(&self, segment: &'a [u8]) -> &'a [u8] {
         &segment[self.offset as usize + HEADER_BYTES..self.end as usize]
     }
 
@@ -89,7 +147,7 @@ fn parse_header(tag: u64, offset: u32, bytes: &[u8]) -> Option<(Frame, u64)> {
     }
     let Header { kind, number, payload_bytes, synced, payload_check, .. } = decode(fields).ok()?;
     let end = offset.checked_add(HEADER_BYTES as u32)?.checked_add(payload_bytes)?;
-    Some((Frame { kind, number, offset, end, synced }, payload_check))
+    Some((Frame { kind, number, offset, end, synced, lender: None }, payload_check))
 }
 
 /// The frame at `offset`, and its payload.
@@ -99,7 +157,15 @@ pub fn read(file: &dyn DiskFile, tag: u64, offset: u32) -> io::Result<(Frame, Ve
     let (frame, check) = parse_header(tag, offset, &header).ok_or_else(bad)?;
     let start = offset + HEADER_BYTES as u32;
     let payload = file.read_vec(start.into(), (frame.end - start) as usize)?;
-    if checksum(tag, 0, &payload) == check { Ok((frame, payload)) } else { Err(bad()) }
+    if checksum(tag, 0, &payload) != check {
+        return Err(bad());
+    }
+    let Some((loan, rest)) = Loan::of(frame.kind, &payload).filter(|it| it.0.lender < offset)
+    else {
+        return Ok((frame, payload));
+    };
+    let whole = loan.restore(rest, &read(file, tag, loan.lender)?.1);
+    Ok((Frame { lender: Some(loan.lender), ..frame }, whole))
 }
 
 /// A segment's bytes, and every whole frame in them, also those past damage.
@@ -122,14 +188,21 @@ impl Scan {
             let whole =
                 parse_header(tag, offset as u32, &bytes[offset..]).filter(|(frame, check)| {
                     frame.end as usize <= bytes.len()
-                        && checksum(tag, 0, frame.payload(&bytes)) == *check
+                        && checksum(tag, 0, frame.stored(&bytes)) == *check
                 });
             has_broken_tail = whole.is_none();
             from = whole.map_or(offset + 1, |(frame, _)| frame.end as usize);
-            frames.extend(whole.map(|(frame, _)| frame));
+            frames.extend(whole.and_then(|(frame, _)| with_lender(frame, &frames, &bytes)));
         }
         Ok(Self { bytes, frames, has_broken_tail, unreadable })
     }
+}
+
+/// None if the frame borrows from one that is not among the `earlier` whole ones.
+fn with_lender(frame: Frame, earlier: &[Frame], segment: &[u8]) -> Option<Frame> {
+    let lender = Loan::of(frame.kind, frame.stored(segment)).map(|(loan, _)| loan.lender);
+    let is_whole = |lender| earlier.binary_search_by_key(&lender, |it| it.offset).is_ok();
+    lender.is_none_or(is_whole).then_some(Frame { lender, ..frame })
 }
 
 /// A block that cannot be read comes back as zeros, so that the rest can still be used.

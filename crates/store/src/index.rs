@@ -11,6 +11,7 @@ use headwater_format::{
     EntryId, Invalid, Outline, Round, TransferId, encode, encoded_len, lane_order,
 };
 
+use crate::Chosen;
 use crate::frame::{Frame, HEADER_BYTES, Kind, checksum};
 use crate::sorting::sorted_by_hash;
 use crate::spans::Span;
@@ -167,11 +168,12 @@ impl Slots {
 /// Each transfer in execution order, with the offset of its length prefix in the segment.
 fn transfer_offsets<'a>(frame: &Frame, round: &'a Round) -> impl Iterator<Item = (u32, &'a [u8])> {
     let (number, parts) = (round.inputs.number, &round.inputs.parcels);
-    let before_parts = encoded_len(&(0u8, &round.header, number)) + LENGTH_BYTES;
-    let mut next = frame.offset as usize + HEADER_BYTES + before_parts;
+    let in_own = || frame.offset as usize + Chosen::parcels_in(round).start;
+    let list = frame.lender.map_or_else(in_own, |lender| lender as usize + Chosen::PARCELS_AT);
+    let mut next = list + HEADER_BYTES + LENGTH_BYTES;
     let mut lanes = Vec::new();
     for part in parts {
-        next += encoded_len(&(&part.seal, &part.signature)) + LENGTH_BYTES;
+        next += encoded_len(part) - encoded_len(&part.chunks) + LENGTH_BYTES;
         let mut lane = Vec::new();
         for chunk in &part.chunks {
             lane.push((next + LENGTH_BYTES, chunk));

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::{fs::File, io, sync::Arc};
 
 use borsh::BorshSerialize;
-use headwater_format::{HeadId, encoded_len};
+use headwater_format::{HeadId, encode, encoded_len};
 use headwater_mutants::mutant;
 
 use crate::files::{FORMAT_VERSION, SegmentId};
-use crate::frame::{BLOCK_BYTES, Frame, HEADER_BYTES, Kind};
+use crate::frame::{BLOCK_BYTES, Borrowing, Frame, HEADER_BYTES, Kind};
 use crate::recover::Groundwork;
 use crate::skipped::Carried;
 use crate::spans::Opening;
-use crate::{Aligned, Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
+use crate::{Aligned, Chosen, Database, DiskFile, Record, Skipped, Summary, Vouched, misuse, rest};
 
 /// A buffer that grew past this is freed once appends are small again.
 const KEPT_BUFFER_BYTES: usize = 1 << 20;
@@ -56,6 +56,8 @@ struct Writer {
     id: SegmentId,
     file: Arc<dyn DiskFile>,
     capacity: u64,
+    /// The segment's newest such record, and its frame's offset.
+    chosen: Option<(Arc<Chosen>, u32)>,
     has_records: bool,
     syncs: u32,
     synced: u32,
@@ -196,14 +198,17 @@ impl Log {
         }
         let bytes = frame_bytes(record);
         let stays = |writer: &Writer| {
-            !writer.has_records || (!goes_back && writer.end() + bytes <= writer.capacity)
+            // A round that borrows adds little here, and would be written whole in the next segment.
+            let fits =
+                writer.end() + bytes <= writer.capacity || writer.lender_for(record).is_some();
+            !writer.has_records || (!goes_back && fits)
         };
         let writer = match self.writer.take_if(|writer| stays(writer)) {
             Some(writer) => writer,
             None => self.next_segment()?,
         };
         let writer = self.writer.insert(writer);
-        let frame = writer.put(kind, number, record)?;
+        let frame = writer.put_record(kind, number, record)?;
         if let Record::Skipped { replaces, transfers } = record {
             let carried = self.skipped.clone();
             if *replaces {
@@ -258,8 +263,17 @@ impl Log {
         // Opens it now, on a thread that may wait.
         file.durable_handle();
         let (buffer, staged) = (Vec::new(), Vec::new());
-        let mut writer =
-            Writer { id, file, capacity, has_records: false, syncs: 0, synced: 0, buffer, staged };
+        let mut writer = Writer {
+            id,
+            file,
+            capacity,
+            chosen: None,
+            has_records: false,
+            syncs: 0,
+            synced: 0,
+            buffer,
+            staged,
+        };
         let logged = self.db.catalog().logged.clone();
         self.db.mark_kept()?;
         let (mut facts, carried) = (self.facts.clone(), self.carry_in_file(id)?);
@@ -340,12 +354,34 @@ impl Writer {
         self.buffer_offset() + self.buffer.len() as u64
     }
 
+    fn lender_for(&self, record: &Record) -> Option<u32> {
+        let (Record::Round(round), (chosen, offset)) = (record, self.chosen.as_ref()?) else {
+            return None;
+        };
+        chosen.leads_to(round).then_some(*offset)
+    }
+
+    fn put_record(&mut self, kind: Kind, number: u64, record: &Record) -> io::Result<Frame> {
+        if let Record::Round(round) = record
+            && let Some(lender) = self.lender_for(record)
+        {
+            let (whole, parcels) = (encode(record), Chosen::parcels_in(round));
+            let frame = self.put(kind, number, &Borrowing { whole, parcels, lender })?;
+            return Ok(Frame { lender: Some(lender), ..frame });
+        }
+        let frame = self.put(kind, number, record)?;
+        if let Record::Chosen(chosen) = record {
+            self.chosen = Some((chosen.clone(), frame.offset));
+        }
+        Ok(frame)
+    }
+
     fn put(&mut self, kind: Kind, number: u64, payload: &impl BorshSerialize) -> io::Result<Frame> {
         let (start, offset) = (self.buffer.len(), self.end() as u32);
         self.buffer.resize(start + HEADER_BYTES, 0);
         payload.serialize(&mut self.buffer)?;
         let end = self.end().try_into().map_err(|_| misuse("a record is too large to log"))?;
-        let frame = Frame { kind, number, offset, end, synced: self.synced };
+        let frame = Frame { kind, number, offset, end, synced: self.synced, lender: None };
         frame.seal(self.id.tag, &mut self.buffer[start..])?;
         Ok(frame)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, Chunk, Hash, Hold, Round};
 
-use crate::{Skipped, lean_round};
+use crate::{Chosen, Skipped, lean_round};
 
 /// Stored by position, so new kinds go last.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +76,8 @@ pub enum Record {
     Refusable(Option<Vec<Hash>>),
     /// The head's manifests, and the one that the operator has approved. Replaces the last.
     Amending(Vec<u8>),
+    /// What the next `Round` is to be made of.
+    Chosen(Arc<Chosen>),
 }
 
 /// An operator's order that the member start no close.
@@ -169,6 +171,9 @@ pub struct Summary {
     /// The final height and the time at which release 0.7 logged chunks while it was catching up.
     #[borsh(skip)]
     pub pending_at: Vec<(Hash, [u64; 2])>,
+    /// The newest `Chosen` record, unless a round has followed it.
+    #[borsh(skip)]
+    pub chosen: Option<Arc<Chosen>>,
     /// This start found that records which had been synced are gone.
     #[borsh(skip)]
     pub is_damaged: bool,
@@ -187,6 +192,8 @@ impl Summary {
         self.salvage(record);
         match record {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
+            Record::Chosen(chosen) => self.chosen = Some(chosen.clone()),
+            Record::Round(_) => self.chosen = None,
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Refusable(chunks) => self.refusable.clone_from(chunks),
             Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),

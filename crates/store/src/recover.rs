@@ -302,6 +302,8 @@ impl Recovery {
                 record.iter().for_each(|record| self.facts.salvage(record));
             } else {
                 record.iter().for_each(|record| self.facts.apply(record));
+                // Rounds are not decoded here.
+                self.facts.chosen.take_if(|_| frame.kind == Kind::Round);
                 self.extend_run(*id, frame);
             }
         }
@@ -374,7 +376,7 @@ fn read_segment(
     let end = scan.frames.last().map_or(0, |frame| frame.end).max(offset);
     let tail = Tail { id, offset, bytes: scan.bytes[offset as usize..end as usize].to_vec() };
     for frame in scan.frames {
-        let payload = frame.payload(&scan.bytes);
+        let payload = frame.stored(&scan.bytes);
         let record = match frame.kind {
             Kind::Round => None,
             Kind::Opening => {

@@ -56,7 +56,7 @@ impl Database {
             });
             let (mut rounds, kept) = (Vec::new(), stand_ins.rounds());
             for frame in frames {
-                match decode(frame.payload(&scan.bytes)) {
+                match decode(&frame.payload(&scan.bytes)) {
                     Ok(Record::Certified(it)) if it.header.head == best.header.head => {
                         certified.add(it);
                     }

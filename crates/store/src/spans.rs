@@ -38,12 +38,16 @@ impl BorshSerialize for Opening {
         if (*word_ms, pending_after, successions, refusable) == (0, &None, &None, &None)
             && pending_at.is_empty()
             && self.facts.amending.is_none()
+            && self.facts.chosen.is_none()
         {
             return Ok(());
         }
         (word_ms, pending_after, successions, Guesses::default(), pending_at, refusable)
             .serialize(writer)?;
-        self.facts.amending.as_ref().map_or(Ok(()), |it| Some(it).serialize(writer))
+        match (&self.facts.amending, &self.facts.chosen) {
+            (None, None) => Ok(()),
+            newest => newest.serialize(writer),
+        }
     }
 }
 
@@ -66,6 +70,7 @@ impl BorshDeserialize for Opening {
         let facts = Summary { pending_at: added_later(rest)?, ..facts };
         let facts = Summary { refusable: added_later(rest)?, ..facts };
         let facts = Summary { amending: added_later(rest)?, ..facts };
+        let facts = Summary { chosen: added_later(rest)?, ..facts };
         match rest.is_empty() {
             true => Ok(Self { version, head, facts, logged, carried }),
             false => Err(crate::damaged("it has facts that this release does not know")),

@@ -76,7 +76,7 @@ proptest! {
         number in prop_oneof![Just(u64::MAX), Just(2), 1..u64::MAX],
     ) {
         let old = hold_v1(number, &key(1));
-        prop_assert_eq!(encode(&old), encode(&(number, old.signature)));
+        prop_assert_eq!(encode(&old), encode(&(number, old.signature.signature)));
         let holds = vec![old, Hold::new(header().head, number, header().hash(), &key(1)), old];
         prop_assert_eq!(decode::<Vec<Hold>>(&encode(&holds)).unwrap(), holds);
         let seals = [false, true].map(|v2| Seal { round: number, ..round(v2).parcels.remove(0).seal });

@@ -14,10 +14,10 @@ use std::io;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{CheckpointRef, Header, Page};
+use headwater_format::{CheckpointRef, Header, Page, Round};
 use headwater_state::{Checked, State};
 use headwater_step::{Executed, LogPosition};
-use headwater_store::Record;
+use headwater_store::{Chosen, Record};
 use parking_lot::RwLock;
 
 use self::checkpoints::CheckpointWriter;
@@ -26,6 +26,7 @@ pub(crate) use self::said::Said;
 pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
+use crate::interface::Effect;
 use crate::jobs::state::{FullRound, Ran, SharedState, View};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
@@ -78,13 +79,26 @@ pub(crate) struct Executor {
     is_new: bool,
     /// The load, and the edition that its state has been given.
     taught: (u64, u32),
+    /// What the log says that the next round is made of, and where.
+    chosen: Option<(Arc<Chosen>, LogPosition)>,
 }
 
 impl Executor {
-    pub fn new(identity: Arc<Identity>) -> Self {
+    pub fn new(identity: Arc<Identity>, chosen: Option<Arc<Chosen>>) -> Self {
         let slot = Slot::Wanted { through: u64::MAX };
         let (loads, checkpoints, load_retry, said) = Default::default();
-        Self { identity, slot, loads, checkpoints, load_retry, said, is_new: true, taught: (0, 0) }
+        let chosen = chosen.map(|chosen| (chosen, LogPosition::default()));
+        Self {
+            chosen,
+            identity,
+            slot,
+            loads,
+            checkpoints,
+            load_retry,
+            said,
+            is_new: true,
+            taught: (0, 0),
+        }
     }
 
     /// Drops the state, to build it anew from the disk without the rounds above `through`.
@@ -123,6 +137,7 @@ impl Executor {
                 only_certified,
                 saved,
                 settled,
+                chosen: self.chosen.clone().map(|(chosen, _)| chosen),
             });
         }
     }
@@ -171,6 +186,10 @@ impl Executor {
         }
     }
 
+    pub fn log_chosen(&mut self, chosen: Arc<Chosen>, out: &mut Outbox) {
+        self.chosen = Some((chosen.clone(), out.append(Record::Chosen(chosen))));
+    }
+
     /// Starts the next round. A small one runs at once, as the trip to another thread would take
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
@@ -202,13 +221,25 @@ impl Executor {
         load == self.loads && self.is_loaded()
     }
 
-    /// Logs the round that was running.
+    /// Logs the round that was running, and returns the place that its signature must wait for.
     pub fn on_ran(&mut self, executed: &Executed, view: View, out: &mut Outbox) -> LogPosition {
         self.said = Said::in_round(executed);
         let loaded = self.loaded_mut();
         assert_eq!(view.header.number, loaded.view.header.number + 1, "rounds are logged in order");
         (loaded.view, loaded.lead) = (view, Lead::None);
-        out.append(Record::Round(executed.round.clone()))
+        self.log_round(&executed.round, out)
+    }
+
+    pub fn log_round(&mut self, round: &Arc<Round>, out: &mut Outbox) -> LogPosition {
+        out.push(Effect::Executed(round.clone()));
+        let record = Record::Round(round.clone());
+        match self.chosen.take().filter(|(chosen, _)| chosen.leads_to(round)) {
+            None => out.append(record),
+            Some((_, chosen_at)) => {
+                out.append_with_next(record);
+                chosen_at
+            }
+        }
     }
 
     /// Keeps the round that was running, which this member may no longer log.

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use headwater_format::{CheckpointRef, Chunk, Manifest};
-use headwater_state::{Pages, Recalled, State};
+use headwater_format::{CheckpointRef, Chunk, Manifest, Parcel, Round, lane_order};
+use headwater_state::{Pages, Recalled, State, check_transfers};
 use headwater_step::{Executed, LogEnd};
-use headwater_store::{Database, FetchedRound, is_damage};
+use headwater_store::{Chosen, Database, FetchedRound, is_damage};
 
 use super::open_rounds::{Unmade, made_after};
 use crate::message::MAX_LISTED_CERTIFICATES;
@@ -23,6 +23,8 @@ pub(crate) struct Loaded {
     pub log_end: LogEnd,
     /// The log does not lead up to the state, so it must start afresh from there.
     pub needs_rebase: bool,
+    /// The state's last round, if the log has only what was chosen for it.
+    pub unlogged: Option<Arc<Round>>,
     pub checkpoints: Vec<CheckpointRef>,
     /// By the rounds that the settlement has left out.
     pub unmade: Unmade,
@@ -38,6 +40,27 @@ impl Loaded {
         let Some(Range { start, end }) = lacking else { return Ok(self) };
         let causes: String = self.troubles.iter().map(|it| format!("; {it}")).collect();
         Err(io::Error::other(format!("damage has cut off rounds {start} to {}{causes}", end - 1)))
+    }
+
+    /// Runs the round that was chosen last, if the log lacks it. This member may have signed it.
+    pub fn with_chosen(
+        mut self,
+        chosen: Option<Arc<Chosen>>,
+        through: u64,
+        settled: Option<u64>,
+    ) -> Self {
+        let (number, previous) = (self.state.header().number + 1, self.state.header().hash());
+        let is_wanted = number <= through && settled.is_none() && !self.needs_rebase;
+        let is_next = |it: &Arc<Chosen>| {
+            is_wanted && it.previous == previous && it.parcels.iter().all(Parcel::matches_seal)
+        };
+        let Some(chosen) = chosen.filter(is_next) else { return self };
+        let Chosen { parcels, events, .. } = Arc::unwrap_or_clone(chosen);
+        let chunks = lane_order(number, parcels.len()).flat_map(|member| &parcels[member].chunks);
+        let checked = check_transfers(chunks.flat_map(Chunk::transfers));
+        let round = Arc::new(self.state.execute(parcels, events, &Vec::from_iter(&checked)));
+        self.log_end.uncertified.push(Executed::new(round.clone(), &self.state));
+        Self { unlogged: Some(round), ..self }
     }
 
     pub fn with_open_rounds(mut self, from: Source, settled: Option<u64>) -> io::Result<Self> {
@@ -200,6 +223,7 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         state,
         log_end: LogEnd { certified, certificates, approved, uncertified },
         needs_rebase,
+        unlogged: None,
         checkpoints: db.checkpoints(),
         unmade: Unmade::default(),
         troubles,

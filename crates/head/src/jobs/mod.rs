@@ -24,7 +24,7 @@ use bytes::Bytes;
 use headwater_format::{Answer, CheckpointRef, Claim, Hash, Manifest, invalid_claims};
 use headwater_state::{Checked, Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
-use headwater_store::{Database, Horizon, SkippedTransfer};
+use headwater_store::{Chosen, Database, Horizon, SkippedTransfer};
 
 use self::checkpoint::Downloaded;
 use self::fetch::VerifiedRound;
@@ -116,6 +116,7 @@ pub(crate) enum Task {
         saved: u64,
         /// The snapshot on which the head has finally settled.
         settled: Option<u64>,
+        chosen: Option<Arc<Chosen>>,
     },
     Serve {
         peer: Option<usize>,
@@ -320,6 +321,7 @@ impl Job {
                 only_certified,
                 saved,
                 settled,
+                chosen,
             } => {
                 db.read_again();
                 let through = through.min(load::last_to_load(db, only_certified));
@@ -330,7 +332,9 @@ impl Job {
                         .and_then(|it| it.keeping_saved(db, checkpoint, saved.min(through))),
                 };
                 let loaded = loaded.and_then(|it| it.with_open_rounds(from, settled));
-                Finished::Loaded(loaded.map(Box::new))
+                Finished::Loaded(
+                    loaded.map(|it| Box::new(it.with_chosen(chosen, through, settled))),
+                )
             }
             Task::Serve { peer, link, asked } => {
                 Finished::Served { peer, link, asked, found: fetch::find(db, asked) }

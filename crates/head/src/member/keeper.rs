@@ -86,7 +86,10 @@ impl Keeper {
             retirements: Retirements::new(identity.clone(), &summary),
             intake: IntakeStage::new(identity.clone(), &summary, now),
             reads: Reads::new(identity.clone()),
-            executor: Executor::new(identity.clone()),
+            executor: Executor::new(
+                identity.clone(),
+                summary.chosen.clone().filter(|_| !mutant("forget-the-chosen-round")),
+            ),
             upkeep: StoreUpkeep::default(),
             votes: Votes::new(identity.clone(), &summary, config.has_tower),
             catch_up: CatchUp::new(identity.clone()),
@@ -108,6 +111,7 @@ impl Keeper {
             identity,
         };
         keeper.out.rules.on_role(summary.closing);
+        summary.chosen.take().into_iter().for_each(|it| keeper.out.rules.on_found_chosen(it));
         if let Some(last) = summary.settled.clone().filter(|_| keeper.life.is_closing()) {
             keeper.ledger.on_settled(last, now.mono_us);
         }

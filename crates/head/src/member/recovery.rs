@@ -101,6 +101,9 @@ impl Member {
             }
             keeper.out.append(Record::Rebase(number));
         }
+        if let Some(round) = &loaded.unlogged {
+            keeper.executor.log_round(round, &mut keeper.out);
+        }
         keeper.executor.install(loaded.state, loaded.checkpoints);
         keeper.upkeep.on_loaded();
         keeper.mending.forget_lacking();

@@ -176,13 +176,14 @@ fn with_an_unsaved_round(certified: usize) -> Verdict<(World, Transfer, [[u8; 64
     world.inject(Fault::Pause { node: 1 })?;
     send_until_pending(&mut world, 0, &payment)?;
     world.heal(Fault::Pause { node: 1 })?;
-    while dbs.iter().any(|db| db.rounds().end == open)
+    while world.heads[0].highest_signed[..2].iter().any(|signed| *signed < open)
         || dbs.iter().filter(|db| db.certified() >= Some(open)).count() < certified
     {
         world.run_us(1)?;
     }
-    let unsaved = mark_of(&dbs[0], open);
     (0..2).for_each(|node| world.crash(node, false));
+    let chosen = world.nodes[0].facts.chosen.as_ref().map(|it| it.parcels[0].signature.signature.0);
+    let unsaved = chosen.unwrap_or_else(|| mark_of(&store_of(&world, 0).1, open));
     Ok((world, payment, [saved, unsaved]))
 }
 

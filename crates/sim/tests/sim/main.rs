@@ -3,6 +3,7 @@
 mod accounts;
 mod answers;
 mod assertions;
+mod beats;
 mod closers;
 mod damaged_logs;
 mod disputes;

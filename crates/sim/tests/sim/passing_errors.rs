@@ -87,6 +87,10 @@ fn a_file_that_never_reads_again_is_fetched_from_peers_and_nothing_is_dropped() 
         assert!(files(&world, kind).contains(&unreadable) && files(&world, "aside-").is_empty());
         world.trade(6)?;
 
+        // That start had opened the checkpoint already, so only a newer one takes its place.
+        if (kind, opens) == ("checkpoint-", false) {
+            world.run_blocks(1)?;
+        }
         // The copy is durable, so the next start needs no peer.
         let before = world.status_of(0)?;
         (0..3).for_each(|node| world.crash(node, true));
@@ -219,7 +223,10 @@ fn a_round_that_a_start_has_read_is_not_signed_until_it_is_durable() -> Verdict 
     world.inject(Fault::WriteErrors { node: 0 })?;
     world.pay(1, 1)?;
     world.restart(0)?;
-    assert_eq!(world.nodes[0].db().map(|db| db.rounds().end > before + 1), Some(true));
+    assert_eq!(
+        world.nodes[0].facts.chosen.as_ref().map(|it| it.parcels[0].seal.round),
+        Some(before + 1)
+    );
     world.run_blocks(5)?;
     assert_eq!(signed(&world), before);
     world.heal_all()?;

@@ -37,10 +37,10 @@ fn a_leader_sends_a_backlog_in_small_portions() {
 
 #[test]
 fn a_follower_with_a_slow_disk_joins_while_the_head_trades() {
-    assert_script_catches("portions-of-one-size", || {
+    assert_race_catches("portions-of-one-size", |slowness| {
         let (mut world, leader, [back, _]) = returned()?;
-        world.nodes[back].sync_us = Some(SLOW_SYNC_US);
-        let until_us = world.now_us() + 40 * SLOW_SYNC_US;
+        world.nodes[back].sync_us = Some(slowness * SLOW_SYNC_US);
+        let until_us = world.now_us() + 40 * slowness * SLOW_SYNC_US;
         while world.status_of(back)?.group.map(|it| it.role) != Some(NodeRole::Follower) {
             wait_us(&mut world, leader)?;
             assert!(world.now_us() < until_us);

@@ -227,6 +227,15 @@ impl Parcels {
         })
     }
 
+    /// All the parcels of `round`, checked or not, if they are whole and have at most so many bytes.
+    pub fn light_round(&self, round: u64, most_bytes: usize) -> Option<Vec<Parcel>> {
+        let members = 0..self.tails.len();
+        let ids = members.clone().flat_map(|member| self.chunk_ids(round, member));
+        let bytes: Option<usize> = ids.map(|&id| Some(self.chunks.vouched(id)?.byte_len())).sum();
+        bytes.filter(|&bytes| bytes <= most_bytes)?;
+        members.map(|member| self.parcel(round, member)).collect()
+    }
+
     pub fn chunk_ids(&self, round: u64, member: usize) -> &[ChunkId] {
         self.sealed(round, member).map_or(&[], |sealed| &sealed.chunks)
     }

@@ -35,7 +35,7 @@ impl Database {
                     && wanted.iter().any(|it| it.contains(&frame.number))
             });
             for frame in frames {
-                match decode(frame.payload(&scan.bytes)) {
+                match decode(&frame.payload(&scan.bytes)) {
                     Ok(Record::Round(round)) => _ = rounds.insert(frame.number, round),
                     Ok(Record::Certified(it)) => _ = certificates.insert(frame.number, it),
                     _ => {}

@@ -145,6 +145,7 @@ impl Model {
                 self.facts.least_to_publish = self.facts.least_to_publish.max(Some(least));
             }
             Record::Group(group) => self.facts.group = Some(group),
+            Record::Chosen(chosen) => self.facts.chosen = Some(chosen),
             Record::Word(time_ms) => self.facts.word_ms = time_ms,
             Record::Amending(all) => self.facts.amending = Some(all),
             Record::Successions(all) => self.facts.successions = Some(all),

@@ -144,7 +144,7 @@ fn agrees(
         for effect in member.poll(NOW) {
             match effect {
                 Effect::Run(job) => member.handle(NOW, Event::Done(job.run(&db))),
-                Effect::Append(Record::Round(round)) => return round.header == signed.header,
+                Effect::Executed(round) => return round.header == signed.header,
                 Effect::Append(_) => records += 1,
                 _ => {}
             }
