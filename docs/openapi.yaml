@@ -1132,6 +1132,16 @@ components:
         recent: { $ref: "#/components/schemas/Recent" }
         names: { type: array, items: { type: [string, "null"] } }
         link_bytes_sent: { $ref: "#/components/schemas/Count" }
+        stages:
+          description: How long rounds have spent in each stage at this node, since its process started.
+          type: array
+          items:
+            type: object
+            required: [stage, rounds, total_us]
+            properties:
+              stage: { type: string }
+              rounds: { $ref: "#/components/schemas/Count" }
+              total_us: { $ref: "#/components/schemas/Count" }
         disk: { oneOf: [{ $ref: "#/components/schemas/DiskSpace" }, { type: "null" }] }
         history: { $ref: "#/components/schemas/HistoryStatus" }
         shares_fuel_key:

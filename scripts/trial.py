@@ -22,12 +22,12 @@ from typing import Any
 WORKLOADS = Path(__file__).parent.parent / "workloads"
 LEAD_S = 2
 RAMP_S = 2
-STAGES = ["sealed", "executed", "signed", "certified", "held", "saved"]
+STAGES = ["sealed", "heard", "chosen", "synced", "executed", "signed", "held", "saved"]
 FORM = (
     "{saved_per_s:.0f}/s refused {refused} p50 {p50_ms:.1f} p99 {p99_ms:.1f} "
     "p99.9 {p999_ms:.1f} late {send_delay_p99_ms:.1f} cpu {member_cpu_us_per_transfer:.1f}us "
     "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
-    "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f}\n{machine}"
+    "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f}\n{machine}\n{stages}"
 )
 
 
@@ -143,17 +143,16 @@ def profile(folder: Path, lines: int) -> str:
 
 
 def stages(folder: Path, start_us: float) -> str:
-    """From one stage at the slowest member to the next: p50/p99 in ms."""
-    times: dict[int, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+    """From a round's first seal until the slowest member passes each mark: p50/p99 in ms."""
+    rounds: dict[str, list[list[int]]] = defaultdict(list)
     for log in folder.rglob("*.log"):
-        for stage, number, at_us in re.findall(r"(\w+) round=(\d+) at_us=(\d+)", log.read_text()):
-            if int(at_us) > start_us:
-                times[int(number)][stage].append(int(at_us))
-    whole = [it for it in times.values() if all(it[stage] for stage in STAGES)]
-    marks = [[min(it["sealed"]), *(max(it[stage]) for stage in STAGES)] for it in whole]
-    text = f"{len(times)} rounds:"
-    for at, stage in enumerate(STAGES if marks else []):
-        gaps = sorted((mark[at + 1] - mark[at]) / 1000 for mark in marks)
+        for number, marks in re.findall(r"round=(\d+) marks_us=(\[.*\])", log.read_text()):
+            if min(marks_us := json.loads(marks)) > start_us:
+                rounds[number].append(marks_us)
+    text = f"{len(rounds)} rounds:"
+    for at, stage in enumerate(STAGES if rounds else []):
+        ends = ((min(it)[0], max(marks[at] for marks in it)) for it in rounds.values())
+        gaps = sorted((last_us - first_us) / 1000 for first_us, last_us in ends)
         text += f" {stage} {gaps[len(gaps) // 2]:.1f}/{gaps[len(gaps) * 99 // 100]:.1f}"
     return text
 
@@ -162,6 +161,7 @@ def summary(report: dict[str, Any], machine: dict[str, float], form: str, series
     # An older release, run for comparison, reports fewer figures.
     figures = defaultdict(lambda: math.nan, report | report["phases"][-1] | machine)
     figures["machine"] = " ".join(f"{name} {value:.1f}" for name, value in machine.items())
+    figures["stages"] = " ".join(f"{name} {ms:.2f}" for name, ms in report.get("stages_ms", []))
     text = form.format_map(figures)
     if series:
         text += "\np99 by second:"

@@ -16,6 +16,8 @@ pub struct NodeStatus {
     /// To peers and to the other nodes of its group, since the process started.
     #[serde(default)]
     pub link_bytes_sent: u64,
+    #[serde(default)]
+    pub stages: Vec<StageTime>,
     /// None if the system would not say.
     pub disk: Option<DiskSpace>,
     #[serde(default)]
@@ -29,6 +31,14 @@ pub struct NodeStatus {
     /// The member is a group, and this node knows of no leader. A limited token sees this too.
     #[serde(default)]
     pub is_leaderless: bool,
+}
+
+/// How long rounds have spent in one stage at this node, since the process started.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageTime {
+    pub stage: String,
+    pub rounds: u64,
+    pub total_us: u64,
 }
 
 impl NodeStatus {

@@ -43,6 +43,9 @@ pub struct HostRecord {
     pub member_disk_bytes: u64,
     /// For each node, its head and what it sent over its links.
     pub upload_bytes: Vec<(usize, u64)>,
+    /// For each node and stage of a round, in the last phase: its name, the rounds, and their time.
+    #[serde(default)]
+    pub stages: Vec<(String, u64, u64)>,
     /// Of the driver itself, over the same time.
     pub driver_cpu_us: u64,
     pub peak_member_rss_mib: f64,

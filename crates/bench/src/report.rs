@@ -35,6 +35,8 @@ pub struct Report {
     pub busiest_upload_bytes_per_transfer: Option<f64>,
     pub history_bytes_per_transfer: Option<f64>,
     pub driver_cores: f64,
+    /// The mean time of each stage of a round at a member, in the last phase.
+    pub stages_ms: Vec<(String, f64)>,
     pub recoveries: Vec<RecoveryReport>,
     pub faults: Vec<FaultReport>,
     pub heads: Vec<HeadSummary>,
@@ -163,6 +165,7 @@ impl Report {
                 .filter_map(|h| h.history_bytes_per_transfer)
                 .reduce(f64::max),
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
+            stages_ms: stage_means(&record.stages),
             recoveries: recoveries.collect(),
             faults: workload.faults.iter().map(|it| FaultReport::new(it, &all.seconds)).collect(),
             heads,
@@ -221,8 +224,24 @@ impl Report {
             figure
                 .map_or(Ok(()), |figure| writeln!(f, "{what:20}{figure:.1} {unit} a transfer"))?;
         }
+        if !self.stages_ms.is_empty() {
+            let stages: Vec<_> =
+                self.stages_ms.iter().map(|(it, ms)| format!("{it} {ms:.2}")).collect();
+            writeln!(f, "stages in ms        {}", stages.join(", "))?;
+        }
         writeln!(f, "driver CPU          {:.2} cores", self.driver_cores)
     }
+}
+
+fn stage_means(stages: &[(String, u64, u64)]) -> Vec<(String, f64)> {
+    let mut sums: Vec<(String, u64, u64)> = Vec::new();
+    for stage @ (name, rounds, total_us) in stages.iter().filter(|it| it.1 > 0) {
+        match sums.iter_mut().find(|sum| sum.0 == *name) {
+            Some(sum) => (sum.1, sum.2) = (sum.1 + rounds, sum.2 + total_us),
+            None => sums.push(stage.clone()),
+        }
+    }
+    sums.into_iter().map(|(name, rounds, us)| (name, us as f64 / rounds as f64 / 1000.0)).collect()
 }
 
 impl fmt::Display for Report {

@@ -20,6 +20,7 @@ mod opening;
 mod patience;
 mod payout;
 mod second_look;
+mod stages;
 mod storage;
 mod threads;
 mod tickets;

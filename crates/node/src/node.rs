@@ -30,6 +30,7 @@ use crate::history::{Bucket, fill_from_aside, use_bucket};
 use crate::link::{Identity, Mesh, Peers};
 use crate::log_writer::{LogWriter, Tray};
 use crate::second_look::Folder;
+use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
@@ -190,6 +191,7 @@ async fn start(
     let outlets = Outlets {
         inputs: inputs.clone(),
         peers,
+        stages: Stages::new(),
         checks: Checks::new(config.cores),
         db: stored.db.clone(),
         pools,
@@ -229,6 +231,7 @@ async fn start(
         plain_cursors_until,
         cursor_key,
         data_dir: config.data.clone(),
+        stages: outlets.stages.totals(),
         link_bytes_sent: &crate::link::SENT_BYTES,
     };
     tokio::spawn(crate::payout::write_once_settled(

@@ -54,6 +54,7 @@ pub struct Backend {
     /// For reporting free disk space.
     pub data_dir: PathBuf,
     pub link_bytes_sent: &'static AtomicU64,
+    pub stages: watch::Receiver<Vec<crate::StageTime>>,
 }
 
 impl Backend {

@@ -99,6 +99,7 @@ pub async fn may_spend_at(app: &App, grant: &Grant, transfer: &[u8]) -> Result<O
 
 /// Keeps what a payer needs, and zeroes the firm's and the head's figures.
 pub fn hide_figures(status: &mut NodeStatus) {
+    status.stages.clear();
     (status.recent, status.link_bytes_sent, status.disk, status.history) = Default::default();
     status.is_limited = true;
     let member = &mut status.member;

@@ -15,7 +15,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use super::branch::Branch;
 use super::clients::Clients;
 use super::clock::Clock;
-use super::metering::{measure, measure_uploads};
+use super::metering::{ask_members, measure};
 use super::milestones::{Milestone, Milestones};
 use super::send_queue::SendQueue;
 use super::{Progress, Stage, ledger, members, setup};
@@ -84,7 +84,7 @@ impl Host<'_> {
         let (subscriber, meter) = (Arc::clone(stage), Arc::clone(stage));
         background.spawn(async move { ledger::follow_tip(&subscriber, clock).await });
         let metering = tokio::spawn(measure(meter, clock));
-        let uploads = tokio::spawn(measure_uploads(Arc::clone(stage), clock));
+        let uploads = tokio::spawn(ask_members(Arc::clone(stage), clock));
         let histories = self.traffic(heads, clock).await?;
         uploads.await?;
         metering.await??;

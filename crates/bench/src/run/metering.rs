@@ -42,14 +42,27 @@ pub(super) async fn measure(stage: Arc<Stage>, clock: Clock) -> Result<()> {
 }
 
 /// Asking each of many members would itself be a load, so that is left out.
-pub(super) async fn measure_uploads(stage: Arc<Stage>, clock: Clock) {
+pub(super) async fn ask_members(stage: Arc<Stage>, clock: Clock) {
     if stage.devnet.plan().all_machines().count() > MEMBERS_METERED_PER_S {
         return;
     }
-    let before = usage::uploads(&stage.devnet).await;
+    let first = usage::statuses(&stage.devnet).await;
+    let last_phase_us = stage.workload.phases.last().map_or(0, |phase| micros(phase.for_s));
+    clock.sleep_until(stage.workload.traffic_end_us().saturating_sub(last_phase_us)).await;
+    let before = usage::statuses(&stage.devnet).await;
     clock.sleep_until(stage.workload.traffic_end_us()).await;
-    let after = usage::uploads(&stage.devnet).await.into_iter();
-    let sent = after
-        .filter_map(|(id, bytes)| Some((id.member.head, bytes.checked_sub(*before.get(&id)?)?)));
-    stage.record.lock().upload_bytes.extend(sent);
+    for (id, after) in usage::statuses(&stage.devnet).await {
+        let mut record = stage.record.lock();
+        let sent =
+            first.get(&id).and_then(|it| after.link_bytes_sent.checked_sub(it.link_bytes_sent));
+        record.upload_bytes.extend(sent.map(|bytes| (id.member.head, bytes)));
+        let stages = after.stages.into_iter().zip(before.get(&id).map_or(&[][..], |it| &it.stages));
+        record.stages.extend(stages.filter_map(|(new, old)| {
+            Some((
+                new.stage,
+                new.rounds.checked_sub(old.rounds)?,
+                new.total_us.checked_sub(old.total_us)?,
+            ))
+        }));
+    }
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use headwater_client::api::NodeStatus;
 use headwater_devnet::{Devnet, MachineId};
 use tokio::time::timeout;
 
@@ -59,11 +60,11 @@ impl Meter {
     }
 }
 
-/// What each node that answers in time has sent over its links since it started.
-pub async fn uploads(devnet: &Devnet) -> BTreeMap<MachineId, u64> {
+/// Of each node that answers in time.
+pub async fn statuses(devnet: &Devnet) -> BTreeMap<MachineId, NodeStatus> {
     let ask = async |id: MachineId| {
         let status = timeout(STATUS_PATIENCE, devnet.machine_client(id).ok()?.status()).await;
-        Some((id, status.ok()?.ok()?.link_bytes_sent))
+        Some((id, status.ok()?.ok()?))
     };
     let ids: Vec<_> = devnet.machines().map(|(id, _)| id).collect();
     join_all(ids.into_iter().map(ask)).await.into_iter().flatten().collect()

@@ -44,6 +44,7 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         version,
         recent,
         link_bytes_sent,
+        stages: app.backend.stages.borrow().clone(),
         disk,
         history,
         is_limited: false,

@@ -70,6 +70,7 @@ impl Rig {
             calls: send,
             names: watch::channel(Vec::new()).1,
             preparations: mpsc::channel(1).0,
+            stages: tokio::sync::watch::channel(Vec::new()).1,
             link_bytes_sent: Box::leak(Box::default()),
             saved: saved.subscribe(),
             tuning: Tuning::default(),
