@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{CheckpointRef, Hash, decode, encode, hash_of};
 use parking_lot::Mutex;
 
-use crate::files::{self, STEP_BYTES};
+use crate::files::{self, SteppedFile};
 use crate::frame::checksum;
 use crate::index::LENGTH_BYTES;
 use crate::{Database, Disk, DiskFile, damaged, is_damage, misuse};
@@ -16,9 +16,8 @@ use crate::{Database, Disk, DiskFile, damaged, is_damage, misuse};
 const MAX_PIECE_BYTES: usize = 16 << 20;
 /// The list's offset and checksum, which end a complete file.
 const FOOTER_BYTES: u64 = 16;
-/// A longer file is kept out of the page cache. Filling that with fresh memory slows the whole
-/// machine: see `journal/large-checkpoints.md`.
-const MOST_CACHED_BYTES: u64 = 128 << 20;
+/// A power cut costs a download no more than this.
+const SYNCED_BYTES: usize = 16 << 20;
 const COMPLETE: &str = "checkpoint-";
 const PARTIAL: &str = "partial-";
 /// An outdated checkpoint, for the next to overwrite. Freeing that much and allocating it again
@@ -74,7 +73,7 @@ impl Complete {
 }
 
 struct Partial {
-    file: Arc<dyn DiskFile>,
+    file: SteppedFile,
     pieces: Pieces,
     end: u64,
     unsynced_bytes: usize,
@@ -89,16 +88,15 @@ impl Partial {
 
     fn put(&mut self, pieces: &[impl AsRef<[u8]>]) -> io::Result<()> {
         for piece in pieces.iter().map(AsRef::as_ref) {
-            self.file.write_at(self.end, &encode(piece))?;
+            self.file.append(&(piece.len() as u32).to_le_bytes())?;
+            self.file.append(piece)?;
             self.note(piece_hash(piece), piece.len());
             self.unsynced_bytes += piece.len();
         }
-        if self.unsynced_bytes >= STEP_BYTES / 2 {
+        if self.unsynced_bytes >= SYNCED_BYTES {
             self.unsynced_bytes = 0;
-            self.file.sync()?;
-            if self.end > MOST_CACHED_BYTES {
-                self.file.uncache();
-            }
+            self.file.file.sync()?;
+            self.file.file.uncache();
         }
         Ok(())
     }
@@ -215,14 +213,16 @@ impl Database {
     pub fn begin_checkpoint(&self, number: u64, keep: &[Hash]) -> io::Result<usize> {
         let (disk, name) = (&*self.shared.disk, file_name(PARTIAL, number));
         let mut partials = self.shared.checkpoints.partial.lock();
-        partials.remove(&number);
+        // Its last step is only in memory. Each piece is checked below, so an error does no harm.
+        let _ = partials.remove(&number).map(|mut old| old.file.sync());
         let file = match files::open_to_overwrite(disk, &name) {
             Err(error) if is_damage(&error) => reuse_or_create(disk, &name)?,
             other => other?,
         };
+        let file = SteppedFile::new(file, self.step_bytes());
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
         for hash in keep {
-            match read_piece(&*partial.file, partial.end, hash) {
+            match read_piece(&*partial.file.file, partial.end, hash) {
                 // A sync of it may have failed, and no later one would write it.
                 Ok(piece) => partial.put(&[piece])?,
                 Err(_) => break,
@@ -247,12 +247,13 @@ impl Database {
     pub fn finish_checkpoint(&self, number: u64) -> io::Result<CheckpointRef> {
         let (disk, checkpoints) = (&*self.shared.disk, &self.shared.checkpoints);
         let mut partials = checkpoints.partial.lock();
-        let Partial { file, pieces, end, .. } =
+        let Partial { mut file, pieces, end, .. } =
             partials.remove(&number).ok_or_else(|| not_begun(number))?;
         let mut tail = encode(&pieces);
         tail.extend(encode(&(end, checksum(number, end, &tail))));
-        files::write_in_steps(&*file, end, &tail)?;
-        files::shrink_in_steps(&*file, end + tail.len() as u64)?;
+        file.append(&tail)?;
+        file.sync()?;
+        files::shrink_in_steps(&*file.file, end + tail.len() as u64)?;
         disk.rename(&file_name(PARTIAL, number), &file_name(COMPLETE, number))?;
         disk.sync_directory()?;
         let complete = Complete::new(pieces);

@@ -196,13 +196,15 @@ impl Database {
         self.catalog().stock.write_bytes >= LARGE_WRITE_BYTES
     }
 
-    /// A file for background work. Its syncs are in proportion to the log's own, which may wait
-    /// behind them.
+    /// A file for background work.
     pub(crate) fn create_stepped(&self, disk: &dyn Disk, name: &str) -> io::Result<SteppedFile> {
+        Ok(SteppedFile::new(disk.create(name)?, self.step_bytes()))
+    }
+
+    /// Background writes are in proportion to the log's own, which may wait behind them.
+    pub(crate) fn step_bytes(&self) -> usize {
         let write_bytes = self.catalog().stock.write_bytes as usize;
-        let step_bytes =
-            (2 * write_bytes).next_power_of_two().clamp(STEP_BYTES, LARGEST_STEP_BYTES);
-        Ok(SteppedFile::new(disk.create(name)?, step_bytes))
+        (2 * write_bytes).next_power_of_two().clamp(STEP_BYTES / 2, LARGEST_STEP_BYTES)
     }
 
     /// What the limit leaves for parts that the object store has too.
