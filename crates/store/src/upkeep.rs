@@ -52,6 +52,9 @@ pub(crate) struct Stock {
     last_cut: u64,
     /// By checkpoint, how much of the log led up to it from the one before. The newest three.
     stretches: BTreeMap<u64, u64>,
+    /// As the last upkeep found them, unless it failed: the checkpoint and the log's first round, and
+    /// how much had been appended.
+    last_upkeep: Option<((u64, u64), u64)>,
 }
 
 /// The next spare, while it is being filled with zeros.
@@ -78,6 +81,7 @@ impl Stock {
             write_bytes: 0,
             last_cut: 0,
             stretches: BTreeMap::new(),
+            last_upkeep: None,
         }
     }
 
@@ -168,21 +172,26 @@ impl Database {
     /// thread.
     pub fn upkeep(&self, checkpoint: u64) -> io::Result<Usage> {
         let _alone = self.shared.upkeeping.lock();
-        self.shared.upkeep_due.store(false, Ordering::Relaxed);
+        let was_due = self.shared.upkeep_due.swap(false, Ordering::Relaxed);
         // One that a settlement has undone is no way to the final state.
         let checkpoint = self.final_base().map_or(checkpoint, |base| base.min(checkpoint));
         self.prune(checkpoint);
+        let (ends, appended) = ((checkpoint, self.rounds().start), self.appended_bytes());
+        let last = self.catalog().stock.last_upkeep.take();
+        // Looking for waste lists the folder, which a log that has only grown is spared.
+        let sweeps = was_due || last.is_none_or(|last| last.0 != ends || last.1 == appended);
         // Each step runs even if one before it failed: on a full disk, the later ones make room.
         let steps = [
             self.prepare_spare(),
-            self.prune_checkpoints(checkpoint),
+            if sweeps { self.prune_checkpoints(checkpoint) } else { Ok(()) },
             self.shared.stand_ins.prune(&*self.shared.disk, checkpoint),
-            self.remove_unused(),
+            if sweeps { self.remove_unused() } else { Ok(()) },
             self.index_segments(),
             self.set_kept_aside(),
             self.index_skipped(),
         ];
         steps.into_iter().collect::<io::Result<()>>()?;
+        self.catalog().stock.last_upkeep = Some((ends, appended));
         self.prune(checkpoint);
         Ok(Usage { bytes: self.log_bytes(), limit_bytes: self.shared.config.history_bytes })
     }
