@@ -1,7 +1,7 @@
-//! A peer's first connection, which the driver's own thread reads and writes: a vote then crosses
+//! A peer's first connection, or a mate's, which the driver's own thread reads and writes: a vote then crosses
 //! no task, channel or thread on its way.
 //!
-//! An empty frame on it says that the connection for bulk data is wanted.
+//! A peer's empty frame says that the connection for bulk data is wanted.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,16 +10,21 @@ use std::task::{Context, Poll, Wake, Waker};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::task::AtomicWaker;
+use headwater_format::decode;
+use headwater_group as group;
 use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::oneshot;
 
 use super::frame::EMPTY_FRAME;
-use super::pump::MAX_QUEUED_BYTES;
+use super::pump::{HEAVY_BYTES, MAX_QUEUED_BYTES};
 use super::secure::Stream;
 use super::wire::{STEP_BYTES, Wire};
 
 /// With [`STEP_BYTES`], the most that one peer can put before the next poll.
 const FRAMES_PER_TURN: usize = 64;
+
+/// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
+const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
 
 /// Tells the driver which of its links to look at.
 #[derive(Default)]
@@ -40,16 +45,25 @@ pub struct Direct {
     bell: Arc<Bell>,
     waker: Waker,
     is_blocked: bool,
+    is_mate: bool,
     wants_bulk: Option<oneshot::Sender<()>>,
 }
 
 impl Direct {
-    pub fn new(stream: Stream, wants_bulk: oneshot::Sender<()>) -> Self {
-        let (wire, bell) = (Wire::new(stream, MAX_MESSAGE_BYTES), Arc::<Bell>::default());
+    /// Only a peer has a connection for bulk data.
+    pub fn new(stream: Stream, wants_bulk: Option<oneshot::Sender<()>>) -> Self {
+        let is_mate = wants_bulk.is_none();
+        let limit = if is_mate { MAX_GROUP_MESSAGE_BYTES } else { MAX_MESSAGE_BYTES };
+        let (wire, bell) = (Wire::new(stream, limit), Arc::<Bell>::default());
         let waker = Waker::from(bell.clone());
-        // The handshake may have read ahead.
-        waker.wake_by_ref();
-        Self { wire, bell, waker, is_blocked: false, wants_bulk: Some(wants_bulk) }
+        Self { wire, bell, waker, is_blocked: false, is_mate, wants_bulk }
+    }
+
+    /// To be called on the driver's thread. Whoever had it may have read ahead, or left bytes unsent.
+    pub fn adopt(&mut self) -> Result<()> {
+        self.is_blocked = true;
+        self.waker.wake_by_ref();
+        self.wire.adopt()
     }
 
     pub fn waker(&self) -> &Waker {
@@ -74,21 +88,33 @@ impl Direct {
         }
     }
 
-    /// What was heard before an error is good.
-    pub fn read(&mut self, link: LinkId, mut heard: impl FnMut(Event)) -> Result<()> {
+    /// What was heard before an error is good. Returns false if it stopped at a mate's heavy frame.
+    pub fn read(&mut self, link: LinkId, mut heard: impl FnMut(group::Event)) -> Result<bool> {
         let mut bytes = 0;
         for _ in 0..FRAMES_PER_TURN {
-            let frame = match self.wire.poll_frame(&mut Context::from_waker(&self.waker))? {
-                Poll::Pending => return Ok(()),
+            let cx = &mut Context::from_waker(&self.waker);
+            match self.wire.poll_length(cx)? {
+                Poll::Pending => return Ok(true),
+                Poll::Ready(HEAVY_BYTES..) if self.is_mate => return Ok(false),
+                Poll::Ready(_) => {}
+            }
+            let frame = match self.wire.poll_frame(cx)? {
+                Poll::Pending => return Ok(true),
                 Poll::Ready(Some(frame)) => frame,
+                Poll::Ready(None) if self.is_mate => break,
                 Poll::Ready(None) => {
-                    heard(Event::Receiving { link });
+                    heard(group::Event::Member(Event::Receiving { link }));
                     break;
                 }
             };
             match frame.is_empty() {
+                _ if self.is_mate => {
+                    heard(group::Event::Message { link, message: decode(&frame)? })
+                }
                 true => self.want_bulk(),
-                false => heard(Event::Message { link, message: in_order(&frame)? }),
+                false => {
+                    heard(group::Event::Member(Event::Message { link, message: in_order(&frame)? }))
+                }
             }
             bytes += frame.len();
             if bytes >= STEP_BYTES {
@@ -96,7 +122,7 @@ impl Direct {
             }
         }
         self.waker.wake_by_ref();
-        Ok(())
+        Ok(true)
     }
 
     /// Writes what the socket takes. Returns false if the peer is too far behind.

@@ -2,6 +2,8 @@
 //!
 //! A link to a peer has a second connection, for bulk data, from when either side first has some.
 //! If one of the two fails, so does the other.
+//!
+//! A mate's messages must stay in order, so its one connection is lent to the task while they are heavy.
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
@@ -12,13 +14,14 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use headwater_head::{Event, Incarnation, LinkId, Message};
-use tokio::sync::oneshot;
+use headwater_group::Event;
+use headwater_head::{Incarnation, LinkId, MAX_MESSAGE_BYTES, Message};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use super::direct::Direct;
-use super::pump::{Cargo, Feed, Outgoing, pump};
+use super::pump::{Cargo, Feed, HEAVY_BYTES, Outgoing, Pump, pump};
 use super::secure::{Stream, in_time};
 use super::wire::{Wire, describe};
 use crate::driver::{Input, Inputs};
@@ -56,13 +59,18 @@ impl Remote {
 /// Dials the second connection, or waits for the side that dialled the first to do so.
 pub type Second = BoxFuture<'static, Result<Stream>>;
 
+/// A mate's connection, with the task's end of what the driver sends meanwhile.
+pub struct Loan(Box<Direct>, Pump);
+
 /// The driver's end. Dropping it closes the link, once what was sent has left.
 pub struct Link {
     id: LinkId,
     pub remote: Remote,
-    /// Only a peer has one.
+    /// None while it is lent.
     direct: Option<Box<Direct>>,
     feed: Feed,
+    /// Only a mate has this.
+    loans: Option<mpsc::UnboundedSender<Loan>>,
     closing: Option<oneshot::Sender<Option<Box<Direct>>>>,
     /// Why the task has ended.
     ended: oneshot::Receiver<String>,
@@ -71,7 +79,24 @@ pub struct Link {
 impl Link {
     /// To be called on the driver's thread, before all else.
     pub fn adopt(&mut self) -> Result<()> {
-        self.direct.as_mut().map_or(Ok(()), |direct| direct.wire.adopt())
+        self.direct.as_mut().map_or(Ok(()), |direct| direct.adopt())
+    }
+
+    fn lend(&mut self) {
+        if let Some(loans) = &self.loans
+            && let Some(direct) = self.direct.take()
+        {
+            let (feed, pump) = pump(self.id, Cargo::Group);
+            self.feed = feed;
+            // If the task has just ended, the driver is about to hear of it.
+            let _ = loans.send(Loan(direct, pump));
+        }
+    }
+
+    pub fn take_back(&mut self, Loan(mut direct, pump): Loan) -> Result<()> {
+        self.flush()?;
+        pump.unload(&mut direct.wire);
+        self.direct.insert(direct).adopt()
     }
 
     pub fn pause_bulk(&self, is_paused: bool) {
@@ -79,6 +104,9 @@ impl Link {
     }
 
     pub fn stage(&mut self, frame: Bytes) {
+        if frame.len() >= HEAVY_BYTES {
+            self.lend();
+        }
         match &mut self.direct {
             Some(direct) => direct.wire.push(frame),
             None => self.feed.stage(Outgoing::Frame(frame)),
@@ -102,10 +130,13 @@ impl Link {
         self.direct.as_ref().is_some_and(|direct| direct.is_ready_or_wake(driver))
     }
 
-    /// Hands over what a peer has sent besides bulk data. After an error the link is to be dropped.
+    /// Hands over what has come besides bulk data. After an error the link is to be dropped.
     pub fn read(&mut self, heard: impl FnMut(Event)) -> Result<()> {
         let Some(direct) = self.direct.as_mut().filter(|it| it.take_turn()) else { return Ok(()) };
-        direct.read(self.id, heard)?;
+        if !direct.read(self.id, heard)? {
+            self.lend();
+            return Ok(());
+        }
         match self.ended.poll_unpin(&mut Context::from_waker(direct.waker())) {
             Poll::Ready(why) => bail!(why.unwrap_or_else(|_| "this node has fallen silent".into())),
             Poll::Pending => Ok(()),
@@ -131,49 +162,56 @@ pub async fn keep(
     inputs: &Inputs,
 ) {
     let is_peer = second.is_some();
-    let (feed, pump) = pump(id, if is_peer { Cargo::Bulk } else { Cargo::Group });
-    let (direct, pumped): (_, Second) = match second {
-        None => (None, Box::pin(async { Ok(stream) })),
-        Some(second) => {
-            let (wants_bulk, wanted) = oneshot::channel();
-            let opened = async {
-                if wanted.await.is_err() {
-                    return pending().await;
-                }
-                in_time(second).await.context("no connection for bulk data")
-            };
-            (Some(Box::new(Direct::new(stream, wants_bulk))), Box::pin(opened))
-        }
-    };
+    let ((feed, mut pump), (wants_bulk, wanted)) = (pump(id, Cargo::Bulk), oneshot::channel());
+    let direct = Some(Box::new(Direct::new(stream, is_peer.then_some(wants_bulk))));
+    let (loans, lent) = (!is_peer).then(mpsc::unbounded_channel).unzip();
     let ((closing, mut closed), (end, ended)) = (oneshot::channel(), oneshot::channel());
-    let link = Link { id, remote, direct, feed, closing: Some(closing), ended };
+    let link = Link { id, remote, direct, feed, loans, closing: Some(closing), ended };
     if inputs.send(Input::LinkUp { id, link }).await.is_err() {
         return;
     }
     let pumping = async {
-        let stream = pumped.await?;
-        Box::pin(pump.run(stream, inputs)).await
+        if let Some(lent) = lent {
+            return Box::pin(serve_loans(id, lent, inputs)).await;
+        }
+        let (Some(second), Ok(())) = (second, wanted.await) else { return pending().await };
+        let stream = in_time(second).await.context("no connection for bulk data")?;
+        Box::pin(pump.run(&mut Box::new(Wire::new(stream, MAX_MESSAGE_BYTES)), inputs)).await
     };
     let mut pumping = std::pin::pin!(pumping);
     let direct = tokio::select! {
-            biased;
-            direct = &mut closed => direct,
-            result = &mut pumping => {
-                let why = result.err().map_or("it was closed".into(), |error| describe(&error));
-                if !is_peer {
-                    let _ = inputs.send(Input::LinkDown { link: id, why }).await;
-    return;
-                }
-                let _ = end.send(why);
-                closed.await
+        biased;
+        direct = &mut closed => direct,
+        result = &mut pumping => {
+            let why = result.err().map_or("it was closed".into(), |error| describe(&error));
+            if !is_peer {
+                let _ = inputs.send(Input::LinkDown { link: id, why }).await;
+                return;
             }
-        };
+            let _ = end.send(why);
+            closed.await
+        }
+    };
     match direct {
         // Bulk data is worth nothing once its link has gone.
         Ok(Some(mut direct)) => close(&mut direct.wire).await,
         _ if is_peer => {}
         _ => tokio::select! { _ = pumping => {}, () = sleep(FLUSH_PATIENCE) => {} },
     }
+}
+
+async fn serve_loans(
+    link: LinkId,
+    mut lent: mpsc::UnboundedReceiver<Loan>,
+    inputs: &Inputs,
+) -> Result<()> {
+    while let Some(Loan(mut direct, mut pump)) = lent.recv().await {
+        direct.wire.adopt()?;
+        pump.run(&mut direct.wire, inputs).await?;
+        // It follows the messages that were read, which keeps them in order.
+        let _ = inputs.send(Input::LinkBack { link, loan: Loan(direct, pump) }).await;
+    }
+    Ok(())
 }
 
 async fn close(wire: &mut Wire) {

@@ -1,10 +1,12 @@
 //! Links as a driver sees them.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
 
-use headwater_format::Chunk;
+use headwater_format::{Chunk, decode, encode};
+use headwater_group as group;
 use headwater_head::{Event, Message, Slice};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -13,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::ends::{Second, keep};
 use super::frame::EMPTY_FRAME;
+use super::pump::HEAVY_BYTES;
 use super::tests::{identity, meet};
 use super::{Addresses, Link, Mesh, Remote, Stream, describe, frame};
 use crate::driver::Input;
@@ -33,7 +36,7 @@ pub async fn hear(link: &mut Link, count: usize) -> (Vec<Message>, Option<String
     let mut heard = Vec::new();
     loop {
         let read = link.read(|event| {
-            if let Event::Message { message, .. } = event {
+            if let group::Event::Member(Event::Message { message, .. }) = event {
                 heard.push(message);
             }
         });
@@ -242,4 +245,52 @@ async fn a_link_ends_if_its_bulk_data_has_no_connection_or_a_silent_one() {
     tokio::time::pause();
     assert!(unopened.failure().await.1.contains("no connection for bulk data"));
     assert!(silent.failure().await.1.contains("gone silent"));
+}
+
+/// A portion of an image, with that number for its term. Only the group's crate can name its kind.
+fn mates_message(number: u64, bytes: usize) -> group::Message {
+    let records = vec![headwater_store::Record::Marks(vec![0; bytes])];
+    let as_kind = |kind: u8| decode(&encode(&(kind, number, &records, 0u32))).ok();
+    (0..=u8::MAX).find_map(as_kind).unwrap()
+}
+
+#[tokio::test]
+async fn a_mates_messages_stay_in_order_while_heavy_ones_move_the_connection_to_a_task_and_back() {
+    let (End { mut link, mut queue }, far) = bare(None).await;
+    let (mut from, mut to) = tokio::io::split(far);
+    // The first heavy message is the mate's, and the second this node's.
+    let mut expected = VecDeque::from([mates_message(0, HEAVY_BYTES)]);
+    let first = frame(&expected[0]);
+    tokio::spawn(async move { tokio::io::copy(&mut (&first[..]).chain(&mut from), &mut to).await });
+    let (mut returns, mut read_here) = (0, [0; 3]);
+    for number in 1.. {
+        let mut bytes = 10;
+        while let Ok(input) = queue.try_recv() {
+            match input {
+                Input::FromMate { message, .. } => assert!(Some(message) == expected.pop_front()),
+                Input::LinkBack { loan, .. } => {
+                    link.take_back(loan).unwrap();
+                    returns += 1;
+                }
+                _ => panic!("the link has failed"),
+            }
+        }
+        let heard = |event| {
+            let group::Event::Message { message, .. } = event else { panic!("it is no message") };
+            assert!(Some(message) == expected.pop_front());
+            read_here[returns] += 1;
+            if read_here == [0, 1, 0] {
+                bytes = HEAVY_BYTES;
+            }
+        };
+        link.read(heard).unwrap();
+        if read_here[2] > 10 {
+            break;
+        }
+        expected.push_back(mates_message(number, bytes));
+        link.stage(frame(expected.back().unwrap()));
+        // So one is still on its way to the task whenever that gives the connection back.
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        link.flush().unwrap();
+    }
 }

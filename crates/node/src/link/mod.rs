@@ -17,7 +17,7 @@ mod tests;
 mod tls;
 mod wire;
 
-pub use ends::{Link, Remote};
+pub use ends::{Link, Loan, Remote};
 pub use frame::frame;
 pub use handshake::Identity;
 pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};

@@ -1,8 +1,8 @@
 //! A connection that a task serves, so that its bytes cost the driver's thread nothing: a peer's
-//! bulk data, or all that passes between two nodes of a group.
+//! bulk data, or all that passes between two nodes of a group while that is heavy.
 
 use std::future::poll_fn;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -15,7 +15,6 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use super::frame::{EMPTY_FRAME, frame_pieces};
-use super::secure::Stream;
 use super::wire::{Wire, weight};
 use crate::driver::{Input, Inputs};
 
@@ -24,8 +23,9 @@ use crate::driver::{Input, Inputs};
 pub const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 /// Received, and not yet taken by the core. One larger message may wait alone.
 const MAX_UNREAD_BYTES: usize = 4 << 20;
-/// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
-const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
+/// A mate's frame of this size takes its connection off the driver's thread, for at least that long.
+pub const HEAVY_BYTES: usize = 128 << 10;
+const HEAVY_SPELL: Duration = Duration::from_millis(500);
 const BATCHES_PER_WRITE: usize = 64;
 const SIGN_OF_LIFE_GAP: Duration = Duration::from_millis(250);
 /// The core's pings do not pass over a connection for bulk data, so it shows its own life.
@@ -46,6 +46,13 @@ pub enum Outgoing {
 }
 
 impl Outgoing {
+    fn push_to(self, wire: &mut Wire) {
+        match self {
+            Self::Frame(frame) => wire.push(frame),
+            Self::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
+        }
+    }
+
     fn weight(&self) -> usize {
         weight(match self {
             Self::Frame(frame) => frame.len(),
@@ -108,11 +115,15 @@ impl Feed {
 }
 
 /// Reading and writing take turns within one task, so the lock is never contended.
-struct Shared(Mutex<Wire>);
+struct Shared<'a> {
+    wire: Mutex<&'a mut Wire>,
+    /// Since the reader last looked.
+    was_heavy: AtomicBool,
+}
 
-impl Shared {
+impl Shared<'_> {
     fn with<T>(&self, step: impl FnOnce(&mut Wire) -> T) -> T {
-        step(&mut self.0.lock().expect("a panic aborts the process"))
+        step(&mut self.wire.lock().expect("a panic aborts the process"))
     }
 
     async fn drive<T>(&self, step: fn(&mut Wire, &mut Context) -> Poll<T>) -> T {
@@ -121,11 +132,18 @@ impl Shared {
 }
 
 impl Pump {
-    /// Runs until the connection fails, or its feed is dropped and all is sent.
-    pub async fn run(mut self, stream: Stream, inputs: &Inputs) -> Result<()> {
+    /// Moves what the task has not taken yet to the connection.
+    pub fn unload(mut self, wire: &mut Wire) {
+        while let Ok((batch, _)) = self.batches.try_recv() {
+            batch.into_iter().for_each(|outgoing| outgoing.push_to(wire));
+        }
+    }
+
+    /// Runs until the connection fails, or its feed is dropped and all is sent, or a group's traffic
+    /// is light again.
+    pub async fn run(&mut self, wire: &mut Wire, inputs: &Inputs) -> Result<()> {
         let (link, cargo, pauses) = (self.link, self.cargo, self.pauses.clone());
-        let limit = if cargo == Cargo::Bulk { MAX_MESSAGE_BYTES } else { MAX_GROUP_MESSAGE_BYTES };
-        let wire = Shared(Mutex::new(Wire::new(stream, limit)));
+        let wire = Shared { wire: Mutex::new(wire), was_heavy: AtomicBool::new(false) };
         tokio::select! {
             biased;
             result = self.write(&wire) => result,
@@ -133,8 +151,9 @@ impl Pump {
         }
     }
 
-    async fn write(&mut self, wire: &Shared) -> Result<()> {
+    async fn write(&mut self, wire: &Shared<'_>) -> Result<()> {
         let mut batches = Vec::new();
+        wire.drive(Wire::poll_flush).await?;
         loop {
             let next = self.batches.recv_many(&mut batches, BATCHES_PER_WRITE);
             let count = match self.cargo {
@@ -148,10 +167,8 @@ impl Pump {
             }
             let weight = batches.iter().map(|(_, weight)| weight).sum();
             for outgoing in batches.drain(..).flat_map(|(batch, _)| batch) {
-                wire.with(|wire| match outgoing {
-                    Outgoing::Frame(frame) => wire.push(frame),
-                    Outgoing::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
-                });
+                wire.was_heavy.fetch_or(outgoing.weight() >= HEAVY_BYTES, Relaxed);
+                wire.with(|wire| outgoing.push_to(wire));
             }
             wire.drive(Wire::poll_flush).await?;
             self.queued_bytes.fetch_sub(weight, Relaxed);
@@ -160,15 +177,23 @@ impl Pump {
 }
 
 async fn read(
-    wire: &Shared,
+    wire: &Shared<'_>,
     link: LinkId,
     cargo: Cargo,
     mut pauses: watch::Receiver<bool>,
     inputs: &Inputs,
 ) -> Result<()> {
     let room = Arc::new(Semaphore::new(MAX_UNREAD_BYTES));
+    let mut looked = Instant::now();
     loop {
         let length = hear(wire, cargo, Wire::poll_length).await?;
+        wire.was_heavy.fetch_or(length >= HEAVY_BYTES, Relaxed);
+        if cargo == Cargo::Group && looked.elapsed() >= HEAVY_SPELL {
+            looked = Instant::now();
+            if !wire.was_heavy.swap(false, Relaxed) && wire.with(|it| it.unsent_weight()) == 0 {
+                return Ok(());
+            }
+        }
         // An error means that the link is being closed.
         let _ = pauses.wait_for(|is_paused| !is_paused).await;
         let _room = room.clone().acquire_many_owned(length.min(MAX_UNREAD_BYTES) as u32).await?;
@@ -199,7 +224,7 @@ async fn read(
 }
 
 async fn hear<T>(
-    wire: &Shared,
+    wire: &Shared<'_>,
     cargo: Cargo,
     step: fn(&mut Wire, &mut Context) -> Poll<Result<T>>,
 ) -> Result<T> {

@@ -193,7 +193,7 @@ async fn strangers_cannot_keep_a_mate_from_the_group_port() {
 async fn fail_together(failing: usize, patience: Duration) -> bool {
     let (port, mut queue, _tasks) = group_port().await;
     let mut streams = Vec::from(dial_mate(TcpStream::connect(port).await.unwrap()).await);
-    let _link = queue.recv().await;
+    let (_, mut link) = super::ends_tests::next_link(&mut queue).await;
     let beat = encode(&Beat::Leads { term: 7, gap_us: 20_000 });
     let mut read = vec![0; 1 + beat.len()];
     streams[1].read_exact(&mut read).await.unwrap();
@@ -205,7 +205,11 @@ async fn fail_together(failing: usize, patience: Duration) -> bool {
     }
     streams.remove(failing);
     let both_end = async {
-        assert!(matches!(queue.recv().await, Some(Input::LinkDown { .. })));
+        tokio::select! {
+            input = queue.recv() => assert!(matches!(input, Some(Input::LinkDown { .. }))),
+            (_, why) = super::ends_tests::hear(&mut link, usize::MAX) => assert!(why.is_some()),
+        }
+        drop(link);
         let _closed = streams[0].read_to_end(&mut read).await;
     };
     tokio::time::timeout(patience, both_end).await.is_ok()
