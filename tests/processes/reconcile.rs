@@ -193,6 +193,10 @@ async fn pruned_history_is_never_skipped_and_still_gives_a_right_opening_balance
     assert_eq!((&*gist(&statement), text(&statement["basis"])), ("900, paid -20, 880", "member"));
 
     run(&at, &format!("archive save new {node}"));
+    // As an object store has its later parts.
+    let (first, nested) = (files_of(&at.join("new")).remove(0), at.join("new/000003"));
+    std::fs::create_dir(&nested).unwrap();
+    std::fs::rename(&first, nested.join(first.file_name().unwrap())).unwrap();
     assert_eq!(run(&at, "archive verify new --manifest manifest.json")["replayed"], false);
     assert_fails(&at, &format!("{period} --archive new"), "--opening-balance");
     let given = run(&at, &format!("{period} --archive new --opening-balance 900"));

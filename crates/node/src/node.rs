@@ -135,8 +135,9 @@ async fn start(
         }
     });
     let (kit_file, stored) = opening.await??;
+    let volume_key = hash_of("volume-key", &(head_key.seed(), head)).0;
     bucket
-        .map(|bucket| use_bucket(&stored.db, bucket, membership.manifest.subscribe()))
+        .map(|bucket| use_bucket(&stored.db, bucket, volume_key, membership.manifest.subscribe()))
         .transpose()?;
     fill_from_aside(&stored.db, membership.manifest.subscribe())?;
     // A group's node has its mates, and its log may be ahead of what they have agreed.

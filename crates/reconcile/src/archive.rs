@@ -33,8 +33,12 @@ impl Archive {
         let manifest = read_manifest(&folder.join(MANIFEST_FILE));
         let manifest = manifest.with_context(|| format!("{name} is not an archive"))?;
         let (settled, mut found) = (read_settlement(folder, &manifest)?, Vec::new());
-        for file in std::fs::read_dir(folder).with_context(|| format!("cannot read {name}"))? {
-            let name = file?.file_name().into_string().unwrap_or_default();
+        for name in names_in(folder)? {
+            // An object store has its later parts in numbered subfolders.
+            if name.parse::<u64>().is_ok() && folder.join(&name).is_dir() {
+                let nested = |file: String| Some((rounds_of(&file)?, format!("{name}/{file}")));
+                found.extend(names_in(&folder.join(&name))?.into_iter().filter_map(nested));
+            }
             found.extend(rounds_of(&name).map(|rounds| (rounds, name)));
         }
         found.retain(|(rounds, _)| settled.as_ref().is_none_or(|it| rounds.start <= it.number()));
@@ -160,6 +164,11 @@ impl Archive {
         }
         Ok(rounds)
     }
+}
+
+fn names_in(folder: &Path) -> Result<Vec<String>> {
+    let files = folder.read_dir().with_context(|| format!("cannot read {}", folder.display()))?;
+    files.map(|file| Ok(file?.file_name().into_string().unwrap_or_default())).collect()
 }
 
 fn read_settlement(folder: &Path, manifest: &Manifest) -> Result<Option<Box<Certificate>>> {

@@ -3,6 +3,7 @@
 //!
 //! `cargo bench -p headwater-store --bench history -- --help`
 
+mod aged;
 mod measures;
 
 use std::path::{Path, PathBuf};
@@ -15,7 +16,7 @@ use borsh::BorshDeserialize;
 use clap::Parser;
 use headwater_format::*;
 use headwater_store::{
-    Backlog, Cursor, Database, Horizon, Log, Party, RealDisk, Record, StoreConfig, open,
+    Backlog, Cursor, Database, Horizon, Log, Objects, Party, RealDisk, Record, StoreConfig, open,
 };
 use measures::{percentiles, resources};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
@@ -47,6 +48,9 @@ struct Options {
     /// Where to put the files, which are removed afterwards.
     #[arg(long, default_value = ".")]
     directory: PathBuf,
+    /// Moves parts and their index to a folder, as a node with an object store does.
+    #[arg(long)]
+    object_store: bool,
     /// Leaves out the measurements of reading.
     #[arg(long)]
     only_write: bool,
@@ -146,6 +150,10 @@ fn repeat(done: &AtomicBool, mut step: impl FnMut() -> io::Result<Backlog>) -> f
     }
 }
 
+fn hurried(backlog: Backlog) -> Backlog {
+    if backlog == Backlog::None { backlog } else { Backlog::Large }
+}
+
 /// Asks about recent transfers, as many as the main job's clients send twice.
 fn look_up_recent(db: &Database, count: u64, asked: &mut u64) {
     let at = Horizon { saved: db.certified().unwrap_or(0), settled: false };
@@ -173,6 +181,14 @@ fn write(options: &Options, path: &Path) {
         let tidying = spawn("tidy", written, Box::new(move || b.tidy_history()));
         let upkeep = move || c.upkeep(c.rounds().end.saturating_sub(1)).map(|_| Backlog::None);
         let upkeeping = spawn("upkeep", written, Box::new(upkeep));
+        let folder = options.object_store.then(|| aged::Folder::under(path, db));
+        let storing = folder.map(|folder| {
+            let (objects, [a, b]) = (folder.clone() as Arc<dyn Objects>, [db.clone(), db.clone()]);
+            [
+                spawn("uploads", written, Box::new(move || folder.upload(&a))),
+                spawn("volumes", written, Box::new(move || b.tend_volumes(&objects).map(hurried))),
+            ]
+        });
         let look_up = move || {
             look_up_recent(&d, count, &mut asked);
             Ok(Backlog::None)
@@ -212,6 +228,15 @@ fn write(options: &Options, path: &Path) {
         written.store(true, Relaxed);
         let [tidying, upkeeping] = [tidying, upkeeping].map(|thread| thread.join().unwrap());
         let making: f64 = makers.into_iter().map(|thread| thread.join().unwrap()).sum();
+        let storing = storing.map(|threads| threads.map(|thread| thread.join().unwrap()));
+        if let Some([uploads, volumes]) =
+            storing.map(|it| it.map(|it| it * 1e6 / options.transfers as f64))
+        {
+            println!(
+                "us of CPU a transfer: uploads {uploads:.2}, volumes {volumes:.2}; and besides:"
+            );
+        }
+        let making = making + storing.iter().flatten().sum::<f64>();
         let (all, logging) = (resources().0 - making, thread_seconds());
         let writing = all - logging - upkeeping - tidying - looking;
         let [all, logging, upkeeping, writing, tidying, looking] =
@@ -285,6 +310,7 @@ fn read(options: &Options, path: &Path) {
 fn main() {
     let options = Options::parse();
     if options.read {
+        let read = if options.object_store { aged::read } else { read };
         return read(&options, &options.directory);
     }
     let directory = tempfile::tempdir_in(&options.directory).unwrap();
@@ -301,6 +327,7 @@ fn main() {
     assert!(
         reader
             .args(sizes)
+            .args(options.object_store.then_some("--object-store"))
             .args(["--read", "--directory"])
             .arg(directory.path())
             .status()

@@ -42,8 +42,9 @@ pub use chosen::Chosen;
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
-    Backlog, Download, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Offer, PartName, Share,
-    Thinning, Trust, check_rounds, decode_part, encode_part,
+    Backlog, Download, Errand, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Objects, Offer,
+    PartName, Share, Thinning, Trust, VolumeConfig, VolumeName, check_rounds, decode_part,
+    encode_part,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};

@@ -18,6 +18,7 @@ pub struct Search<'a> {
     readers: Vec<Reader<'a>>,
     whole_from: Cell<u64>,
     awaits_part: Cell<bool>,
+    asks_store: Cell<bool>,
 }
 
 /// One appearance of a transfer in a round.
@@ -47,7 +48,15 @@ impl Database {
             let readers = spans.into_iter().map(|span| self.reader(&mut catalog, span)).collect();
             drop(catalog);
             let (whole_from, awaits_part) = (1.into(), false.into());
-            let result = ask(&Search { db: self, end, logged, readers, whole_from, awaits_part });
+            let result = ask(&Search {
+                db: self,
+                end,
+                logged,
+                readers,
+                whole_from,
+                awaits_part,
+                asks_store: true.into(),
+            });
             // Another reader may have met the damage, and left this one an index with a hole.
             if self.readable_rounds().start == certified.start {
                 return result;
@@ -62,9 +71,27 @@ impl Search<'_> {
         self.whole_from.get()
     }
 
-    /// Whether the index names a round that is kept, but has yet to come from the object store.
+    /// Whether the index names a round that is kept but has yet to come from the object store, or
+    /// some of the index itself has.
     pub fn awaits_part(&self) -> bool {
         self.awaits_part.get()
+    }
+
+    /// Runs `ask` without the index in the object store, and again with it unless that was `enough`.
+    pub fn nearest_first<T>(
+        &self,
+        ask: impl Fn() -> io::Result<T>,
+        is_enough: impl Fn(&T) -> bool,
+    ) -> io::Result<T> {
+        self.asks_store.set(false);
+        let near = ask()?;
+        if !self.awaits_part() || is_enough(&near) {
+            return Ok(near);
+        }
+        self.asks_store.set(true);
+        self.awaits_part.set(false);
+        self.whole_from.set(1);
+        ask()
     }
 
     /// Just the applied transfer if there is one, or else the skipped copies, newest first.
@@ -110,6 +137,27 @@ impl Search<'_> {
     ) -> io::Result<Option<Sighting>> {
         let db = self.db;
         let (places, mut seen) = db.history().places_of(key, &self.logged)?;
+        if let Some(found) = self.among(places, &is_it, &mut seen)? {
+            return Ok(Some(found));
+        }
+        let (places, has_all) =
+            db.history().shelved_places(self.asks_store.get().then_some(key), &mut seen);
+        self.awaits_part.update(|awaits| awaits || !has_all);
+        let found = self.among(places, &is_it, &mut seen)?;
+        if found.is_none() {
+            self.note_unseen(history::with(seen, self.logged.clone()));
+        }
+        Ok(found)
+    }
+
+    /// Takes the rounds that it cannot read out of `seen`.
+    fn among(
+        &self,
+        places: Vec<history::Place>,
+        is_it: impl Fn(&Body) -> bool,
+        seen: &mut RangeSet<u64>,
+    ) -> io::Result<Option<Sighting>> {
+        let db = self.db;
         for place in places {
             let snapshot = place.round();
             if snapshot >= self.end || self.logged.contains(&snapshot) {
@@ -128,7 +176,6 @@ impl Search<'_> {
                 return Ok(Some(Sighting { snapshot, id: body.id(), body, skipped: None }));
             }
         }
-        self.note_unseen(history::with(seen, self.logged.clone()));
         Ok(None)
     }
 

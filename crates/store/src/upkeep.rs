@@ -218,10 +218,11 @@ impl Database {
 
     /// What the limit leaves for parts that the object store has too.
     pub(crate) fn room_for_parts(&self) -> u64 {
+        let index_bytes = self.history().index_bytes().min(self.room_for_index().unwrap_or(0));
         let (config, catalog) = (&self.shared.config, self.catalog());
         let spare_bytes =
             (catalog.free_segments().len() as u64 + 2) * config.largest_segment_bytes();
-        config.history_bytes.saturating_sub(catalog.log_bytes() + spare_bytes)
+        config.history_bytes.saturating_sub(catalog.log_bytes() + spare_bytes + index_bytes)
     }
 
     /// The log's next segment and how much it should hold, given what went into the last.

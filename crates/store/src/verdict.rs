@@ -67,7 +67,14 @@ impl Database {
             return Ok(Answer::Rejected(Rejection::Malformed(flaw)));
         }
         let body = transfer.as_ref().map(|transfer| &transfer.body);
-        self.search(at, |search| self.judge(search, id, body, skipped, at))
+        // Resends and double spends are mostly of recent transfers, and then cost the object store nothing.
+        let is_enough = |answer: &Answer| {
+            *answer != Answer::Refused(Refusal::NotHereYet)
+                && *answer != Answer::for_invalid(Invalid::InputMissing)
+        };
+        self.search(at, |search| {
+            search.nearest_first(|| self.judge(search, id, body, skipped, at), is_enough)
+        })
     }
 
     fn judge(

@@ -2,6 +2,7 @@
 
 use std::{fs, sync::Arc};
 
+use headwater_client::api::SnapshotsQuery;
 use headwater_store::{PartName, ReadOnlyDisk};
 
 use super::*;
@@ -65,7 +66,7 @@ async fn disks_that_are_lost_in_the_midst_of_trading_cost_only_the_rounds_that_n
                 wait_for_history(&pair.net, 0, |history| history.troubles.is_empty()).await;
             } else {
                 pair.assert_has_receipt().await;
-                pair.until(|| pair.has_file_of(name)).await;
+                pair.assert_serves(name).await;
                 pair.wait_for_trouble(&format!("to {} are lost", whole_from - 1)).await;
             }
         }
@@ -92,12 +93,24 @@ impl Pair {
         first
     }
 
-    /// Whether member 0 has a part that starts where that one does.
-    fn has_file_of(&self, part: &str) -> bool {
-        let start = part.split_inclusive('-').next().unwrap();
-        let history = self.net.data_folder(member(0)).join("history");
-        let all = [".part", ".stored"].map(|suffix| files_in(&history, suffix)).concat();
-        all.iter().any(|path| name(path).starts_with(start))
+    /// Member 0 gives every round of that part in the end.
+    async fn assert_serves(&self, part: &str) {
+        let client = self.net.client(member(0)).unwrap();
+        for number in PartName::parse(part).unwrap().rounds() {
+            let is_served = || async {
+                let query =
+                    SnapshotsQuery { after: Some(number - 1), limit: Some(1), wait_ms: None };
+                ensure!(
+                    client
+                        .rounds(query)
+                        .await?
+                        .first()
+                        .is_some_and(|it| it.header.number == number)
+                );
+                Ok(())
+            };
+            wait_for(Some(self.net.member(member(0))), is_served).await.unwrap();
+        }
     }
 
     async fn assert_has_receipt(&self) {

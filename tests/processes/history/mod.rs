@@ -4,6 +4,7 @@ mod ends;
 mod gaps;
 mod new_disks;
 mod stores;
+mod volumes;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};

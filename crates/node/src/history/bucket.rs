@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, read_secret};
 use headwater_format::Manifest;
-use headwater_store::PartName;
+use headwater_store::{PartName, VolumeName};
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
@@ -25,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// For each next step of a listing.
 const LISTING_PATIENCE: Duration = Duration::from_secs(10);
 const LISTED_AHEAD: usize = 1000;
+/// The parts that start in each so many rounds share a subfolder. The first ones need none.
+pub const FOLDER_ROUNDS: u64 = 1_000_000;
 
 #[derive(Clone)]
 enum Kind {
@@ -42,6 +44,8 @@ pub struct Bucket {
     folders: Vec<Path>,
     /// Those of the nodes of its group, which only one with a limit on age uses.
     nodes_folders: Vec<Path>,
+    /// Of this node's volumes, which no other node reads or changes.
+    index: Path,
 }
 
 /// An object with the name of a part.
@@ -115,6 +119,16 @@ fn folder_of(manifest: &Manifest, member: usize) -> Path {
     Path::from(format!("{}/member-{name}", manifest.head_id()))
 }
 
+/// Where a part is written, and then any other place where an earlier release wrote it.
+fn paths_of(folder: &Path, part: PartName) -> impl Iterator<Item = Path> {
+    let nested = subfolder(folder, part.rounds().start / FOLDER_ROUNDS);
+    nested.into_iter().chain([folder.clone()]).map(move |it| it.join(part.to_string()))
+}
+
+fn subfolder(folder: &Path, number: u64) -> Option<Path> {
+    (number > 0).then(|| folder.clone().join(format!("{number:06}")))
+}
+
 impl Bucket {
     /// Touches neither the network nor the folder.
     pub fn new(node: &Config, manifest: &Manifest, member: usize) -> Result<Option<Self>> {
@@ -130,7 +144,9 @@ impl Bucket {
         }
         let nodes = node.group.iter().flat_map(|group| group.nodes.keys());
         let nodes_folders = nodes.map(|name| Path::from(format!("{shared}-{name}"))).collect();
-        Ok(Some(Self { config, kind: watch::Sender::new(kind), shared, folders, nodes_folders }))
+        let index = node.group.as_ref().map_or("index".into(), |it| format!("index-{}", it.name));
+        let (index, kind) = (shared.clone().join(index), watch::Sender::new(kind));
+        Ok(Some(Self { config, kind, shared, folders, nodes_folders, index }))
     }
 
     pub fn keep_ms(&self) -> Option<u64> {
@@ -149,7 +165,7 @@ impl Bucket {
             Kind::S3(store, _) => Ok(store),
             Kind::Folder(path) => {
                 let opened = tokio::task::spawn_blocking(|| LocalFileSystem::new_with_prefix(path));
-                Ok(Arc::new(opened.await??.with_fsync(true)))
+                Ok(Arc::new(opened.await??.with_fsync(true).with_automatic_cleanup(true)))
             }
         }
     }
@@ -164,6 +180,31 @@ impl Bucket {
 
     pub async fn put(&self, name: impl ToString, bytes: Vec<u8>) -> Result<()> {
         self.write(self.own_path(name), bytes).await
+    }
+
+    pub async fn put_part(&self, part: PartName, bytes: Vec<u8>) -> Result<()> {
+        self.write(paths_of(&self.folders[0], part).next().expect("it has a place"), bytes).await
+    }
+
+    fn index_path(&self, name: &str) -> Path {
+        Path::from(format!("{}/{name}", self.index))
+    }
+
+    pub async fn put_in_index(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.write(self.index_path(name), bytes).await
+    }
+
+    pub async fn get_from_index(&self, name: &str, bytes: Range<u64>) -> Result<Option<Vec<u8>>> {
+        self.read(self.index_path(name), Some(bytes.clone()), bytes.end - bytes.start).await
+    }
+
+    pub async fn delete_from_index(&self, name: &str) -> Result<()> {
+        self.remove(self.index_path(name)).await
+    }
+
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeName>> {
+        let objects = self.objects_in(&self.index).await?;
+        Ok(objects.iter().filter_map(|it| VolumeName::parse(&it.name)).collect())
     }
 
     pub async fn put_marker(&self, name: &str) -> Result<()> {
@@ -189,9 +230,10 @@ impl Bucket {
     /// A folder shows a file whose name may not last, if the process that wrote it was killed.
     pub async fn make_durable(&self, part: PartName) -> Result<()> {
         let Kind::Folder(root) = self.kind.borrow().clone() else { return Ok(()) };
-        let folders: Vec<_> = self.folders.iter().map(|it| root.join(it.as_ref())).collect();
+        let paths = self.folders.iter().flat_map(|folder| paths_of(folder, part));
+        let paths: Vec<_> = paths.map(|it| root.join(it.as_ref())).collect();
         let sync = move || {
-            let mut holding = folders.iter().filter(|it| it.join(part.to_string()).exists());
+            let mut holding = paths.iter().filter(|it| it.exists()).filter_map(|it| it.parent());
             // That syncs it, and the folders above it.
             create_folder(holding.next().context("it has gone")?, Readers::OwnerOnly)
         };
@@ -239,8 +281,7 @@ impl Bucket {
     pub async fn get(&self, part: PartName, bytes: Range<u64>) -> Result<Option<Vec<u8>>> {
         let length = bytes.end - bytes.start;
         let range = Some(bytes).filter(|_| length < part.bytes());
-        for folder in &self.folders {
-            let path = folder.clone().join(part.to_string());
+        for path in self.folders.iter().flat_map(|folder| paths_of(folder, part)) {
             if let Some(found) = self.read(path, range.clone(), length).await? {
                 return Ok(Some(found));
             }
@@ -266,9 +307,14 @@ impl Bucket {
         length: u64,
     ) -> Result<Option<Vec<u8>>> {
         within(patience(length), async {
-            let options = GetOptions::new().with_range(range);
-            let mut chunks = match self.store().await?.get_opts(&path, options).await {
+            let (store, start) = (self.store().await?, range.as_ref().map(|it| it.start));
+            let mut chunks = match store.get_opts(&path, GetOptions::new().with_range(range)).await
+            {
                 Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                // An object that is cut short is damaged, which no further try would change.
+                Err(_) if start.is_some() && Some(store.head(&path).await?.size) <= start => {
+                    return Ok(Some(Vec::new()));
+                }
                 found => found?.into_stream(),
             };
             let mut found = Vec::new();
@@ -282,10 +328,12 @@ impl Bucket {
         .await
     }
 
-    pub async fn list(&self) -> Result<Vec<Listed>> {
+    /// One subfolder's parts. Number 0 is the folder itself, which may have parts of any rounds.
+    pub async fn list(&self, number: u64) -> Result<Vec<Listed>> {
         let mut listed = Vec::new();
         for folder in &self.folders {
-            for Object { name, bytes, written_ms } in self.objects_in(folder).await? {
+            let place = subfolder(folder, number).unwrap_or(folder.clone());
+            for Object { name, bytes, written_ms } in self.objects_in(&place).await? {
                 let is_own = *folder == self.folders[0];
                 let found = |part: PartName| Listed {
                     part,
@@ -301,12 +349,45 @@ impl Bucket {
 
     /// Only from the folder that this node writes to.
     pub async fn delete(&self, part: PartName) -> Result<()> {
+        for path in paths_of(&self.folders[0], part) {
+            self.remove(path).await?;
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, path: Path) -> Result<()> {
         within(PATIENCE, async {
-            match self.store().await?.delete(&self.own_path(part)).await {
+            match self.store().await?.delete(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(()),
                 deleted => Ok(deleted?),
             }
         })
         .await
+    }
+}
+
+#[tokio::test]
+async fn a_late_part_goes_into_a_subfolder_and_is_also_found_where_earlier_releases_put_it() {
+    let (root, shared) = (tempfile::tempdir().unwrap(), Path::from("head/member-0"));
+    let bucket = Bucket {
+        config: HistoryConfig::default(),
+        kind: watch::Sender::new(Kind::Folder(root.path().into())),
+        folders: vec![shared.clone()],
+        nodes_folders: Vec::new(),
+        index: shared.clone().join("index"),
+        shared,
+    };
+    let [old, new] = [7, 8].map(|it| format!("00000300000{it}-00000300000{it}-0-3-{:016}.part", 0));
+    let [old, new] = [old, new].map(|name| PartName::parse(&name).unwrap());
+    bucket.put(old, b"old".into()).await.unwrap();
+    bucket.put_part(new, b"new".into()).await.unwrap();
+    for (part, folder, end) in [(old, 0, b"ld"), (new, 3, b"ew")] {
+        let listed = bucket.list(folder).await.unwrap();
+        assert_eq!(listed.iter().map(|it| it.part).collect::<Vec<_>>(), [part]);
+        bucket.make_durable(part).await.unwrap();
+        assert_eq!(bucket.get(part, 1..3).await.unwrap().unwrap(), end);
+        assert_eq!(bucket.get(part, 5..6).await.unwrap().unwrap(), b"");
+        bucket.delete(part).await.unwrap();
+        assert_eq!(bucket.get_whole(part).await.unwrap(), None);
     }
 }

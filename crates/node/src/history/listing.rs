@@ -76,7 +76,8 @@ impl S3Lister {
     ) -> Result<(Vec<Object>, Option<String>)> {
         let (mut url, prefix) = (self.bucket.clone(), format!("{folder}/"));
         // XML cannot hold every character of a key.
-        let query = [("list-type", "2"), ("prefix", &prefix), ("encoding-type", "url")];
+        let query =
+            [("list-type", "2"), ("prefix", &prefix), ("delimiter", "/"), ("encoding-type", "url")];
         url.query_pairs_mut()
             .extend_pairs(query)
             .extend_pairs(token.map(|it| ("continuation-token", it)));

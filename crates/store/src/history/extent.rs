@@ -64,7 +64,9 @@ impl Database {
         let newest_ms = holdings.parts_from(0).next_back().map_or(0, |part| part.first_ms());
         let limit_ms = now_ms.min(newest_ms).saturating_sub(keep_ms);
         let is_old = |it: &PartName| it.first_ms() < limit_ms && it.rounds().start <= last;
-        let old: Vec<_> = holdings.parts_from(0).take_while(is_old).collect();
+        // Volumes are from before the limit was set. They go together, with the parts that follow them.
+        let shelved_until = history.volumes.rounds().last().map_or(0, |rounds| rounds.end);
+        let old: Vec<_> = holdings.parts_from(shelved_until).take_while(is_old).collect();
         drop(holdings);
         let is_recent = |part: &&PartName| {
             let written_ms = history.disk.written_ms(&part.to_string());
@@ -77,6 +79,7 @@ impl Database {
         };
         let oldest_kept = old.iter().find(is_recent).filter(|_| !mutant("expire-by-header-time"));
         let oldest_kept = oldest_kept.or(old.last());
+        let oldest_kept = oldest_kept.filter(|it| shelved_until == 0 || Some(*it) != old.first());
         let needed = self.final_state_needs_from().unwrap_or(if has_passed { 0 } else { u64::MAX });
         history.holdings.lock().revive_from(needed);
         let first = oldest_kept.map_or(0, |part| needed.min(part.rounds().start));
@@ -132,7 +135,8 @@ impl Database {
 
     pub fn history_status(&self, now_ms: u64) -> io::Result<HistoryStatus> {
         let (history, missing_snapshots) = (self.history(), self.missing_snapshots());
-        let index_bytes: u64 = history.index().runs().iter().map(|run| run.bytes()).sum();
+        let (index_bytes, volumes) = (history.index_bytes(), history.volumes.all());
+        let shelved_bytes: u64 = volumes.iter().map(|volume| volume.label.part_bytes).sum();
         let room = history.disk.free_bytes()?.saturating_sub(self.shared.config.reserved_bytes());
         let (has_store, keep_ms) = (history.remote.lock().has_store(), *history.keep_ms.lock());
         let mut troubles: Vec<_> = history.troubles.lock().values().cloned().collect();
@@ -145,10 +149,15 @@ impl Database {
         let may_have_lost_records = self.may_have_lost_records();
 
         let holdings = history.holdings.lock();
-        let (local_bytes, stored_bytes) = (holdings.local().bytes(), holdings.stored().bytes());
+        let (local_bytes, stored_bytes) =
+            (holdings.local().bytes(), holdings.unshelved_bytes() + shelved_bytes);
         let held_back_bytes = holdings.held_back_bytes();
         let since_ms = holdings.parts_from(0).next().map(|part| part.first_ms());
+        let kept = volumes.iter().find(|volume| volume.rounds().end > holdings.expired_before());
+        let since_ms = since_ms.into_iter().chain(kept.map(|volume| volume.label.first_ms)).min();
         if !has_store {
+            let text = "old history is only in an object store: set it under [history]";
+            troubles.extend(kept.map(|_| text.into()));
             let stored = holdings.stored().from(PartName::before(0));
             let away = stored.filter(|part| !holdings.local().has(*part)).count();
             let text = format!("{away} parts are only in an object store: set it under [history]");
@@ -158,7 +167,8 @@ impl Database {
         let window_ms = keep_ms.map_or(DAY_MS, |keep_ms| DAY_MS.min(keep_ms / 8));
         let part_rate = bytes_per_ms(holdings.parts_from(0).rev(), now_ms, window_ms);
         let index_share = index_bytes as f64 / local_bytes.max(stored_bytes).max(1) as f64;
-        let bytes_per_ms = part_rate * (part_share + index_share);
+        let index_stays = if self.room_for_index().is_some() { part_share } else { 1.0 };
+        let bytes_per_ms = part_rate * (part_share + index_stays * index_share);
         let full_in_ms = room as f64 / bytes_per_ms;
         let oldest = holdings.parts_from(0).next();
         drop(holdings);

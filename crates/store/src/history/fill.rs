@@ -354,9 +354,12 @@ impl Database {
     }
 
     /// The hash of this member's header `number`, which it may lack.
-    fn own_hash(&self, number: u64) -> io::Result<Option<Hash>> {
+    pub(super) fn own_hash(&self, number: u64) -> io::Result<Option<Hash>> {
         if let Some(last) = self.shared.last.get().filter(|last| last.number() == number) {
             return Ok(Some(last.header.hash()));
+        }
+        if let Some(hash) = self.history().volumes.header_hash(number) {
+            return Ok(Some(hash));
         }
         // A table is on the disk even if its part, and the next, are in a store that is away.
         let part = self.history().holdings.lock().part_of(number);

@@ -3,15 +3,15 @@
 //! A part names its head in every header. Tables, the index and markers name none, so they count as
 //! foreign wherever anything shows that another head has used the folder.
 
-use std::io;
+use std::{io, ops::Range};
 
 use headwater_format::HeadId;
 
-use super::block::Block;
 use super::holdings::intersection;
 use super::part::{PartName, STORED_SUFFIX, Table};
+use super::read::header_in;
 use super::{DRAFT_PREFIX, History};
-use crate::{Disk, DiskFile, damaged, files, if_sound};
+use crate::{Disk, DiskFile, files, if_sound};
 
 /// An empty file says with this name whose the folder is, for when all parts have left it.
 const OWNER_PREFIX: &str = "head-";
@@ -21,11 +21,8 @@ pub const TROUBLE: &str = "the data folder has files of another head, which are 
                            history/foreign-* elsewhere, and start the node again";
 
 pub fn head_of(file: &dyn DiskFile, table: &Table) -> io::Result<HeadId> {
-    let packed = file.read_vec(table.bytes_of(0).start, table.bytes_of(0).count())?;
-    table.check(0, &packed)?;
-    let block = Block::unpack(&packed)?;
-    let slice = block.slices().next().ok_or_else(|| damaged("its first block is empty"))?;
-    Ok(slice.opening()?.0.header.head)
+    let read = |bytes: Range<u64>| file.read_vec(bytes.start, bytes.count());
+    Ok(header_in(table, table.first_round(), read)?.head)
 }
 
 /// Leaves in `names` only this head's files, and returns whether the folder has others. With

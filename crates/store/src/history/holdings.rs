@@ -1,5 +1,7 @@
 //! Which part has which rounds, and where each part is.
 
+mod shelf;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, ops::Range};
 
@@ -19,8 +21,12 @@ pub struct Holdings {
     stored: Parts,
     /// Parts may overlap. A damaged block's rounds are left out.
     by_round: RangeMap<u64, PartName>,
-    /// The rounds that `by_round` has.
+    /// The rounds that `by_round` has, and those of volumes but for their lost parts.
     held: RangeSet<u64>,
+    /// All the rounds of volumes.
+    shelved: RangeSet<u64>,
+    /// Stored parts that only a volume will know of after a restart.
+    borrowed: BTreeSet<PartName>,
     /// Held only in the object store, which has failed to give them.
     unfetchable: RangeSet<u64>,
     /// Each is written anew once its rounds are all held again.
@@ -85,6 +91,7 @@ impl Holdings {
     pub fn add_local(&mut self, part: PartName) {
         self.hold(part, part.rounds());
         self.local.set(part, true);
+        self.borrowed.remove(&part);
         self.damaged.remove(&part);
         self.unfetchable.remove(part.rounds());
     }
@@ -112,6 +119,7 @@ impl Holdings {
         self.withdraw(part, part.rounds());
         self.unread.remove(part.rounds());
         self.parts.remove(&part);
+        self.borrowed.remove(&part);
         self.local.set(part, false);
         self.stored.set(part, false);
         self.damaged.remove(&part);
@@ -180,6 +188,10 @@ impl Holdings {
         }
     }
 
+    pub fn has(&self, part: PartName) -> bool {
+        self.parts.contains(&part)
+    }
+
     pub fn part_of(&self, round: u64) -> Option<PartName> {
         self.by_round.get(&round).copied()
     }
@@ -232,6 +244,7 @@ impl Holdings {
     /// Readers no longer see the parts that end before `round`.
     pub fn expire_before(&mut self, round: u64) {
         self.expired_before = self.expired_before.max(round);
+        self.withdraw_shelved(0..round);
         let old = self.parts.range(..PartName::before(round)).filter(|it| it.rounds().end <= round);
         for part in old.copied().collect::<Vec<_>>() {
             self.held_back.insert(part, (self.local.has(part), self.stored.has(part)));
@@ -254,6 +267,8 @@ impl Holdings {
         if round >= self.expired_before {
             return;
         }
+        let revived = with(RangeSet::new(), round..self.expired_before);
+        self.held.extend(self.shelved.intersection(&revived));
         self.expired_before = round;
         let revived: Vec<_> =
             self.held_back.extract_if(.., |it, _| it.rounds().end > round).collect();

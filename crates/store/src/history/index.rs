@@ -8,12 +8,12 @@ use std::{cmp::Reverse, io, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
 
-use super::History;
 use super::block::Place;
 use super::holdings::{covers, with};
 use super::kept::KeptRound;
 use super::keys::{HASH_BITS, Key, Posting, post};
 use super::run::{Run, RunWriter, file_name, run_id};
+use super::{History, HistoryError};
 use crate::sorting::sorted_by_hash;
 use crate::{Database, Disk, is_damage};
 
@@ -94,7 +94,12 @@ impl Index {
 }
 
 /// At most `most` places of `hash` among `places`, rising.
-fn find(run: &Arc<Run>, hash: u64, places: Range<Place>, most: usize) -> io::Result<Vec<Place>> {
+pub(super) fn find(
+    run: &Arc<Run>,
+    hash: u64,
+    places: Range<Place>,
+    most: usize,
+) -> io::Result<Vec<Place>> {
     let (mut postings, mut found) = (run.seek(Posting { hash, place: places.start })?, Vec::new());
     let end = Posting { hash, place: places.end };
     while let Some(posting) = postings.current().filter(|it| *it < end && found.len() < most) {
@@ -107,6 +112,10 @@ fn find(run: &Arc<Run>, hash: u64, places: Range<Place>, most: usize) -> io::Res
 impl History {
     pub(super) fn index(&self) -> Arc<Index> {
         self.index.lock().clone()
+    }
+
+    pub(crate) fn index_bytes(&self) -> u64 {
+        self.index().runs.iter().map(|run| run.bytes()).sum()
     }
 
     pub(crate) fn hash_of(&self, key: Key) -> u64 {
@@ -142,7 +151,7 @@ impl History {
         key: Key,
         from: Place,
         most: usize,
-    ) -> io::Result<Option<(Vec<Place>, Place)>> {
+    ) -> Result<Option<(Vec<Place>, Place)>, HistoryError> {
         let index = self.index();
         let hash = key.hash(index.secret);
         let stretch = |run: &Arc<Run>| run.rounds().find(|rounds| rounds.contains(&from.round()));
@@ -152,6 +161,9 @@ impl History {
                 (self.unless_damaged(run, find(run, hash, from..end, most)), end)
             }
             None => {
+                if let Some(shelved) = self.next_shelved_places(key, from) {
+                    return shelved.map(Some).ok_or(HistoryError::NotHereYet);
+                }
                 let Recent { rounds, postings } = &*self.recent.lock();
                 let later = postings[postings.partition_point(|it| it.place < from)..].iter();
                 let places = later.filter(|it| it.hash == hash).map(|it| it.place).take(most);

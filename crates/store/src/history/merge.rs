@@ -44,7 +44,12 @@ impl Database {
         // A small merge never waits for a large one.
         for (tier, mut runs) in tiers {
             runs.sort_by_key(|run| run.rounds().next().map(|rounds| rounds.start));
-            let merge = match (merging.remove(&tier), runs.get(..MERGED_RUNS)) {
+            // A run leaves the disk as a whole, so none grows large unless the store is behind.
+            let room = self.room_for_index().filter(|_| runs.len() < 2 * MERGED_RUNS);
+            let fits = |runs: &&[Arc<Run>]| {
+                room.is_none_or(|room| runs.iter().map(|run| run.bytes()).sum::<u64>() <= room / 2)
+            };
+            let merge = match (merging.remove(&tier), runs.get(..MERGED_RUNS).filter(fits)) {
                 (Some(merge), _) => Some(merge),
                 (None, Some(runs)) => self.begin_merge(tier, runs)?,
                 (None, None) => None,
@@ -122,7 +127,7 @@ impl Database {
     fn index_part(&self) -> io::Result<bool> {
         let (history, mut postings) = (self.history(), Vec::new());
         let (holdings, index) = (history.holdings.lock(), history.index());
-        let needless = with(index.rounds().clone(), 0..holdings.expired_before());
+        let needless = with(history.indexed(), 0..holdings.expired_before());
         let lacking = holdings.held().iter().rev().find_map(|held| needless.gaps(held).last());
         let part = lacking.as_ref().and_then(|lacking| holdings.part_of(lacking.end - 1));
         drop(holdings);

@@ -26,6 +26,7 @@ mod share;
 mod stored;
 mod unproven;
 mod varint;
+mod volumes;
 mod write;
 mod zstd_frame;
 
@@ -45,6 +46,7 @@ pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
 pub(crate) use run::{Run, RunWriter, run_id};
 pub use share::Share;
+pub use volumes::{Errand, Objects, VolumeConfig, VolumeName};
 pub use write::{MOST_UNCERTIFIED, Thinning};
 
 use crate::{Disk, Horizon, files};
@@ -96,6 +98,7 @@ pub(crate) struct History {
     unclaimed: Mutex<BTreeSet<PartName>>,
     holdings: Mutex<Holdings>,
     index: Mutex<Arc<Index>>,
+    volumes: volumes::Volumes,
     unread_runs: Mutex<index::UnreadRuns>,
     recent: Mutex<index::Recent>,
     cache: Mutex<read::Cache>,
@@ -141,7 +144,10 @@ impl History {
         // If the disk refuses this, the log tries again before its first append.
         let is_synced = names.is_empty() || disk.sync_directory().is_ok();
         let lost = |name: &String| PartName::parse_with(name, stored::LOST_SUFFIX);
-        let holdings = Holdings::from_names(&names);
+        let lost = names.iter().filter_map(lost).collect();
+        let (mut holdings, volumes) =
+            (Holdings::from_names(&names), volumes::Volumes::open(&*disk, &names, head));
+        holdings.set_shelved(volumes.rounds(), &lost);
         let history = Self {
             began_empty: holdings.held().is_empty(),
             trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
@@ -158,7 +164,8 @@ impl History {
             scrubbing: Mutex::default(),
             remote: Mutex::default(),
             store_marker: Mutex::new(names.iter().find(|it| stored::is_marker(it)).cloned()),
-            lost: Mutex::new(names.iter().filter_map(lost).collect()),
+            lost: Mutex::new(lost),
+            volumes,
             saved: Mutex::default(),
             keep_ms: Mutex::default(),
             ledger_header: Mutex::default(),

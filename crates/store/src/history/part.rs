@@ -22,7 +22,9 @@ const PART_SUFFIX: &str = ".part";
 pub const STORED_SUFFIX: &str = ".stored";
 
 /// Says all that is needed of a part without opening it, so a list of names is a catalog.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct PartName {
     first: u64,
     last: u64,
@@ -105,8 +107,19 @@ pub struct Table(Vec<Row>);
 impl Table {
     /// From a part, or from a file that has only its table.
     pub fn read(file: &dyn DiskFile, name: PartName) -> io::Result<Self> {
-        let table = Self::from_end(file.size()?, |at, length| file.read_vec(at, length))?;
-        if table.is_of(name) { Ok(table) } else { Err(damaged("its table fails its hash")) }
+        Self::from_end(file.size()?, |at, length| file.read_vec(at, length))?.if_of(name)
+    }
+
+    /// `read` gives so many of the part's bytes from an offset on.
+    pub fn fetch(
+        name: PartName,
+        read: impl Fn(u64, usize) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Self> {
+        Self::from_end(name.bytes, read)?.if_of(name)
+    }
+
+    fn if_of(self, name: PartName) -> io::Result<Self> {
+        if self.is_of(name) { Ok(self) } else { Err(damaged("its table fails its hash")) }
     }
 
     fn from_end(size: u64, read: impl Fn(u64, usize) -> io::Result<Vec<u8>>) -> io::Result<Self> {
@@ -152,6 +165,10 @@ impl Table {
 
     pub fn blocks(&self) -> usize {
         self.0.len()
+    }
+
+    pub fn first_round(&self) -> u64 {
+        self.0[0].first.round()
     }
 
     pub fn block_of(&self, place: Place) -> usize {

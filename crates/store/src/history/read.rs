@@ -16,6 +16,7 @@ use crate::cache::count_old_read;
 use crate::{Database, DiskFile, damaged, is_damage};
 
 const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
+const BORROWED_PARTS: NonZero<usize> = NonZero::new(256).unwrap();
 /// Whoever reads on from a place reads the same block again.
 const CACHED_BLOCKS: NonZero<usize> = NonZero::new(32).unwrap();
 
@@ -33,11 +34,17 @@ pub struct Opened {
 pub struct Cache {
     parts: LruCache<PartName, Arc<Opened>>,
     blocks: LruCache<(PartName, usize), Arc<Block>>,
+    /// Those of volumes' parts, which no file has.
+    borrowed: LruCache<PartName, Arc<Opened>>,
 }
 
 impl Default for Cache {
     fn default() -> Self {
-        Self { parts: LruCache::new(OPEN_PARTS), blocks: LruCache::new(CACHED_BLOCKS) }
+        Self {
+            parts: LruCache::new(OPEN_PARTS),
+            blocks: LruCache::new(CACHED_BLOCKS),
+            borrowed: LruCache::new(BORROWED_PARTS),
+        }
     }
 }
 
@@ -49,6 +56,18 @@ enum Source {
 fn slice_in(block: &Block, place: Place) -> io::Result<Slice<'_>> {
     let slice = block.slices().find(|slice| slice.place == place);
     slice.ok_or_else(|| damaged(format!("history lacks a slice of snapshot {}", place.round())))
+}
+
+/// `read` gives a range of the part's bytes.
+pub(super) fn header_in(
+    table: &Table,
+    round: u64,
+    read: impl FnOnce(Range<u64>) -> io::Result<Vec<u8>>,
+) -> io::Result<Header> {
+    let place = Place::new(round, 0);
+    let packed = read(table.bytes_of(table.block_of(place)))?;
+    table.check(table.block_of(place), &packed)?;
+    Ok(slice_in(&Block::unpack(&packed)?, place)?.opening()?.0.header)
 }
 
 impl Database {
@@ -224,6 +243,14 @@ impl History {
         }
     }
 
+    /// Holds a part that only a volume knows of as a stored one, until many others have been read.
+    pub(super) fn borrow(&self, part: PartName, table: Table) {
+        let mut holdings = self.holdings.lock();
+        let oldest = self.cache.lock().borrowed.push(part, Arc::new(Opened { file: None, table }));
+        oldest.inspect(|(oldest, _)| holdings.give_back(*oldest));
+        holdings.borrow(part);
+    }
+
     pub(super) fn remove_part(&self, part: PartName) {
         self.holdings.lock().remove(part);
         self.close_part(part);
@@ -241,7 +268,7 @@ impl History {
     }
 
     /// None if no part has it whole and at hand.
-    fn block_with(
+    pub(super) fn block_with(
         &self,
         number: u64,
         slice: usize,
@@ -249,7 +276,12 @@ impl History {
     ) -> io::Result<Option<Arc<Block>>> {
         loop {
             let part = self.holdings.lock().part_of(number).filter(|_| number < ROUND_LIMIT);
-            let Some(part) = part else { return Ok(None) };
+            let Some(part) = part else {
+                if may_download {
+                    self.ask_for_part(number);
+                }
+                return Ok(None);
+            };
             let Some(opened) = self.open_part(part)? else { continue };
             let index = opened.table.block_of(Place::new(number, slice));
             if let Some(block) = self.cache.lock().blocks.get(&(part, index)) {
@@ -279,6 +311,9 @@ impl History {
         let cached = self.cache.lock().parts.get(&part).cloned();
         if let Some(opened) = cached.filter(|opened| opened.file.is_some() == is_local) {
             return Ok(Some(opened));
+        }
+        if !is_local && let Some(opened) = self.cache.lock().borrowed.get(&part) {
+            return Ok(Some(opened.clone()));
         }
         let name = if is_local { part.to_string() } else { part.with(STORED_SUFFIX) };
         let read = self.disk.open(&name).and_then(|file| {
@@ -329,7 +364,7 @@ impl History {
         let Err(error) = &read else { return read.map(Some) };
         self.close_part(part);
         let mut holdings = self.holdings.lock();
-        match holdings.local().has(part) == was_local {
+        match holdings.has(part) && holdings.local().has(part) == was_local {
             true if is_damage(error) => holdings.note_damage(part, rounds),
             true => holdings.note_unread(part, rounds),
             false => {}

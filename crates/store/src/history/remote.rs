@@ -9,7 +9,9 @@ use lru::LruCache;
 use parking_lot::Condvar;
 
 use super::foreign::name_owner;
+use super::holdings::covers;
 use super::part::{PartName, STORED_SUFFIX, Table};
+use super::volumes::Errands;
 use super::{History, HistoryError};
 use crate::Database;
 
@@ -30,6 +32,7 @@ pub struct Remote {
     /// Says that there is something to download. None if there is no object store.
     wake: Option<Box<dyn Fn() + Send>>,
     wanted: Vec<Download>,
+    pub errands: Errands,
     ended: u64,
     on_ended: Arc<Condvar>,
     /// Wanted, or being downloaded.
@@ -48,6 +51,7 @@ impl Default for Remote {
         Self {
             wake,
             wanted,
+            errands: Errands::default(),
             ended,
             on_ended: Arc::default(),
             awaited,
@@ -61,6 +65,19 @@ impl Default for Remote {
 impl Remote {
     pub fn has_store(&self) -> bool {
         self.wake.is_some()
+    }
+
+    pub fn wake(&self) {
+        self.wake.iter().for_each(|wake| wake());
+    }
+
+    pub fn note_ended(&mut self) {
+        self.ended += 1;
+        self.on_ended.notify_all();
+    }
+
+    fn is_busy(&self) -> bool {
+        !self.awaited.is_empty() || self.errands.are_awaited()
     }
 
     /// Its parts need no new upload, and cost the head nothing.
@@ -108,14 +125,15 @@ impl History {
             let blocks = blocks_of(group, table);
             let bytes = table.bytes_of(blocks.start).start..table.bytes_of(blocks.end - 1).end;
             remote.wanted.push(Download { part, bytes, group });
-            remote.wake.iter().for_each(|wake| wake());
+            remote.wake();
         }
         None
     }
 }
 
 impl Database {
-    /// `wake` is called when there is something for [`Database::take_downloads`], and must not block.
+    /// `wake` is called when there is something for [`Database::take_downloads`] or
+    /// [`Database::take_errands`], and must not block.
     pub fn use_object_store(&self, wake: impl Fn() + Send + 'static) {
         self.history().remote.lock().wake = Some(Box::new(wake));
     }
@@ -127,7 +145,7 @@ impl Database {
 
     /// Whether a read that is not here yet may well succeed in a moment.
     pub fn is_downloading(&self) -> bool {
-        !self.history().remote.lock().awaited.is_empty()
+        self.history().remote.lock().is_busy()
     }
 
     /// If this has moved during such a read, its download may be over by now, whoever began it.
@@ -137,6 +155,7 @@ impl Database {
 
     /// As [`Self::applied_round`], but blocks while the object store is being asked for it.
     pub fn await_applied_round(&self, number: u64) -> Result<AppliedRound, HistoryError> {
+        let failures = self.history().remote.lock().errands.failures;
         loop {
             let before = self.downloads_ended();
             let read = self.applied_round(number);
@@ -147,8 +166,8 @@ impl Database {
             }
             let mut remote = self.history().remote.lock();
             let on_ended = remote.on_ended.clone();
-            on_ended.wait_while(&mut remote, |it| it.ended == before && !it.awaited.is_empty());
-            if remote.ended == before {
+            on_ended.wait_while(&mut remote, |it| it.ended == before && it.is_busy());
+            if remote.ended == before || remote.errands.failures > failures {
                 return read;
             }
         }
@@ -172,8 +191,7 @@ impl Database {
         }
         let mut remote = history.remote.lock();
         remote.awaited.remove(&(part, group));
-        remote.ended += 1;
-        remote.on_ended.notify_all();
+        remote.note_ended();
         whole.map(|bytes| remote.groups.put((part, group), Arc::new(bytes))).is_some()
     }
 
@@ -218,7 +236,7 @@ impl Database {
         name_owner(&*history.disk, history.head)?;
         history.disk.sync_directory()?;
         // The index could only be made from the store, which may be away by then.
-        let is_indexed = history.index().covers(&part.rounds());
+        let is_indexed = covers(&history.indexed(), &part.rounds());
         let mut holdings = history.holdings.lock();
         let stays = holdings.local().bytes() <= room || !is_indexed;
         if holdings.note_stored(part, stays) && !stays {

@@ -11,6 +11,7 @@ use crate::{Database, if_sound};
 
 /// About a mebibyte.
 const SCRUBBED_BLOCKS: usize = 16;
+const LONGEST_SCRUB_DAYS: u64 = 90;
 
 impl Database {
     /// Or a node that is restarted often would never get to the end.
@@ -22,11 +23,13 @@ impl Database {
     }
 
     /// About how many mebibytes a second a check of history should read: all of it in a day, if that
-    /// leaves the disk to the head. The most is three times what a busy head adds.
+    /// leaves the disk to the head, and in [`LONGEST_SCRUB_DAYS`] whatever its size.
     pub fn scrub_pace(&self) -> u64 {
+        let shelved: u64 = self.history().volumes.all().iter().map(|it| it.label.part_bytes).sum();
         let holdings = self.history().holdings.lock();
-        let mebibytes = holdings.local().bytes().max(holdings.stored().bytes()) >> 20;
-        mebibytes.div_ceil(24 * 3600).clamp(1, 16)
+        let mebibytes = holdings.local().bytes().max(holdings.unshelved_bytes() + shelved) >> 20;
+        let daily = mebibytes.div_ceil(24 * 3600);
+        daily.clamp(1, 16).max(daily.div_ceil(LONGEST_SCRUB_DAYS))
     }
 
     /// Checks the next few blocks against their hashes. False at the end of a pass over history.

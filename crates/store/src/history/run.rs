@@ -17,7 +17,7 @@ use crate::files::SteppedFile;
 use crate::frame::checksum;
 use crate::{Disk, DiskFile, damaged};
 
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 /// A checksum, the page's height above the leaves, and how many items it has.
 const PAGE_HEADER_BYTES: usize = 8 + 1 + 2;
 const MAX_POSTING_BYTES: usize = 2 * varint::MAX_BYTES;
@@ -34,21 +34,52 @@ const SUFFIX: &str = ".index";
 /// A page, and the first posting under it.
 type Child = (Posting, u64);
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Summary {
-    secret: u64,
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Summary {
+    pub secret: u64,
     rounds: Vec<Range<u64>>,
     postings: u64,
-    pages: u64,
+    pub pages: u64,
     /// Of the pages that `top` lists.
     height: u8,
     top: Vec<Child>,
 }
 
+impl Summary {
+    pub fn empty(secret: u64, rounds: Vec<Range<u64>>) -> Self {
+        Self { secret, rounds, postings: 0, pages: 0, height: 0, top: Vec::new() }
+    }
+}
+
+/// Where a run's pages are read from.
+pub trait Pages: Send + Sync + 'static {
+    fn read(&self, number: u64, page: &mut [u8; PAGE_BYTES]) -> io::Result<()>;
+}
+
+impl Pages for Arc<dyn DiskFile> {
+    fn read(&self, number: u64, page: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
+        self.read_at(number * PAGE_BYTES as u64, page)
+    }
+}
+
+/// Where they are written to.
+pub trait Sink {
+    fn append(&mut self, pages: &[u8]) -> io::Result<()>;
+}
+
+/// A file, with the name that it has until it is whole.
+pub struct Draft(SteppedFile, String);
+
+impl Sink for Draft {
+    fn append(&mut self, pages: &[u8]) -> io::Result<()> {
+        self.0.append(pages)
+    }
+}
+
 pub struct Run {
     /// Random. It names the file, and seeds its checksums.
     id: u64,
-    file: Arc<dyn DiskFile>,
+    pages: Box<dyn Pages>,
     summary: Summary,
     /// The last one that gave an error.
     failed_page: AtomicU64,
@@ -77,7 +108,11 @@ impl Run {
         let length = end.checked_sub(start).filter(|length| *length <= MAX_SUMMARY_BYTES);
         let bytes = file.read_vec(start, length.ok_or_else(bad)? as usize)?;
         let summary = decode(&bytes).ok().filter(|_| checksum(id, start, &bytes) == check);
-        Ok(Self { id, file, summary: summary.ok_or_else(bad)?, failed_page: 0.into() })
+        Ok(Self::new(id, summary.ok_or_else(bad)?, file))
+    }
+
+    pub fn new(id: u64, summary: Summary, pages: impl Pages) -> Self {
+        Self { id, pages: Box::new(pages), summary, failed_page: 0.into() }
     }
 
     pub fn id(&self) -> u64 {
@@ -140,7 +175,7 @@ impl Run {
 
     /// Returns its height, and how many items it has.
     fn read_page(&self, number: u64, page: &mut [u8; PAGE_BYTES]) -> io::Result<(u8, usize)> {
-        let read = self.file.read_at(number * PAGE_BYTES as u64, page);
+        let read = self.pages.read(number, page);
         read.inspect_err(|_| self.failed_page.store(number, Ordering::Relaxed))?;
         let (check, height, count) = <(u64, u8, u16)>::deserialize(&mut &page[..])?;
         if check != checksum(self.id, number, &page[size_of_val(&check)..]) {
@@ -218,10 +253,10 @@ fn origin(before: Posting, hash: u64, base: Place) -> u64 {
 }
 
 /// After an error, start again.
-pub struct RunWriter {
-    run: Run,
-    file: SteppedFile,
-    draft: String,
+pub struct RunWriter<S = Draft> {
+    id: u64,
+    summary: Summary,
+    sink: S,
     leaf: Box<[u8; PAGE_BYTES]>,
     leaf_bytes: usize,
     leaf_postings: usize,
@@ -241,15 +276,31 @@ impl RunWriter {
         secret: u64,
         rounds: &RangeSet<u64>,
     ) -> Self {
-        let (rounds, top) = (rounds.iter().cloned().collect(), Vec::new());
-        let summary = Summary { secret, rounds, postings: 0, pages: 0, height: 0, top };
-        let run = Run { id, file: file.file.clone(), summary, failed_page: 0.into() };
+        Self::onto(Draft(file, draft), id, Summary::empty(secret, rounds.iter().cloned().collect()))
+    }
+
+    /// Durable on return.
+    pub fn finish(self, disk: &dyn Disk) -> io::Result<Run> {
+        let id = self.id;
+        let (Draft(mut file, draft), summary) = self.end()?;
+        let (start, mut tail) = (summary.pages * PAGE_BYTES as u64, encode(&summary));
+        tail.extend(encode(&(start, checksum(id, start, &tail))));
+        file.append(&tail)?;
+        file.sync()?;
+        disk.rename(&draft, &file_name(id))?;
+        disk.sync_directory().map(|()| Run::new(id, summary, file.file.clone()))
+    }
+}
+
+impl<S: Sink> RunWriter<S> {
+    /// `summary` is empty.
+    pub fn onto(sink: S, id: u64, summary: Summary) -> Self {
         let leaf = Box::new([0; PAGE_BYTES]);
         let (leaf_bytes, leaf_postings, leaf_first, last, orphans, unwritten) = Default::default();
         Self {
-            run,
-            file,
-            draft,
+            id,
+            summary,
+            sink,
             leaf,
             leaf_bytes,
             leaf_postings,
@@ -262,7 +313,7 @@ impl RunWriter {
 
     /// In order, and only of the run's rounds. Repeats are left out.
     pub fn extend(&mut self, mut postings: &[Posting]) -> io::Result<()> {
-        let base = base(&self.run.summary.rounds);
+        let base = base(&self.summary.rounds);
         while let Some(first) = postings.first() {
             if self.leaf_bytes > LEAF_FULL_BYTES {
                 self.end_leaf();
@@ -302,8 +353,8 @@ impl RunWriter {
         Ok(())
     }
 
-    /// Durable on return.
-    pub fn finish(mut self, disk: &dyn Disk) -> io::Result<Run> {
+    /// The sink then has every page.
+    pub fn end(mut self) -> io::Result<(S, Summary)> {
         if self.leaf_postings > 0 {
             self.end_leaf();
         }
@@ -312,21 +363,15 @@ impl RunWriter {
             self.adopt(height);
             height += 1;
         }
-        let summary = &mut self.run.summary;
+        let summary = &mut self.summary;
         (summary.height, summary.top) = (height as u8, self.orphans.pop().unwrap_or_default());
-        let (start, mut tail) = (self.run.bytes(), encode(&self.run.summary));
-        tail.extend(encode(&(start, checksum(self.run.id, start, &tail))));
-        self.unwritten.extend(tail);
-        self.write()?;
-        self.file.sync()?;
-        disk.rename(&self.draft, &self.run.name())?;
-        disk.sync_directory().map(|()| self.run)
+        self.write().map(|()| (self.sink, self.summary))
     }
 
     fn end_leaf(&mut self) {
         let (leaf, length) = (*self.leaf, std::mem::take(&mut self.leaf_bytes));
         let count = std::mem::take(&mut self.leaf_postings);
-        self.run.summary.postings += count as u64;
+        self.summary.postings += count as u64;
         self.put_page(0, self.leaf_first, count, &leaf[..length]);
     }
 
@@ -340,13 +385,13 @@ impl RunWriter {
     }
 
     fn put_page(&mut self, height: usize, first: Posting, count: usize, items: &[u8]) {
-        let (start, number) = (self.unwritten.len(), self.run.summary.pages);
+        let (start, number) = (self.unwritten.len(), self.summary.pages);
         self.unwritten.extend(encode(&(0u64, height as u8, count as u16)));
         self.unwritten.extend_from_slice(items);
         self.unwritten.resize(start + PAGE_BYTES, 0);
         let (check, rest) = self.unwritten[start..].split_at_mut(size_of::<u64>());
-        check.copy_from_slice(&checksum(self.run.id, number, rest).to_le_bytes());
-        self.run.summary.pages += 1;
+        check.copy_from_slice(&checksum(self.id, number, rest).to_le_bytes());
+        self.summary.pages += 1;
         self.orphans.resize(self.orphans.len().max(height + 1), Vec::new());
         if self.orphans[height].len() == PAGE_CHILDREN {
             self.adopt(height);
@@ -355,7 +400,7 @@ impl RunWriter {
     }
 
     fn write(&mut self) -> io::Result<()> {
-        self.file.append(&self.unwritten)?;
+        self.sink.append(&self.unwritten)?;
         self.unwritten.clear();
         Ok(())
     }

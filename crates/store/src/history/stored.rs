@@ -6,7 +6,7 @@ use rangemap::RangeSet;
 
 use super::History;
 use super::holdings::covers;
-use super::part::{PartName, STORED_SUFFIX};
+use super::part::{PartName, STORED_SUFFIX, Table};
 use crate::Database;
 
 /// An empty file of such a name, here and in the store, says that the two belong together.
@@ -118,9 +118,22 @@ impl Database {
     pub fn on_examined(&self, part: PartName, remains: &[u8]) -> io::Result<bool> {
         let history = self.history();
         let is_whole = part.is_name_of(remains);
+        let read =
+            |at, length| Ok(remains.iter().skip(at as usize).take(length).copied().collect());
+        // Its table tells which blocks are sound.
+        let is_shelved = history.holdings.lock().is_on_shelf(&part.rounds());
+        if !is_whole
+            && is_shelved
+            && let Ok(table) = Table::fetch(part, read)
+        {
+            history.borrow(part, table);
+        }
         let mut holdings = history.holdings.lock();
         if is_whole {
             holdings.note_fetch(part.rounds(), true);
+        }
+        if !is_whole {
+            holdings.borrow(part);
         }
         let (is_stored, is_local) = (holdings.stored().has(part), holdings.local().has(part));
         drop(holdings);

@@ -89,7 +89,7 @@ impl Database {
     pub(crate) fn history_covers_until(&self, first: u64) -> u64 {
         let end_in = |rounds: &RangeSet<u64>| rounds.get(&first).map_or(first, |found| found.end);
         let done_until = end_in(&self.history().holdings.lock().done());
-        let indexed = with(self.history().index().rounds().clone(), 0..self.expired_before());
+        let indexed = with(self.history().indexed(), 0..self.expired_before());
         done_until.min(end_in(&indexed))
     }
 

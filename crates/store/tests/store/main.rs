@@ -20,3 +20,4 @@ mod recycling;
 mod settled;
 mod stored_format;
 mod unreadable;
+mod volumes;

@@ -1,18 +1,19 @@
 //! Compares the store with what this member believes it has, and deletes what is of no more use.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use headwater_files::{Settlement, pretty_json};
 use headwater_store::PartName;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
 use super::{BETWEEN_SCRUBS, LOOK_AROUND, Offsite};
 use crate::clock;
-use crate::history::bucket::MANIFEST_FILE;
+use crate::history::bucket::{FOLDER_ROUNDS, Listed, MANIFEST_FILE};
 
 const BETWEEN_AUDITS: Duration = Duration::from_secs(24 * 3600);
 /// With a limit on history's age, so that objects outlive it by little.
@@ -28,8 +29,17 @@ pub struct Findings {
     pub damaged: BTreeSet<PartName>,
     /// The store says which snapshot the head settled on.
     has_settlement: bool,
+    /// A read of one has failed.
+    pub doubts_volumes: bool,
+    /// All in the subfolders before this one has expired, and is deleted.
+    first_folder: u64,
     /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
     pub gap: Option<Range<u64>>,
+}
+
+/// Or a node that is restarted often would never get to the end.
+fn start_anywhere<T>(all: &mut [T]) {
+    all.rotate_left(rand::random_range(0..=all.len()));
 }
 
 impl Offsite {
@@ -41,7 +51,17 @@ impl Offsite {
             }
             self.store_settlement().await?;
             if self.findings.borrow().next_audit.is_none_or(|due| due <= Instant::now()) {
+                let volumes = self.db.volumes();
                 self.audit().await?;
+                if self.db.volumes().first().map(|it| it.rounds().start)
+                    != volumes.first().map(|it| it.rounds().start)
+                {
+                    // It has missed one that was adopted meanwhile.
+                    self.findings.borrow_mut().next_audit = None;
+                }
+            }
+            if self.findings.borrow().doubts_volumes {
+                self.audit_volumes().await?;
             }
             let suspect = self.findings.borrow().suspects.first().copied();
             match suspect {
@@ -56,20 +76,30 @@ impl Offsite {
 
     /// A listing shows only names and sizes, and a read only the blocks that it wants.
     pub(super) async fn keep_scrubbing(&self) {
-        let mut left = Vec::new();
+        let (mut folders, mut left) = (Vec::new(), Vec::new());
         self.repeat("checking history", async || {
-            if left.is_empty() {
-                left = self.db.stored_parts();
-                // Or a node that is restarted often would never get to the end.
-                let start = rand::random_range(0..=left.len());
-                left.rotate_left(start);
+            if folders.is_empty() && left.is_empty() {
+                folders = self.folders().collect();
+                start_anywhere(&mut folders);
             }
-            let Some(&(part, _)) = left.last() else { return Ok(false) };
-            self.examine(part).await?;
-            left.pop();
-            self.report("checking history", None);
-            let pause = Duration::from_micros(part.bytes() / self.db.scrub_pace());
-            sleep(if left.is_empty() { BETWEEN_SCRUBS } else { pause }).await;
+            if let Some(&number) = folders.last().filter(|_| left.is_empty()) {
+                left = self.relied_on(number).await?;
+                start_anywhere(&mut left);
+                folders.pop();
+            }
+            if let Some(&part) = left.last() {
+                let due =
+                    Instant::now() + Duration::from_micros(part.bytes() / self.db.scrub_pace());
+                self.examine(part).await?;
+                left.pop();
+                self.report("checking history", None);
+                sleep_until(due).await;
+            } else if self.db.stored_parts().is_empty() && self.db.volumes().is_empty() {
+                return Ok(false);
+            }
+            if folders.is_empty() && left.is_empty() {
+                sleep(BETWEEN_SCRUBS).await;
+            }
             Ok(true)
         })
         .await;
@@ -96,13 +126,22 @@ impl Offsite {
 
     async fn audit(&self) -> Result<()> {
         self.require_own_store().await?;
+        self.audit_volumes().await?;
         // In this order, as parts are stored meanwhile.
-        let (stored, listed) = (self.db.stored_parts(), self.bucket.list().await?);
-        let (whole, cut): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.has_its_size);
-        let whole: BTreeSet<_> = whole.into_iter().map(|it| it.part).collect();
-        let missing = stored.into_iter().map(|(part, _)| part).filter(|it| !whole.contains(it));
-        self.findings.borrow_mut().suspects.extend(missing);
-        self.findings.borrow_mut().damaged.extend(cut.into_iter().map(|it| it.part));
+        let mut first = Some(self.relied_on(0).await?);
+        let mut unnested = self.bucket.list(0).await?;
+        unnested.sort_by_key(|it| Reverse(it.part));
+        for number in self.folders() {
+            let stored = first.take().filter(|_| number == 0);
+            let (stored, mut listed) = match stored {
+                Some(stored) => (stored, Vec::new()),
+                None => (self.relied_on(number).await?, self.bucket.list(number).await?),
+            };
+            let is_due = |it: &mut Listed| it.part.rounds().start / FOLDER_ROUNDS <= number;
+            listed.extend(std::iter::from_fn(|| unnested.pop_if(is_due)));
+            self.compare(stored, &listed);
+            self.delete_expired(number, &listed).await?;
+        }
 
         self.findings.borrow_mut().has_settlement = false;
         // With it, the folder is an archive.
@@ -111,16 +150,56 @@ impl Offsite {
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
-            let first = self.db.deletable_before();
-            let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
-            // A new disk has only the head's clock to go by, so the object must be old too.
-            for object in listed.iter().filter(|it| it.is_own && it.written_ms <= limit_ms) {
-                if object.part.rounds().end <= first {
-                    self.bucket.delete(object.part).await?;
-                }
-            }
         }
         self.findings.borrow_mut().next_audit = Some(Instant::now() + gap);
+        Ok(())
+    }
+
+    async fn audit_volumes(&self) -> Result<()> {
+        self.with_objects(|db, objects| db.audit_volumes(objects)).await?;
+        self.findings.borrow_mut().doubts_volumes = false;
+        Ok(())
+    }
+
+    /// The numbers of the subfolders that may have parts.
+    fn folders(&self) -> RangeInclusive<u64> {
+        let newest = self.db.written_through().max(self.db.rounds().end);
+        self.findings.borrow().first_folder..=newest / FOLDER_ROUNDS
+    }
+
+    /// The parts that the store should have in that subfolder.
+    async fn relied_on(&self, number: u64) -> Result<Vec<PartName>> {
+        let rounds = number * FOLDER_ROUNDS..(number + 1) * FOLDER_ROUNDS;
+        self.with_objects(move |db, objects| {
+            let stored = db.stored_parts().into_iter().map(|(part, _)| part);
+            let stored = stored.filter(|part| rounds.contains(&part.rounds().start));
+            Ok(stored.chain(db.shelved_parts(rounds.clone(), objects)?).collect())
+        })
+        .await
+    }
+
+    fn compare(&self, stored: Vec<PartName>, listed: &[Listed]) {
+        let (whole, cut): (Vec<_>, Vec<_>) = listed.iter().partition(|it| it.has_its_size);
+        let whole: BTreeSet<_> = whole.into_iter().map(|it| it.part).collect();
+        let mut findings = self.findings.borrow_mut();
+        findings.suspects.extend(stored.into_iter().filter(|it| !whole.contains(it)));
+        findings.damaged.extend(cut.into_iter().map(|it| it.part));
+    }
+
+    /// `listed` is all that belongs to that subfolder.
+    async fn delete_expired(&self, number: u64, listed: &[Listed]) -> Result<()> {
+        let Some(keep_ms) = self.bucket.keep_ms() else { return Ok(()) };
+        let (first, limit_ms) =
+            (self.db.deletable_before(), clock::now().wall_ms.saturating_sub(keep_ms));
+        // A new disk has only the head's clock to go by, so the object must be old too.
+        let (expired, kept): (Vec<_>, Vec<_>) = (listed.iter().filter(|it| it.is_own))
+            .partition(|it| it.written_ms <= limit_ms && it.part.rounds().end <= first);
+        for object in expired {
+            self.bucket.delete(object.part).await?;
+        }
+        let first_folder = &mut self.findings.borrow_mut().first_folder;
+        let stays_empty = kept.is_empty() && number < first / FOLDER_ROUNDS;
+        *first_folder += u64::from(stays_empty && *first_folder == number);
         Ok(())
     }
 
@@ -155,7 +234,12 @@ impl Offsite {
         let lost = self.on_disk(|db| Ok(db.lost_parts())).await?;
         let (count, gap) = (lost.len(), self.findings.borrow().gap.clone());
         let error = lost.first().map(|first| {
-            anyhow!("nobody has sent {count} parts that it has lost, among them {first}")
+            let Range { start, end } = first.rounds();
+            anyhow!(
+                "nobody has sent {count} parts that it has lost, among them {first}, so it lacks \
+                 snapshots {start} to {}",
+                end - 1
+            )
         });
         let is_gone =
             |gap: &Range<u64>| self.db.lacks_any(gap) && gap.end <= self.db.history_from();

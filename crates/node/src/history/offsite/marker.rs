@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_store::PartName;
 
 use super::Offsite;
+use crate::history::bucket::FOLDER_ROUNDS;
 
 impl Offsite {
     /// None if the very store that this member relies on lacks the part.
@@ -55,11 +56,21 @@ impl Offsite {
     async fn may_adopt(&self, knows_another: bool) -> Result<bool> {
         let stored = self.db.stored_parts().into_iter();
         let gone: Vec<_> = stored.filter(|(_, has_left)| *has_left).collect();
+        if let Some(volume) = self.db.volumes().first()
+            && !self.bucket.list_volumes().await?.contains(volume)
+        {
+            return Ok(false);
+        }
         // Some stores make the bucket at the first write, and cannot list it before.
         if !knows_another && gone.is_empty() {
             return Ok(true);
         }
-        let listed: BTreeSet<_> = self.bucket.list().await?.iter().map(|it| it.part).collect();
+        let folder = |(part, _): (PartName, _)| part.rounds().start / FOLDER_ROUNDS;
+        let mut listed = BTreeSet::new();
+        for number in BTreeSet::from_iter(self.db.stored_parts().into_iter().map(folder).chain([0]))
+        {
+            listed.extend(self.bucket.list(number).await?.iter().map(|it| it.part));
+        }
         let (there, missing): (Vec<_>, Vec<_>) =
             gone.into_iter().partition(|(part, _)| listed.contains(part));
         Ok(match knows_another {

@@ -3,6 +3,7 @@
 mod audit;
 mod marker;
 mod restore;
+mod volumes;
 
 use std::cell::RefCell;
 use std::{io, sync::Arc, time::Duration};
@@ -11,18 +12,21 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use headwater_format::Manifest;
 use headwater_http::{on_hangup, retry::Backoff};
-use headwater_store::{Database, Download, PartName};
-use tokio::sync::{Mutex, Notify};
+use headwater_store::{Database, Download, Objects, PartName};
+use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::{BETWEEN_SCRUBS, Bucket, LOOK_AROUND, report};
 
-const BLOCKING_THREADS: usize = 8;
+const ERRANDS_AT_ONCE: usize = 64;
+const BLOCKING_THREADS: usize = ERRANDS_AT_ONCE + 8;
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 struct Offsite {
     db: Database,
-    bucket: Bucket,
+    bucket: Arc<Bucket>,
+    objects: Arc<dyn Objects>,
+    errands: Semaphore,
     manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
     /// Held while the marker is looked for, or replaced.
     marking: Mutex<()>,
@@ -32,6 +36,7 @@ struct Offsite {
 pub fn use_bucket(
     db: &Database,
     bucket: Bucket,
+    volume_key: [u8; 32],
     manifest: tokio::sync::watch::Receiver<Arc<Manifest>>,
 ) -> io::Result<()> {
     if let Some(reload) = bucket.key_reloader() {
@@ -52,7 +57,18 @@ pub fn use_bucket(
     // A disk that refuses this makes no part either.
     let _ = db.mark_if_new();
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
-    let offsite = Offsite { db: db.clone(), bucket, manifest, marking, findings };
+    // With a limit on its age, history cannot grow old.
+    if bucket.keep_ms().is_none() {
+        db.make_volumes(db.usual_volumes(volume_key));
+    }
+    let bucket = Arc::new(bucket);
+    let blocking = |is_patient| {
+        let (db, bucket, runtime) = (db.clone(), bucket.clone(), runtime.handle().clone());
+        volumes::Blocking { db, bucket, runtime, is_patient }
+    };
+    volumes::keep_tending(blocking(true))?;
+    let (objects, errands) = (Arc::new(blocking(false)), Semaphore::new(ERRANDS_AT_ONCE));
+    let offsite = Offsite { db: db.clone(), bucket, objects, errands, manifest, marking, findings };
     let notify = wanted.clone();
     db.use_object_store(move || notify.notify_one());
     let run = async move || {
@@ -121,7 +137,7 @@ impl Offsite {
         let Some(bytes) = self.on_disk(move |db| db.local_part(part)).await? else {
             return Ok(());
         };
-        self.bucket.put(part, bytes).await.with_context(|| part.to_string())?;
+        self.bucket.put_part(part, bytes).await.with_context(|| part.to_string())?;
         ensure!(self.read_back(part).await?, "it does not give back {part} as it was given");
         Ok(())
     }
@@ -134,13 +150,15 @@ impl Offsite {
 
     /// Downloads what readers wait for.
     async fn serve(&self, wanted: &Notify) {
-        let mut downloads = FuturesUnordered::new();
+        let (mut downloads, mut errands) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
             tokio::select! {
                 () = wanted.notified() => {
                     downloads.extend(self.db.take_downloads().into_iter().map(|it| self.download(it)));
+                    errands.extend(self.db.take_errands().into_iter().map(|it| self.run(it)));
                 }
                 Some(()) = downloads.next() => {}
+                Some(()) = errands.next() => {}
             }
         }
     }

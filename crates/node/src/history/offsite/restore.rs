@@ -1,13 +1,15 @@
 //! Fills holes in history with whole parts from the store.
 
+use std::collections::BTreeSet;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use headwater_store::{Database, Filled, PartName};
+use headwater_store::{Database, Filled, PartName, VolumeName};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::Offsite;
+use crate::history::bucket::FOLDER_ROUNDS;
 
 /// For the download of a header that a part is checked against.
 const HEADER_WAIT: Duration = Duration::from_millis(200);
@@ -20,6 +22,10 @@ const LISTING_LIFE_FACTOR: u32 = 1000;
 struct Listing {
     /// Those that may be sound.
     parts: Vec<PartName>,
+    /// Those that an earlier disk left, and that may be of use.
+    volumes: Vec<VolumeName>,
+    /// It says nothing of other rounds.
+    holes: Vec<Range<u64>>,
     expires: Instant,
 }
 
@@ -41,10 +47,32 @@ impl Offsite {
 
     /// False if the store has nothing more. `hole` is the newest.
     async fn restore_next(&self, hole: Range<u64>, kept: &mut Option<Listing>) -> Result<bool> {
-        let mut listing = match kept.take().filter(|it| it.expires > Instant::now()) {
+        let holes = self.db.holes();
+        let is_current = |it: &Listing| {
+            let was_known = |new: &Range<u64>| {
+                it.holes.iter().any(|old| old.start <= new.start && new.end <= old.end)
+            };
+            it.expires > Instant::now() && holes.iter().all(was_known)
+        };
+        let mut listing = match kept.take().filter(is_current) {
             Some(listing) => listing,
             None => self.list_whole().await?,
         };
+        let is_next =
+            |it: &&VolumeName| holes.iter().any(|hole| it.rounds().contains(&(hole.end - 1)));
+        if let Some(&volume) =
+            listing.volumes.iter().filter(is_next).min_by_key(|it| it.rounds().start)
+        {
+            listing.volumes.retain(|other| *other != volume);
+            if self.adopt(volume).await? {
+                // Nothing else would soon show that the store has lost one of its parts.
+                self.findings.borrow_mut().next_audit = None;
+            } else {
+                listing.parts = self.list_parts(&listing.volumes).await?;
+            }
+            *kept = Some(listing);
+            return Ok(true);
+        }
         let newest_before = |end: u64| {
             let parts = listing.parts.iter().copied().filter(|part| part.rounds().start < end);
             parts.max_by_key(|part| part.rounds().end)
@@ -84,10 +112,47 @@ impl Offsite {
     }
 
     async fn list_whole(&self) -> Result<Listing> {
-        let began = Instant::now();
-        let whole = self.bucket.list().await?.into_iter().filter(|it| it.has_its_size);
+        let (began, holes) = (Instant::now(), self.db.holes());
+        let (mut volumes, own) = (self.bucket.list_volumes().await?, self.db.volumes());
+        volumes.retain(|it| !own.contains(it));
+        let parts = self.list_parts(&volumes).await?;
         let life = LISTING_LIFE.max(began.elapsed() * LISTING_LIFE_FACTOR);
-        Ok(Listing { parts: whole.map(|it| it.part).collect(), expires: began + life })
+        Ok(Listing { parts, volumes, holes, expires: began + life })
+    }
+
+    /// Those in and just before the holes, but for the subfolders that lie within one of `volumes`.
+    async fn list_parts(&self, volumes: &[VolumeName]) -> Result<Vec<PartName>> {
+        let folders = |hole: Range<u64>| {
+            (hole.start / FOLDER_ROUNDS).saturating_sub(1)..=hole.end / FOLDER_ROUNDS
+        };
+        let is_needed = |number: &u64| {
+            let inner = |it: Range<u64>| {
+                it.start / FOLDER_ROUNDS + 1..(it.end / FOLDER_ROUNDS).saturating_sub(1)
+            };
+            !volumes.iter().any(|volume| inner(volume.rounds()).contains(number))
+        };
+        let needed = self.db.holes().into_iter().flat_map(folders).filter(is_needed);
+        let mut parts = Vec::new();
+        for number in BTreeSet::from_iter(needed.chain([0])) {
+            let whole = self.bucket.list(number).await?.into_iter().filter(|it| it.has_its_size);
+            parts.extend(whole.map(|it| it.part));
+        }
+        Ok(parts)
+    }
+
+    /// False if it is of no use.
+    async fn adopt(&self, volume: VolumeName) -> Result<bool> {
+        for _ in 0..HEADER_TRIES {
+            match self.with_objects(move |db, objects| db.adopt_volume(volume, &**objects)).await? {
+                Filled::Later => sleep(HEADER_WAIT).await,
+                Filled::False(why) => {
+                    warn!(%volume, why, "the object store's index is of no use, and is made again");
+                    break;
+                }
+                filled => return Ok(filled == Filled::Some),
+            }
+        }
+        Ok(false)
     }
 
     /// Some reason if the object is not that part of this member's history.

@@ -1,0 +1,41 @@
+//! An index that has moved to the object store.
+
+use super::*;
+
+impl Pair {
+    /// Only the store then has the first transfer, and the new disk never fetches its part whole.
+    pub(super) async fn assert_restored_by_a_volume(&mut self) {
+        self.trade_until(|pair| pair.has_first(0, ".volume")).await;
+        self.store_all_that_the_logs_lack().await;
+        self.lose_all_but_the_store();
+        self.assert_remembers(0).await;
+        wait_for_history(&self.net, 0, |it| it.missing_snapshots == 0 && it.troubles.is_empty())
+            .await;
+        let kept = [".volume", ".stored", ".part"].map(|suffix| self.has_first(0, suffix));
+        assert_eq!(kept, [true, false, false]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_disk_answers_from_a_volume_and_fills_in_its_peer_from_it() {
+    let mut pair = Pair::start(store_in).await;
+    pair.assert_restored_by_a_volume().await;
+    pair.assert_remembers(1).await;
+
+    // The peer now stands in for all that the store loses.
+    let (net, stored) = (&pair.net, stored_folder(&pair.net));
+    net.member(member(0)).kill();
+    std::fs::remove_dir_all(stored.join("index")).unwrap();
+    let first = files_in(&stored, ".part").into_iter().find(|path| starts_at_1(path));
+    std::fs::remove_file(first.unwrap()).unwrap();
+    net.member(member(0)).start().unwrap();
+    pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH; `scripts/test s3` runs it"]
+async fn a_real_s3_server_keeps_a_volume() {
+    let folder = tempfile::tempdir().unwrap();
+    let (_server, port) = start_seaweed(folder.path()).await;
+    Pair::start(|at| s3_at(port, at)).await.assert_restored_by_a_volume().await;
+}
