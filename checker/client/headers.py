@@ -94,17 +94,23 @@ def read_header(reader: Reader) -> Json:
     }
 
 
+def _totals_root(header: Json) -> str:
+    def root(totals: list[int], asset: bytes) -> str:
+        salts = (digest("total salt", raw(header["inputs"]) + u32(at) + asset) for at in range(len(totals)))
+        return merkle_root([digest("total", raw(salt) + u64(it)) for salt, it in zip(salts, totals, strict=True)])
+
+    coin = root(header["member_totals"], b"")
+    others = [u32(it["asset"]) + raw(root(it["member_totals"], u32(it["asset"]))) for it in header.get("assets", [])]
+    return digest("totals", counted([u32(0) + raw(coin), *others])) if others else coin
+
+
 def public_header(header: Json) -> Json:
     """What a receipt shows of a whole header of version 2 or 3."""
     inputs = raw(header["inputs"])
-    totals = [
-        digest("total", raw(digest("total salt", inputs + u32(place))) + u64(total))
-        for place, total in enumerate(header["member_totals"])
-    ]
     hidden = inputs + raw(header["record"]) + _time_fall_bytes(header) + u64(header["ledger_height"])
     hidden += _sums_bytes(header) + (_assets_bytes(header) if header["version"] == 3 else b"")
     shown = ("head", "number", "previous", "manifest", "time_ms", "transfer_count", "transfers_root")
-    layers = {"totals_root": merkle_root(totals), "hidden": digest("hidden", hidden)}
+    layers = {"totals_root": _totals_root(header), "hidden": digest("hidden", hidden)}
     if header["version"] == 3:
         layers["accounts"] = digest("accounts", raw(digest("accounts salt", inputs) + header["accounts"]))
     return {field: header[field] for field in shown} | layers

@@ -44,7 +44,10 @@ def _operation_bytes(operation: Json) -> bytes:
         key, book = rekey["key"] and raw(rekey["key"]), rekey["book"] and address_bytes(rekey["book"])
         return u8(8) + address_bytes(rekey["account"]) + optional(key) + optional(book)
     if link := operation.get("link"):
-        return u8(9) + address_bytes(link["book"]) + address_bytes(link["from"]) + sized(raw(link["note"]))
+        if "takes" in link:
+            raise ValueError("the checker takes no offers")
+        sides = address_bytes(link["book"]) + address_bytes(link["from"])
+        return u8(9) + sides + sized(raw(link["note"])) + optional(None)
     close = operation["close"]
     return u8(4) + raw(close["head"] + close["by"]) + optional(certificate_bytes(close["certificate"]))
 

@@ -31,6 +31,7 @@ mod send;
 mod sign;
 mod statement;
 mod status;
+mod trade;
 mod wallet;
 mod watch;
 mod watch_token;
@@ -72,6 +73,7 @@ commands! {
     Overview => overview,
     Balance => balance,
     Pay => pay,
+    Trade => trade,
     Deposit => deposit,
     Withdraw => withdraw,
     Rekey => rekey,

@@ -45,6 +45,7 @@ export {
   type Refused,
   type Report,
 } from "./service.js";
+export type { Decision, Sum, Terms } from "./trades.js";
 export {
   Transfer,
   type Body,

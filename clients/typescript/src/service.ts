@@ -20,6 +20,8 @@ import { Amount, Count, fromJson, Hex32 } from "./json.js";
 import { Nodes } from "./nodes.js";
 import { OneHead } from "./one-head.js";
 import { ErrorBody } from "./replies.js";
+import { Balances, type Decision, Offers, type Sum, Terms } from "./trades.js";
+import { Unit } from "./units.js";
 
 const PAGE_ITEMS = 1000;
 const BATCH_ORDERS = 1000;
@@ -32,6 +34,8 @@ const PASSING_CODES = ["busy", "not_ready", "rate_limited"];
 export interface Order {
   id: string;
   amount: bigint;
+  /** Its code. With none, the coin. */
+  asset?: string;
   to?: string;
   reference?: string;
   account?: string;
@@ -40,6 +44,15 @@ export interface Order {
   created_at?: Date;
   /** A height of the main ledger. If it passes first, the order fails with `expired`. */
   valid_until?: number;
+  price?: { amount: bigint; asset: string };
+  /** For an offer or a reservation: the last height at which `to` can take it. */
+  until?: number;
+}
+
+/** Unless asked, a list has only the coin, and no offers. */
+interface Lens {
+  allAssets?: boolean;
+  offers?: boolean;
 }
 
 /** It may be left out if the token can use only one. */
@@ -58,6 +71,9 @@ const Report = z.object({
   sub: Count.optional(),
   to: z.string().optional(),
   amount: Amount.optional(),
+  /** Left out for the coin. */
+  unit: Unit.optional(),
+  offer: Terms.optional(),
   reference: z.string().optional(),
   transfer: Hex32.optional(),
   snapshot: Count.optional(),
@@ -73,11 +89,14 @@ const Refused = ErrorBody.extend({ id: z.string() });
 /** The error that one order of a batch would have thrown alone. */
 export type Refused = z.output<typeof Refused>;
 
-const Incoming = z.object({
+const Incoming = Unit.partial().extend({
   entry: Hex32,
   account: z.string(),
   sub: Count.optional(),
-  kind: z.enum(["received", "deposit", "sweep", "gap"]),
+  kind: z.enum(["received", "deposit", "sweep", "gap", "offered", "offer_ended"]),
+  offer: Terms.optional(),
+  outcome: z.enum(["accepted", "declined", "captured", "released", "retracted", "lapsed"]).optional(),
+  returned: Amount.optional(),
   amount: Amount,
   from: z.array(z.string()),
   reference: z.string().nullable(),
@@ -124,13 +143,64 @@ export class WalletService {
     return this.#settle(["withdrawals"], { body: encoded(order) }, timeoutMs);
   }
 
+  /** The order needs a `price`. Once it is saved, its report has the `offer`. */
+  offer(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['offers'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Likewise, with an `until` and no price. */
+  reserve(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['reservations'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Pays the offer's price and gets its amount, in one transfer. */
+  accept(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['offers', 'accept'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Gives the offer back to its maker. */
+  decline(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['offers', 'decline'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Takes back your own. It stays pending while its `until` binds you. */
+  retract(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['offers', 'retract'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Takes `amount` of a reservation, or all. The rest goes back. */
+  capture(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['reservations', 'capture'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** Gives the reservation back to its maker. */
+  release(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(['reservations', 'release'], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** The open offers and reservations that the address has made or can take. */
+  async *offers({ account, sub }: InAccount & { sub?: number | "all" } = {}): AsyncGenerator<Terms, void> {
+    const query = { account, sub, from: null as string | null, limit: PAGE_ITEMS };
+    do {
+      const page = await this.#call(Offers, ["offers"], { query });
+      yield* page.offers;
+      query.from = page.next;
+    } while (query.from !== null);
+  }
+
+  /** By code, without what is offered or reserved. */
+  async balances({ account, sub }: InAccount & { sub?: number } = {}): Promise<Record<string, Sum>> {
+    const { balances } = await this.#call(Balances, ["balances"], { query: { account, sub } });
+    return Object.fromEntries(balances.map((it) => [it.code, it]));
+  }
+
   /** Takes an order or its id. The final report is `saved` if the payment won. */
-  cancel(order: Order | string, timeoutMs = 60_000): Promise<Report> {
+  cancel(order: Order | Decision | string, timeoutMs = 60_000): Promise<Report> {
     const { id, query } = locate(order);
     return this.#settle(["payments", id, "cancel"], { query, body: encoded({}) }, timeoutMs);
   }
 
-  async report(order: Order | string): Promise<Report> {
+  async report(order: Order | Decision | string): Promise<Report> {
     const { id, query } = locate(order);
     const report = await this.#call(Report, ["payments", id], { query });
     return noted(new OneHead(this.#nodes, this.#head), report);
@@ -177,9 +247,9 @@ export class WalletService {
   }
 
   /** The ids that have ended, oldest first. */
-  async *payments(fromSnapshot = 0): AsyncGenerator<Report, void> {
+  async *payments(fromSnapshot = 0, lens: Lens = {}): AsyncGenerator<Report, void> {
     for (let from = String(fromSnapshot); ;) {
-      const page = await this.#call(Reports, ["payments"], { query: { from, limit: PAGE_ITEMS } });
+      const page = await this.#call(Reports, ["payments"], { query: { from, limit: PAGE_ITEMS, ...flags(lens) } });
       yield* page.payments;
       if (page.caught_up) return;
       leaveIfStuck(this.#nodes, from, page);
@@ -193,9 +263,9 @@ export class WalletService {
    */
   async incoming(
     cursor: string | null,
-    { account, sub, waitMs }: InAccount & { sub?: number | "all"; waitMs?: number } = {},
+    { account, sub, waitMs, ...lens }: InAccount & Lens & { sub?: number | "all"; waitMs?: number } = {},
   ): Promise<IncomingPage> {
-    const query = { account, sub, from: cursor, limit: PAGE_ITEMS };
+    const query = { account, sub, from: cursor, limit: PAGE_ITEMS, ...flags(lens) };
     const page = await this.#call(IncomingPage, ["incoming"], { query, waitMs });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
@@ -204,9 +274,9 @@ export class WalletService {
   /** One page of all that came in and went out. Go on from `next` until it is caught up. */
   async statement(
     cursor: string | null = null,
-    { account, sub }: InAccount & { sub?: number } = {},
+    { account, sub, asset }: InAccount & { sub?: number; asset?: string } = {},
   ): Promise<StatementPage> {
-    const query = { account, sub, from: cursor, limit: PAGE_ITEMS };
+    const query = { account, sub, asset, from: cursor, limit: PAGE_ITEMS };
     const page = await this.#call(StatementPage, ["statement"], { query });
     leaveIfStuck(this.#nodes, cursor, page);
     return page;
@@ -324,12 +394,16 @@ export function verifyWebhook(
   return fromJson(z.object({ data: Incoming }), new TextDecoder().decode(body)).data;
 }
 
+function flags({ allAssets, offers }: Lens): Call["query"] {
+  return { all_assets: allAssets ? "true" : null, offers: offers ? "true" : null };
+}
+
 function encoded(value: object): Uint8Array<ArrayBuffer> {
   const digits = (_: string, field: unknown) => (typeof field === "bigint" ? String(field) : field);
   return new TextEncoder().encode(JSON.stringify(value, digits));
 }
 
-function locate(order: Order | string): { id: string; query: Call["query"] } {
+function locate(order: Order | Decision | string): { id: string; query: Call["query"] } {
   const { id, created_at } =
     typeof order === "string" ? { id: order, created_at: undefined } : order;
   return { id, query: { created_at: created_at?.toISOString() ?? null } };

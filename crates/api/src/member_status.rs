@@ -108,6 +108,11 @@ pub struct AssetStatus {
 }
 
 impl Status {
+    /// By which the next round would judge intervals. An idle head's own may be far behind.
+    pub fn next_height(&self) -> u64 {
+        self.ledger.as_ref().map_or(0, |it| it.final_height).max(self.snapshot_height)
+    }
+
     /// What an exit pays besides the coin.
     pub fn other_exit_amounts(&self) -> Vec<Sum> {
         let held = self.assets.iter().filter(|it| it.exit_amount > 0);

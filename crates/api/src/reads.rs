@@ -168,9 +168,6 @@ impl OpenOffer {
     }
 }
 
-/// So many fit a URL.
-pub const MAX_NAMED_OFFERS: usize = 100;
-
 #[serde_as]
 #[skip_serializing_none]
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use headwater_format::{Address, Answer, Body, SecretKey, TransferId};
 
-use crate::{IdHash, Unsigned};
+use crate::{IdHash, Pocket, Unsigned};
 
 /// How many are signed ahead. A surprise halves that, as it wastes them all.
 const LEAST_WINDOW: usize = 16;
@@ -33,8 +33,9 @@ pub struct Flight {
     pub id: TransferId,
     pub body: Arc<Body>,
     pub keys: [Option<Arc<SecretKey>>; 2],
-    /// Whose money it spends, if any.
     pub from: Address,
+    /// Whose money it spends, if any.
+    pub pocket: Option<Pocket>,
     pub purpose: Purpose,
     pub answer: Option<Answer>,
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use headwater_format::{
-    Account, Address, Answer, Body, EntryId, Hash, HeadId, Output, PublicKey, SecretKey, Transfer,
-    TransferId, Witness, encode,
+    Account, Address, Answer, Body, EntryId, Hash, HeadId, Offered, Output, PublicKey, SecretKey,
+    Transfer, TransferId, Witness, encode,
 };
 
-use crate::{Bar, IdHash, Record, Refusal, Reply, Task};
+use crate::{Bar, IdHash, Pocket, Record, Refusal, Reply, Task};
 
 /// An account. Its sub-accounts need no listing.
 #[derive(Clone)]
@@ -93,7 +93,7 @@ pub struct HeadStatus {
 }
 
 /// The shell asks members until it can give the event of the same name, once.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Question {
     Record(Address),
     /// The links that follow `after`, which is in the snapshot `snapshot`. Zeros stand for the start.
@@ -115,8 +115,14 @@ pub enum Question {
     /// If it `is_decisive`, an order fails by it. That takes the firm's own member, or else the
     /// richest listing of all members that answer.
     Entries {
-        address: Address,
+        pocket: Pocket,
         is_decisive: bool,
+    },
+    /// Whether these are open. `address` is a side of each. Orders fail by it, as by a decisive listing.
+    Offers {
+        ticket: u64,
+        address: Address,
+        offers: Vec<Offered>,
     },
     Clock,
     /// Only a certificate that has this root over its accounts' records answers it.
@@ -138,8 +144,13 @@ pub enum Event {
     Spends(Spends),
     /// The question was about another head, and nothing at hand has its history.
     Unreadable,
-    /// All the coin's entries at exactly that address, from behind the read barrier.
-    Entries(Address, Vec<Coin>),
+    /// All of its entries, from behind the read barrier.
+    Entries(Pocket, Vec<Coin>),
+    /// The open offers with the entries that were asked about, from there too.
+    Offers {
+        ticket: u64,
+        open: Vec<Offered>,
+    },
     /// The highest time of a saved header.
     Clock {
         time_ms: u64,
@@ -322,7 +333,7 @@ pub struct Summary {
     pub read_through: u64,
 }
 
-/// Of one address.
+/// Of one address, in the coin.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Funds {
     /// What is left once all that is signed is saved, less what is kept for pending orders. None

@@ -1,11 +1,11 @@
 //! A payment id's order, and how it ended.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, HeadId, Output, TransferId, hash_of};
+use headwater_format::{HeadId, TransferId, hash_of};
 use headwater_mutants::mutant;
 
-use crate::SeriesId;
 use crate::old::LATE_RANK;
+use crate::{Order, SeriesId};
 
 /// Stands for a payment id in the book.
 #[derive(
@@ -25,23 +25,6 @@ pub fn short_hash<const BYTES: usize>(domain: &str, value: &impl BorshSerialize)
     std::array::from_fn(|at| hash.0[at])
 }
 
-/// What was asked for. A resend must match all of it.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Order {
-    /// An account or a sub-account.
-    pub from: Address,
-    pub output: Output,
-}
-
-impl Order {
-    /// Whether it withdraws to an owner that the account, which is now at `present`, has replaced.
-    pub fn pays_replaced_owner(&self, present: Address) -> bool {
-        self.output.to_main_ledger
-            && self.output.address == Address::owner_only(self.from.owner)
-            && present.owner != self.from.owner
-    }
-}
-
 /// Why an id is never to be paid from now on. Notes and journals store these by position.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Unpaid {
@@ -53,6 +36,10 @@ pub enum Unpaid {
     Expired,
     /// The head in which it was ordered has settled without it.
     Settled,
+    /// The offer that it would take has been taken or taken back, or never was.
+    OfferGone,
+    /// That offer has other terms than the order says.
+    OtherTerms,
 }
 
 /// An id that the wallet has taken, and the book does not show yet.

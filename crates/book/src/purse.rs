@@ -1,13 +1,13 @@
-//! One address's money, as it will be once all that is signed is saved.
+//! One pocket's money, as it will be once all that is signed is saved.
 //!
 //! It rests on a member's word. That is safe, as a false entry only gets a transfer refused.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use headwater_format::limits::MAX_INPUTS;
-use headwater_format::{Address, Body, EntryId, Output, TransferId};
+use headwater_format::{Body, EntryId, Output, TransferId};
 
-use crate::{Coin, IdHash};
+use crate::{Coin, IdHash, Pocket};
 
 #[derive(Default)]
 pub struct Purse {
@@ -40,16 +40,17 @@ struct Listing {
     is_outdated: bool,
 }
 
-/// The entries that a transfer leaves at `address`.
-fn made_at(address: Address, id: TransferId, body: &Body) -> impl Iterator<Item = Coin> {
+/// The entries that a transfer leaves in `pocket`.
+fn made_at(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = Coin> {
     let outputs = body.outputs.iter().enumerate();
-    let is_spendable = |it: &Output| it.asset.is_coin() && it.offer.is_none() && !it.to_main_ledger;
-    let own = outputs.filter(move |(_, it)| it.address == address && is_spendable(it));
+    let is_spendable =
+        move |it: &Output| it.asset == pocket.asset && it.offer.is_none() && !it.to_main_ledger;
+    let own = outputs.filter(move |(_, it)| it.address == pocket.address && is_spendable(it));
     own.map(move |(at, it)| Coin { id: EntryId::of_output(id, at), amount: it.amount })
 }
 
-fn moved_by(address: Address, id: TransferId, body: &Body) -> impl Iterator<Item = EntryId> {
-    body.money_inputs().iter().copied().chain(made_at(address, id, body).map(|it| it.id))
+fn moved_by(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = EntryId> {
+    body.money_inputs().iter().copied().chain(made_at(pocket, id, body).map(|it| it.id))
 }
 
 impl Purse {
@@ -119,13 +120,13 @@ impl Purse {
         coins.take(MAX_INPUTS).take_while(fits).collect()
     }
 
-    pub fn launch(&mut self, address: Address, inputs: &[Coin], id: TransferId, body: &Body) {
+    pub fn launch(&mut self, pocket: Pocket, inputs: &[Coin], id: TransferId, body: &Body) {
         for coin in inputs {
             assert!(self.coins.remove(&(coin.amount, coin.id)), "an entry is spent twice");
             self.worth -= u128::from(coin.amount);
             *self.moving.entry(coin.id).or_default() += 1;
         }
-        for coin in made_at(address, id, body) {
+        for coin in made_at(pocket, id, body) {
             // A liar may have listed it already.
             self.worth +=
                 u128::from(self.coins.insert((coin.amount, coin.id))) * u128::from(coin.amount);
@@ -133,10 +134,10 @@ impl Purse {
         }
     }
 
-    pub fn land(&mut self, address: Address, id: TransferId, body: &Body) {
+    pub fn land(&mut self, pocket: Pocket, id: TransferId, body: &Body) {
         match self.is_asked() {
-            true => self.landed.extend(moved_by(address, id, body)),
-            false => moved_by(address, id, body).for_each(|entry| self.come_to_rest(entry)),
+            true => self.landed.extend(moved_by(pocket, id, body)),
+            false => moved_by(pocket, id, body).for_each(|entry| self.come_to_rest(entry)),
         }
     }
 

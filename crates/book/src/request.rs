@@ -66,6 +66,8 @@ pub enum Delay {
     Clock,
     /// Its turn, or a listing of its address's entries.
     Entries,
+    /// A member's word on whether its offer is open.
+    Offer,
     /// With the member's latest answer.
     Head {
         answer: Option<Answer>,
@@ -140,11 +142,11 @@ impl Action {
 
     /// The order that the same request made while the account had the address `from`.
     pub fn order_at(&self, from: Address) -> Option<Order> {
-        let mut output = self.order()?.output.clone();
+        let mut order = Order { from, ..self.order()?.clone() };
         if matches!(self, Self::PayOwner(_)) {
-            output.address = Address::owner_only(from.owner);
+            order.output.address = Address::owner_only(from.owner);
         }
-        Some(Order { from, output })
+        Some(order)
     }
 
     /// Refuses a report whose id belongs to another order.
@@ -155,7 +157,7 @@ impl Action {
         };
         let earlier = report.former.and_then(|former| self.order_at(former));
         let has_its_output = earlier.iter().chain([order]).any(|it| it.output == first.output);
-        match has_its_output && order.from == first.from {
+        match has_its_output && order.from == first.from && order.takes == first.takes {
             true => Ok(report),
             false => Err(Refusal::Conflict(first.clone().into())),
         }

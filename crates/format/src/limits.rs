@@ -37,3 +37,6 @@ pub const MAX_CHUNK_BYTES: usize = 256 * 1024;
 pub const MAX_PARCEL_BYTES: usize = 2 * 1024 * 1024;
 /// Manifests in a head's life. Views and exit kits carry them all.
 pub const MAX_EDITIONS: u32 = 256;
+
+/// The most offers that one read can name. So many fit a URL.
+pub const MAX_NAMED_OFFERS: usize = 100;

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use headwater_book::Signer;
 use headwater_files::{read_key, read_manifest, read_toml};
-use headwater_format::{Address, HeadAddress, HeadId, PublicKey, SecretKey, TransferId};
+use headwater_format::{Address, Asset, HeadAddress, HeadId, PublicKey, SecretKey, TransferId};
 use headwater_http::{Server, ServerConfig, ServiceUrl, TlsFiles, Token, TokenConfig};
 use headwater_ledger_net::LedgerClient;
+use headwater_store::Lens;
 use serde::Deserialize;
 use serde_with::{OneOrMany, Same, serde_as};
 use tokio::sync::watch;
@@ -82,6 +83,12 @@ struct WebhookFiles {
     ca_file: Option<PathBuf>,
     #[serde(default)]
     sub_accounts: bool,
+    /// These post more, and are off because an older receiver could take that for coin. Turn them on
+    /// once the receiver looks at a post's `type`. See `journal/trades-in-the-wallet.md`.
+    #[serde(default)]
+    all_assets: bool,
+    #[serde(default)]
+    offers: bool,
 }
 
 #[derive(Deserialize)]
@@ -240,12 +247,13 @@ impl Remotes {
             partner.map(|it| it.in_head(head)).context("`partner`")
         });
         let webhook = file.webhook.as_ref().map(
-            |WebhookFiles { url, secret_file, ca_file, sub_accounts }| {
+            |WebhookFiles { url, secret_file, ca_file, sub_accounts, all_assets, offers }| {
+                let lens = Lens { asset: (!all_assets).then_some(Asset::COIN), offers: *offers };
                 Webhook::new(
                     url,
                     &folder.join(secret_file),
                     within(ca_file).as_deref(),
-                    *sub_accounts,
+                    (*sub_accounts, lens),
                 )
                 .context("`webhook`")
             },

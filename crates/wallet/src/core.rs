@@ -286,7 +286,7 @@ mod tests {
             let ((messages, inbox), (caller, mut reply)) = (mpsc::channel(2), oneshot::channel());
             let status =
                 HeadStatus { links_from: Some(1), is_saving: true, ..HeadStatus::default() };
-            let action = Action::Pay(Order { from: address, output: Output::new(5, address) });
+            let action = Action::Pay(Order::new(address, Output::new(5, address)));
             let request = Request::new("a".into(), action);
             assert!(messages.try_send(Message::Event(Event::Status(status).into())).is_ok());
             assert!(messages.try_send(Message::Requests(vec![request], caller)).is_ok());

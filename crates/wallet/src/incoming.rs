@@ -12,7 +12,7 @@ use headwater_book::{Bar, Signer};
 use headwater_client::Error;
 use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
-use headwater_store::{Cursor, Party};
+use headwater_store::{Cursor, Lens, Party};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,7 +21,7 @@ use crate::cursors::of_other_head;
 use crate::questions::api_error;
 use crate::report::explain_bar;
 use crate::state::ServiceState;
-use crate::verifier::{Depth, address_of};
+use crate::verifier::{Depth, address_of, feed_query};
 pub use item::Incoming;
 pub use places::Places;
 
@@ -71,7 +71,7 @@ pub enum Part {
 }
 
 impl Part {
-    fn of(self, account: Address) -> Party {
+    pub fn of(self, account: Address) -> Party {
         match self {
             Self::Own => Party::Address(account),
             Self::SubAccount(number) => Party::Address(account.sub_account(number)),
@@ -85,6 +85,7 @@ pub struct Feed<'a> {
     name: &'a str,
     account: &'a Account,
     part: Part,
+    lens: Lens,
     /// The last of `sources`.
     party: Party,
     /// Each address with its last snapshot. Once an address is given up, a thief could pay in there,
@@ -102,7 +103,12 @@ pub struct Page {
 }
 
 impl<'a> Feed<'a> {
-    pub async fn of(service: &'a ServiceState, name: &'a str, part: Part) -> Result<Self> {
+    pub async fn of(
+        service: &'a ServiceState,
+        name: &'a str,
+        part: Part,
+        lens: Lens,
+    ) -> Result<Self> {
         let account = service.accounts.get(name).context("no such account")?;
         let (address, deadline) = (account.address, Instant::now() + FORMERS_PATIENCE);
         let party = part.of(address);
@@ -124,7 +130,7 @@ impl<'a> Feed<'a> {
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        Ok(Self { service, name, account, part, party, sources, left_out })
+        Ok(Self { service, name, account, part, lens, party, sources, left_out })
     }
 
     /// Call it before the first `read`.
@@ -174,9 +180,8 @@ impl<'a> Feed<'a> {
     async fn await_hint(&self, from: Cursor, wait: Duration) {
         let Ok(_turn) = HINTS.try_acquire() else { return sleep(wait.min(POLL_INTERVAL)).await };
         let (from, wait_ms) = (Some(from.to_string()), Some(wait.as_millis() as u64));
-        let sub_accounts = matches!(self.party, Party::Account(_));
         let query =
-            &PaymentsQuery { from, limit: Some(1), wait_ms, sub_accounts, ..Default::default() };
+            &PaymentsQuery { from, limit: Some(1), wait_ms, ..feed_query(self.party, self.lens) };
         let ask =
             |it: Node| async move { Ok(it.client.payments(&address_of(self.party), query).await?) };
         let _ = timeout(wait + LONGEST_HINT, self.service.core.members.ask(ask)).await;
@@ -215,7 +220,7 @@ impl<'a> Feed<'a> {
                 false => (self.part.of(address.account()), self.account.former_since),
             };
             let depth = Depth { since, can_check: false };
-            let feed = members.verifier.feed(&node, party, from, depth).await?;
+            let feed = members.verifier.feed(&node, (party, self.lens), from, depth).await?;
             if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
                 Err(Error::from(of_other_head()))?;
             }
@@ -225,7 +230,11 @@ impl<'a> Feed<'a> {
                 is_far_behind |= feed.is_far_behind;
             }
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
-            payments.extend(own.filter_map(|it| Incoming::of(it, (self.name, &formers))));
+            payments.extend(
+                own.filter_map(|it| {
+                    Incoming::of(it, (self.name, &formers), self.service.manifest())
+                }),
+            );
         }
         payments.retain(|it| it.at.snapshot <= through);
         payments.retain(|it| self.part != Part::SubAccounts || it.address.is_sub_account());

@@ -16,6 +16,7 @@ mod incoming;
 mod init;
 mod journal;
 mod keys;
+mod lapses;
 mod link;
 mod nodes;
 mod partner;

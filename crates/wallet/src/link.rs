@@ -140,15 +140,13 @@ async fn use_member(
                 ensure!(!needs_ledger, NEEDS_LEDGER);
                 bail!("it says that the head has settled, and the main ledger does not");
             }
-            // An idle head's own height may be far behind the ledger's.
-            let final_height = status.ledger.as_ref().map_or(0, |ledger| ledger.final_height);
             let status = HeadStatus {
                 settled: verifier.settled(),
                 settled_ms: verifier.settled_ms(),
                 needs_ledger,
                 links_from: verifier.links_from(client).await,
                 is_saving: condition == Condition::Saving,
-                height: final_height.max(status.snapshot_height),
+                height: status.next_height(),
             };
             core.tell(Event::Status(status)).await;
             sleep(STATUS_INTERVAL).await;

@@ -9,9 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{
-    Action, Event, IdHash, Order, Place, Request, SeriesId, Standing, Task, Unpaid,
-};
+use headwater_book::{Action, Event, IdHash, Place, Request, SeriesId, Standing, Task, Unpaid};
 use headwater_client::api::{ApiError, Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
@@ -147,7 +145,7 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
                 turn.put_off();
             }
             Ok(status) => {
-                let handed = hand_over(service, &partner, &status).await;
+                let handed = hand_over(service, &partner).await;
                 let why = handed.err().map(|error| format!("{error:#}"));
                 if let Some(why) = why.filter(|why| *why != complaint) {
                     warn!(why, "the partner does not take a pending order");
@@ -237,30 +235,21 @@ async fn learn_ids(service: &ServiceState) -> Option<()> {
 }
 
 /// Sends on what this wallet took before it stood by. Each stays here until the book shows its end.
-async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Status) -> Result<()> {
+async fn hand_over(service: &ServiceState, partner: &RemoteWallet) -> Result<()> {
     let pending =
         service.core.inspect(|wallet| wallet.open_tasks(MAX_LIMIT)).await.context("stopping")?;
     let mut outcome = Ok(());
-    for Task { id, order, created_at_ms, verdict, valid_until, .. } in pending {
-        if SeriesId::read(&id).is_some() {
+    for task @ Task { id, order, created_at_ms, verdict, .. } in &pending {
+        if SeriesId::read(id).is_some() || id.starts_with(crate::lapses::ID_PREFIX) {
             continue;
         }
         let created_at = created_at_ms.map(Time);
-        let account = order.as_ref().and_then(|order| service.name_of(order.from));
-        let may_be_paid = matches!(verdict, None | Some(Unpaid::TooLittle | Unpaid::Expired));
-        let request = match order.filter(|_| may_be_paid) {
-            Some(Order { from, output }) => {
-                let path = if output.to_main_ledger { "/v1/withdrawals" } else { "/v1/payments" };
-                partner.request(Method::POST, path).json(&json!({
-                    "id": id,
-                    "account": account,
-                    "sub": from.is_sub_account().then_some(from.number),
-                    "valid_until": valid_until,
-                    "to": output.address.named(status.head),
-                    "amount": output.amount.to_string(),
-                    "reference": String::from_utf8_lossy(&output.reference),
-                    "created_at": created_at,
-                }))
+        let is_barred =
+            matches!(verdict, Some(Unpaid::Cancelled | Unpaid::Stopped | Unpaid::Settled));
+        let request = match order.as_ref().filter(|_| !is_barred) {
+            Some(order) => {
+                let (path, body) = service.resend(task, order);
+                partner.request(Method::POST, path).json(&body)
             }
             None => {
                 let request = partner.request(Method::POST, &format!("/v1/payments/{id}/cancel"));
@@ -271,7 +260,7 @@ async fn hand_over(service: &ServiceState, partner: &RemoteWallet, status: &Stat
             .send::<IgnoredAny>(request.query(&[("wait_ms", 0)]).timeout(STATUS_TIMEOUT))
             .await;
         let is_silent = sent.as_ref().is_err_and(|error| !error.is::<ApiError>());
-        outcome = outcome.and(sent.map(drop).context(id));
+        outcome = outcome.and(sent.map(drop).context(id.clone()));
         if is_silent {
             break;
         }

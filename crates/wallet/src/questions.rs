@@ -7,12 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use headwater_book::old::Memo;
-use headwater_book::{Coin, Event, Question, Scope, Spend, Spends};
+use headwater_book::{Coin, Event, Pocket, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
-use headwater_format::{Address, HeadId, TransferId};
+use headwater_format::{Address, Asset, HeadId, TransferId};
 use headwater_http::retry::Retry;
-use headwater_store::{Cursor, Movement, MovementKind, Party};
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
@@ -115,6 +115,29 @@ impl Members {
         }
         Err(most_hopeful(errors))
     }
+
+    /// One member's answer, last. If that `is_decisive` and another firm's, all others' too.
+    async fn opinions<T, Asking: Future<Output = Result<T>>>(
+        &self,
+        ask: impl Fn(Client) -> Asking,
+        is_decisive: impl FnOnce(&T) -> bool,
+    ) -> Result<Vec<T>> {
+        let ask = &ask;
+        let (is_own, first) =
+            self.ask(|it| async move { Ok((it.is_own, ask(it.client).await?)) }).await?;
+        let second_opinion = |index| async move {
+            self.status_of(index).await.ok()?;
+            timeout(STATUS_TIMEOUT, ask(self.client(index))).await.ok()?.ok()
+        };
+        let others =
+            if !is_own && self.count() > 1 && is_decisive(&first) { self.count() } else { 0 };
+        Ok(join_all((0..others).map(second_opinion))
+            .await
+            .into_iter()
+            .flatten()
+            .chain([first])
+            .collect())
+    }
 }
 
 /// History is gone only if every member says so. One that does not answer may have it, but any node
@@ -158,7 +181,7 @@ pub async fn answer_all(
             }
             let mut retry = Retry::new("history", LONGEST_PAUSE);
             loop {
-                if let Some(event) = retry.check(answer(&core.members, question).await).await {
+                if let Some(event) = retry.check(answer(&core.members, &question).await).await {
                     return core.tell(event).await;
                 }
             }
@@ -182,9 +205,9 @@ fn answer_from(archives: &[Archived], head: HeadId, question: Question) -> Event
     })
 }
 
-async fn answer(members: &Members, question: Question) -> Result<Event> {
+async fn answer(members: &Members, question: &Question) -> Result<Event> {
     let verifier = &*members.verifier;
-    match question {
+    match *question {
         Question::Record(account) => {
             let ask = |it: Node| async move { verifier.record(&it.client, account).await };
             Ok(Event::Record(account, members.ask(ask).await?))
@@ -203,7 +226,8 @@ async fn answer(members: &Members, question: Question) -> Result<Event> {
             Ok(Event::Links(members.ask(ask).await?))
         }
         Question::Spends { of, first, since, can_check } => {
-            let (party, depth) = (Party::Address(of.account), Depth { since, can_check });
+            let (party, depth) =
+                ((Party::Address(of.account), Lens::of(Asset::COIN)), Depth { since, can_check });
             let read =
                 |it| async move { verifier.feed(&it, party, Cursor::start_of(first), depth).await };
             Ok(Event::Spends(match members.ask(read).await {
@@ -226,18 +250,19 @@ async fn answer(members: &Members, question: Question) -> Result<Event> {
                 }
             }))
         }
-        Question::Entries { address, is_decisive } => {
-            let ask = |it: Node| async move { Ok((it.is_own, entries(it.client, address).await?)) };
-            let (is_own, coins) = members.ask(ask).await?;
-            let second_opinion = async |index| {
-                members.status_of(index).await.ok()?;
-                timeout(STATUS_TIMEOUT, entries(members.client(index), address)).await.ok()?.ok()
-            };
-            let others =
-                if is_decisive && !is_own && members.count() > 1 { members.count() } else { 0 };
-            let all = join_all((0..others).map(second_opinion)).await.into_iter().flatten();
+        Question::Entries { pocket, is_decisive } => {
+            let all = members.opinions(|client| entries(client, pocket), |_| is_decisive).await?;
             let worth = |coins: &Vec<Coin>| coins.iter().map(|it| it.amount).sum::<u64>();
-            Ok(Event::Entries(address, all.chain([coins]).max_by_key(worth).unwrap_or_default()))
+            Ok(Event::Entries(pocket, all.into_iter().max_by_key(worth).unwrap_or_default()))
+        }
+        Question::Offers { ticket, address, ref offers } => {
+            let entries = &Vec::from_iter(offers.iter().map(|it| it.entry));
+            let ask = |client: Client| async move {
+                let open = client.named_offers(&address, entries).await?.offers;
+                Ok(Vec::from_iter(open.iter().map(OpenOffer::offered)))
+            };
+            let lacks_any = |open: &Vec<_>| offers.iter().any(|it| !open.contains(it));
+            Ok(Event::Offers { ticket, open: members.opinions(ask, lacks_any).await?.concat() })
         }
         Question::Clock => {
             let header =
@@ -265,7 +290,8 @@ fn first_kept_after(snapshot: u64, error: anyhow::Error) -> Result<u64> {
 }
 
 /// Entries are listed oldest first, so whatever the last page's snapshot has is on some page.
-async fn entries(client: Client, address: Address) -> Result<Vec<Coin>> {
+async fn entries(client: Client, Pocket { address, asset }: Pocket) -> Result<Vec<Coin>> {
+    let client = client.in_asset(asset);
     let (mut coins, mut after, mut total) = (Vec::new(), None, 0u64);
     loop {
         let page = client.entries(&address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;

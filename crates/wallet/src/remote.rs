@@ -83,8 +83,10 @@ impl RemoteWallet {
         let (mut ids, mut from) = (Vec::new(), snapshots.start().to_string());
         loop {
             let query = [("from", from), ("limit", MAX_LIMIT.to_string())];
-            let page: Listing =
-                self.send(self.request(Method::GET, "/v1/payments").query(&query)).await?;
+            let every_kind = [("all_assets", true), ("offers", true)];
+            let page: Listing = self
+                .send(self.request(Method::GET, "/v1/payments").query(&query).query(&every_kind))
+                .await?;
             let is_past = page.payments.iter().any(|it| it.snapshot > Some(*snapshots.end()));
             let is_stuck = page.payments.is_empty();
             ids.extend(

@@ -4,12 +4,13 @@ use std::{fmt, num::NonZeroU32, str::FromStr};
 
 use headwater_book::*;
 use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
+use headwater_client::service::Offer;
 use headwater_files::fingerprint;
-use headwater_format::{Address, EntryId, HeadId, Output, TransferId};
+use headwater_format::{Address, EntryId, HeadId, Output, TransferId, Unit};
 use serde::Serialize;
 use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_none};
 
-use crate::Time;
+use crate::{Time, Verifier};
 
 const MAX_ID_CHARS: usize = 128;
 pub const STOPPED: &str = "this id will not be paid from now on, but history that is gone may have \
@@ -24,7 +25,7 @@ pub(crate) const LONG_READ: &str = "reading every snapshot, so that no member ca
      former keys `former_since` (--former-since). Or set `read_all` (--read-all), and wait";
 
 /// The caller's name for a payment. It needs no escaping in a URL.
-#[derive(Debug, Clone, DeserializeFromStr)]
+#[derive(Debug, Clone, Serialize, DeserializeFromStr)]
 pub struct PaymentId(pub String);
 
 impl FromStr for PaymentId {
@@ -33,6 +34,9 @@ impl FromStr for PaymentId {
     fn from_str(text: &str) -> Result<Self, String> {
         if SeriesId::read(text).is_some() {
             return Err("the wallet keeps ids of this form for changes of tokens".into());
+        }
+        if text.starts_with(crate::lapses::ID_PREFIX) {
+            return Err("the wallet keeps ids of this form for offers that have lapsed".into());
         }
         let is_allowed = |it: char| it.is_ascii_alphanumeric() || "._:-".contains(it);
         let starts_well = text.starts_with(|it: char| it.is_ascii_alphanumeric());
@@ -57,11 +61,16 @@ pub struct PaymentJson {
     status: &'static str,
     #[serde(rename = "final")]
     is_final: bool,
+    kind: Option<Kind>,
     from: Option<Address>,
     sub: Option<NonZeroU32>,
     to: Option<Address>,
     #[serde_as(as = "Option<DisplayFromStr>")]
     amount: Option<u64>,
+    /// None for the coin. Its fields are nested, as `code` is taken.
+    unit: Option<Unit>,
+    /// The one that it ends, or has made.
+    offer: Option<Offer>,
     reference: Option<String>,
     withdrawal: Option<bool>,
     transfer: Option<TransferId>,
@@ -85,9 +94,9 @@ impl PaymentJson {
     pub fn new(
         id: Option<String>,
         Report { order, former, head: earlier, state }: &Report,
-        head: HeadId,
+        verifier: &Verifier,
     ) -> Self {
-        let earlier_head = *earlier;
+        let (earlier_head, head, manifest) = (*earlier, verifier.head(), verifier.manifest());
         let (status, code, message) = describe(state);
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
@@ -102,10 +111,13 @@ impl PaymentJson {
             earlier_head,
             status,
             is_final: state.is_final(),
+            kind: order.as_ref().map(Order::kind),
             from: former.or(order.as_ref().map(|order| order.from)),
             sub: order.as_ref().and_then(|order| NonZeroU32::new(order.from.number)),
-            to: output.map(|output| output.address),
+            to: output.map(|output| output.offer.as_ref().map_or(output.address, |it| it.taker)),
             amount: output.map(|output| output.amount),
+            unit: output.filter(|it| !it.asset.is_coin()).map(|it| manifest.unit(it.asset)),
+            offer: order.as_ref().and_then(|it| Some(Offer::new(it.offered(transfer)?, manifest))),
             reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
             withdrawal: output.map(|output| output.to_main_ledger),
             transfer,
@@ -154,8 +166,16 @@ fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
             failed(Some("insufficient_funds"), &"the account has too little")
         }
         State::Ended { ending: Ending::Unpaid(Unpaid::Expired), .. } => {
-            failed(Some("expired"), &"its `valid_until` has passed")
+            failed(Some("expired"), &"its `valid_until` has passed, or its offer's `until`")
         }
+        State::Ended { ending: Ending::Unpaid(Unpaid::OfferGone), .. } => failed(
+            Some("offer_gone"),
+            &"that offer is not open: another order has ended it, or it was never made",
+        ),
+        State::Ended { ending: Ending::Unpaid(Unpaid::OtherTerms), .. } => failed(
+            Some("other_terms"),
+            &"that offer has another price or other terms than the order names",
+        ),
         State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. } => {
             failed(Some("head_settled"), &"the head in which it was ordered has settled")
         }
@@ -180,6 +200,7 @@ fn explain_delay(delay: Delay) -> String {
         Delay::LongRead => LONG_READ,
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
         Delay::Entries => "it waits for its turn, or for a list of what its account has",
+        Delay::Offer => "it waits for a member to say whether its offer is open",
         Delay::Head { is_ending_unpaid: true, .. } => {
             "it is being cancelled or has too little behind it, which the head has yet to record"
         }
@@ -220,17 +241,32 @@ pub(crate) fn explain_bar(bar: Bar) -> String {
     }
 }
 
+fn describe_order(order: &Order) -> String {
+    let Order { from, output: Output { amount, address, asset, reference, offer, .. }, takes } =
+        order;
+    let kind = match order.kind() {
+        Kind::Payment => "a payment",
+        Kind::Withdrawal => "a withdrawal",
+        Kind::Offer => "an offer",
+        Kind::Reservation => "a reservation",
+        Kind::Accept => "an acceptance at a price",
+        Kind::Capture => "a capture",
+        Kind::Decline | Kind::Release | Kind::Retract => "a return",
+    };
+    let (amount, to) =
+        (Unit::unnamed(*asset).show(*amount), offer.as_ref().map_or(address, |it| &it.taker));
+    let ended = takes.as_ref().map(|it| format!(", which ends the offer {}", it.entry));
+    let (reference, ended) = (String::from_utf8_lossy(reference), ended.unwrap_or_default());
+    format!("{kind} of {amount} from {from} to {to} with reference {reference:?}{ended}")
+}
+
 pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
     let not_ready = |why: &str| (ErrorCode::NotReady, why.into());
     let (code, message) = match refusal {
         Refusal::Conflict(order) => {
-            let Order { from, output: Output { amount, address, reference, to_main_ledger, .. } } =
-                &**order;
-            let kind = if *to_main_ledger { "withdrawal" } else { "payment" };
-            let reference = String::from_utf8_lossy(reference);
             let message = format!(
-                "the id {id} belongs to a {kind} of {amount} from {from} to {address} with \
-                 reference {reference:?}: give another payment another id"
+                "the id {id} belongs to {}: give another payment another id",
+                describe_order(order)
             );
             (ErrorCode::Conflict, message)
         }

@@ -122,6 +122,7 @@ impl Service {
                 tokio::join!(
                     partnering,
                     posting,
+                    crate::lapses::take_back_all(&service),
                     keys::follow_changes(&service, &path),
                     pending::<()>()
                 )

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 
-use headwater_format::Address;
+use headwater_format::{Address, Manifest};
 
 use crate::RemoteWallet;
 use crate::core::Handle;
@@ -31,6 +31,10 @@ pub struct ServiceState {
 }
 
 impl ServiceState {
+    pub fn manifest(&self) -> &Manifest {
+        self.core.members.verifier.manifest()
+    }
+
     /// As of the last reload.
     pub fn partner(&self) -> Option<RemoteWallet> {
         self.core.members.remotes.borrow().partner.clone()

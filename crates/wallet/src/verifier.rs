@@ -27,7 +27,7 @@ use tokio::task::spawn_blocking;
 
 use crate::report::NEEDS_LEDGER;
 pub(crate) use book::{links_in, place_after};
-pub(crate) use feeds::{Depth, address_of};
+pub(crate) use feeds::{Depth, address_of, feed_query};
 use pace::Pace;
 use recent::{Recent, Round};
 use scans::Scans;

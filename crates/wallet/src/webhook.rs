@@ -14,7 +14,7 @@ use headwater_book::Standing;
 use headwater_client::api::MAX_LIMIT;
 use headwater_files::read_secret;
 use headwater_http::{Endpoints, ServiceUrl, read_reply, retry::Retry};
-use headwater_store::Cursor;
+use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
@@ -44,6 +44,7 @@ pub struct Webhook {
     url: ServiceUrl,
     signer: Hmac<Sha256>,
     pub has_sub_accounts: bool,
+    lens: Lens,
 }
 
 /// Ends when the core does.
@@ -66,7 +67,10 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
             sleep(INTERVAL).await;
             continue;
         }
-        let Some(feed) = reading.check(Feed::of(service, name, part).await).await else { continue };
+        let lens = service.webhook()?.lens;
+        let Some(feed) = reading.check(Feed::of(service, name, part, lens).await).await else {
+            continue;
+        };
         let listed = feed.sources.iter().map(|it| it.0).chain(feed.left_out.iter().copied());
         let known = listed.filter_map(|it| Some((it, delivered.place((it, part))?)));
         let mut places = Places::new(Cursor::default(), known);
@@ -128,7 +132,7 @@ impl Webhook {
         url: &ServiceUrl,
         secret_file: &Path,
         ca_file: Option<&Path>,
-        has_sub_accounts: bool,
+        (has_sub_accounts, lens): (bool, Lens),
     ) -> Result<Self> {
         let text = read_secret(secret_file)?;
         // `openssl` and `base64` break long lines.
@@ -145,6 +149,7 @@ impl Webhook {
             url: url.into(),
             signer: Hmac::new_from_slice(&secret)?,
             has_sub_accounts,
+            lens,
         })
     }
 
@@ -201,7 +206,7 @@ mod tests {
         let [whole, broken, windows] = ["", "\n", "\r\n"].map(|end| {
             let lines = format!("{}{end}{}{end}", &text[..64], &text[64..]);
             replace(&file, lines, Readers::OwnerOnly).unwrap();
-            Webhook::new(&"http://127.0.0.1:1".into(), &file, None, false)
+            Webhook::new(&"http://127.0.0.1:1".into(), &file, None, (false, Lens::ALL))
                 .unwrap()
                 .signer
                 .finalize()

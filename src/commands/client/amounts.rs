@@ -1,7 +1,8 @@
-//! Amounts and assets on the command line.
+//! Amounts, assets and references on the command line.
 
 use anyhow::{Result, ensure};
 use headwater_format::Unit;
+use headwater_format::limits::MAX_REFERENCE_BYTES;
 use serde_json::{Value, json};
 
 #[derive(Clone, clap::Args)]
@@ -58,4 +59,11 @@ pub fn naming(unit: &Unit, mut report: Value) -> Value {
         fields.extend(more);
     }
     report
+}
+
+pub fn reference(text: &str) -> Result<String, String> {
+    if text.len() > MAX_REFERENCE_BYTES {
+        return Err(format!("it has {} bytes, and the most is {MAX_REFERENCE_BYTES}", text.len()));
+    }
+    Ok(text.into())
 }

@@ -16,7 +16,7 @@ use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Verifier};
 
-pub use amounts::{AssetArg, amount, amount_in, naming};
+pub use amounts::{AssetArg, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid};
 pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment};

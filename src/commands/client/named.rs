@@ -93,6 +93,14 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))
         }
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Stopped), .. }) => STOPPED.into(),
+        Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Expired), .. }) => {
+            format!("nothing was paid: the order {id}, or its offer, has expired")
+        }
+        Ok(State::Ended {
+            ending: Ending::Unpaid(Unpaid::OfferGone | Unpaid::OtherTerms), ..
+        }) => {
+            format!("nothing was paid: the offer that {id} names is not open on those terms")
+        }
         Ok(State::Ended { .. }) => {
             format!(
                 "nothing was paid: a wallet service has ended the id {id} unpaid, so choose another"

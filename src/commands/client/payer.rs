@@ -323,7 +323,7 @@ impl PayerArgs {
         output: impl FnOnce(Address) -> format::Output,
     ) -> Result<Order> {
         let to = to.in_head(member.verifier.head()).context("nothing was paid")?;
-        Ok(Order { from: self.address()?, output: output(to) })
+        Ok(Order::new(self.address()?, output(to)))
     }
 
     /// Returns once the order is saved. Otherwise it prints how far it got, and fails.

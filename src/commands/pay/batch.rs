@@ -104,8 +104,8 @@ impl<'a> Batch<'a> {
                 .to
                 .in_head(head)
                 .with_context(|| format!("nothing was paid: line {}", row.line))?;
-            let request = payer
-                .request(&row.id, Action::Pay(Order { from, output: row.output(to, unit.asset) }));
+            let request =
+                payer.request(&row.id, Action::Pay(Order::new(from, row.output(to, unit.asset))));
             match Journal::details_of(&folder, &row.id)? {
                 Some(_) => journaled.push((row, request)),
                 None => fresh.push((row, request)),

@@ -6,11 +6,10 @@ mod spreadsheet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use headwater_format::limits::MAX_REFERENCE_BYTES;
 use headwater_format::{self as format, HeadAddress};
 use headwater_wallet::engine::Action;
 
-use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, naming_stalls};
+use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, naming_stalls, reference};
 use crate::output::Output;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
@@ -79,11 +78,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (saved, id) = (&payment.answer.message, payment.id());
     let headline = payer.headline(&payment, format_args!("paid {amount} to {to}"));
     out.payment(&payment, format_args!("{headline}\n{saved}\ntransfer {id}"), journal)
-}
-
-fn reference(text: &str) -> Result<String, String> {
-    if text.len() > MAX_REFERENCE_BYTES {
-        return Err(format!("it has {} bytes, and the most is {MAX_REFERENCE_BYTES}", text.len()));
-    }
-    Ok(text.into())
 }

@@ -98,3 +98,47 @@ async fn a_member_exits_alone_with_every_asset_and_so_does_an_outside_owner() {
     );
     assert_eq!(run(folder, &format!("status {node}"))["assets"][0]["code"], "EUR");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_swap_and_capture_once_however_often_they_run() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
+    let taker = net.address(member(1));
+    let as_taker = |command: String| {
+        let key = net.folder(member(1)).join("funds.key");
+        try_run(
+            folder,
+            &format!(
+                "trade {command} {}",
+                market.payer.replace("funds.key", key.to_str().unwrap())
+            ),
+        )
+    };
+    let make = |command: String| text(&market.pay(&command).unwrap()["offer"]["entry"]).to_owned();
+    let terms = |price| format!("5 --asset BOND --price {price} --price-asset EUR");
+    let [offer, again] =
+        [(); 2].map(|()| make(format!("trade offer {taker} {} --id sell", terms("9.00"))));
+    assert_eq!(offer, again);
+    let held = make(format!("trade reserve {taker} 1.00 --asset EUR --until 999999 --id hold"));
+    assert_eq!(run(folder, &format!("trade list {taker} {node}"))["offers"][1]["entry"], held);
+    let error = market.pay(&format!("trade retract {held} --id early")).unwrap_err();
+    assert!(error.contains("binds you until"), "{error}");
+    for (command, why) in [
+        (format!("accept {offer} {} --id buy", terms("8.00")), "5 BOND for 9.00 EUR"),
+        (format!("capture {offer} --id buy"), "accept or decline"),
+        (format!("retract {offer} --id buy"), "can do that"),
+        (format!("capture {held} 1.01 --id bill"), "at most"),
+    ] {
+        let error = as_taker(command).unwrap_err();
+        assert!(error.contains(why), "{error}");
+    }
+    for command in [
+        format!("accept {offer} {} --id buy", terms("9.00")),
+        format!("capture {held} 0.60 --id bill"),
+    ] {
+        assert_eq!(as_taker(command.clone()).unwrap(), as_taker(command).unwrap());
+    }
+    assert!(as_taker(format!("decline {offer} --id late")).unwrap_err().contains("no such open"));
+    market.pay(&format!("pay {taker} 0.05 --asset EUR --id tip")).unwrap();
+    assert_eq!(market.balances(0).await, [DEPOSIT, DEPOSIT + 900 - 65, DEPOSIT - 5]);
+    assert_eq!(market.balances(1).await, [DEPOSIT, DEPOSIT - 900 + 65, DEPOSIT + 5]);
+}

@@ -2,6 +2,7 @@
 
 mod commands;
 mod offers;
+mod wallets;
 
 use std::path::PathBuf;
 
@@ -12,6 +13,13 @@ use crate::support::*;
 
 const EUR: Asset = Asset(1);
 const BOND: Asset = Asset(2);
+
+fn with_assets() -> headwater_devnet::Spec {
+    let mut spec = spec(2);
+    let unit = |(asset, code, decimals): (_, &str, _)| Unit { asset, code: code.into(), decimals };
+    spec.assets = [(EUR, "EUR", 2), (BOND, "BOND", 0)].map(unit).into();
+    spec
+}
 
 /// Two members, who each have [`DEPOSIT`] of every asset. Commands run as the first.
 struct Market {
@@ -24,11 +32,7 @@ struct Market {
 
 impl Market {
     async fn new() -> Self {
-        let mut spec = spec(2);
-        let unit =
-            |(asset, code, decimals): (_, &str, _)| Unit { asset, code: code.into(), decimals };
-        spec.assets = [(EUR, "EUR", 2), (BOND, "BOND", 0)].map(unit).into();
-        let net = Net::funded(spec).await;
+        let net = Net::funded(with_assets()).await;
         net.deposit_in(&[EUR, BOND], &[0, 1].map(|at| (member(at), DEPOSIT))).await.unwrap();
         let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
         let payer =

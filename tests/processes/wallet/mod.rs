@@ -5,7 +5,7 @@ mod batches;
 mod deposits;
 mod desk;
 pub mod feeds;
-mod firm;
+pub mod firm;
 mod hand_overs;
 mod incoming;
 mod joining;

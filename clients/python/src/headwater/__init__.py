@@ -12,6 +12,7 @@ from .proofs import Certificate, Manifest
 from .receipt import Receipt
 from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Status, Unspent
 from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
+from .trades import Ask, Decision, Sum, Terms
 from .transfer import Body, Link, Offer, Offered, Output, Price, Rekey, Transfer, check_links
 from .units import Unit
 from .wallet import Wallet
@@ -22,10 +23,12 @@ __all__ = [
     "Address",
     "Answer",
     "ApiError",
+    "Ask",
     "Balance",
     "Body",
     "Certificate",
     "Client",
+    "Decision",
     "Header",
     "HeadwaterError",
     "Incoming",
@@ -53,6 +56,8 @@ __all__ = [
     "Status",
     "SubAccount",
     "SubAccountToken",
+    "Sum",
+    "Terms",
     "TooLittle",
     "Transfer",
     "Undecided",

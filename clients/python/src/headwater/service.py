@@ -17,6 +17,8 @@ from .errors import HeadwaterError, require
 from .model import U32, U64, AddressField, Amount, Hex32, Model, SparseModel
 from .one_head import OneHead
 from .replies import Problem
+from .trades import Ask, Balances, Decision, Offers, Sum, Terms
+from .units import Unit
 
 _PAGE_ITEMS = 1000
 _BATCH_ORDERS = 1000
@@ -33,6 +35,8 @@ class Order(SparseModel):
 
     id: str
     amount: Amount
+    asset: str | None = None
+    """Its code. With none, the coin."""
     to: str | None = None
     reference: str | None = None
     account: str | None = None
@@ -41,6 +45,9 @@ class Order(SparseModel):
     created_at: AwareDatetime | None = None
     valid_until: U64 | None = None
     """A height of the main ledger. If it passes first, the order fails with `expired`."""
+    price: Ask | None = None
+    until: U64 | None = None
+    """For an offer or a reservation: the last height at which `to` can take it."""
 
 
 class Payout(Model):
@@ -64,10 +71,12 @@ class Report(Model):
     sub: int | None = None
     to: AddressField | None = None
     amount: Amount | None = None
+    unit: Unit = Unit()
     reference: str | None = None
     transfer: Hex32 | None = None
     snapshot: int | None = None
     payout: Payout | None = None
+    offer: Terms | None = None
     code: str | None = None
 
 
@@ -78,14 +87,17 @@ class Refused(Model):
     error: Problem
 
 
-class Incoming(Model):
+class Incoming(Unit):
     """Credit each `entry` once, if its `kind` is `received` or `deposit`."""
 
     entry: Hex32
     account: str
     sub: int | None = None
-    kind: Literal["received", "deposit", "sweep", "gap"]
+    kind: Literal["received", "deposit", "sweep", "gap", "offered", "offer_ended"]
     amount: Amount
+    offer: Terms | None = None
+    outcome: Literal["accepted", "declined", "captured", "released", "retracted", "lapsed"] | None = None
+    returned: Amount | None = None
     payers: tuple[AddressField, ...] = Field(alias="from")
     reference: str | None
     transfer: Hex32
@@ -151,12 +163,56 @@ class WalletService(Connected):
         """As `pay`. It is final only once the main ledger has paid it for good."""
         return self._settle("/v1/withdrawals", order.model_dump_json(), timeout_s)
 
-    def cancel(self, order: Order | str, timeout_s: float = 60) -> Report:
+    def offer(self, order: Order, timeout_s: float = 60) -> Report:
+        """The order needs a `price`. Once it is saved, its report has the `offer`."""
+        return self._settle("/v1/offers", order.model_dump_json(), timeout_s)
+
+    def reserve(self, order: Order, timeout_s: float = 60) -> Report:
+        """Likewise, with an `until` and no price."""
+        return self._settle("/v1/reservations", order.model_dump_json(), timeout_s)
+
+    def accept(self, order: Decision, timeout_s: float = 60) -> Report:
+        """Pays the offer's price and gets its amount, in one transfer."""
+        return self._settle("/v1/offers/accept", order.model_dump_json(), timeout_s)
+
+    def decline(self, order: Decision, timeout_s: float = 60) -> Report:
+        """Gives the offer back to its maker."""
+        return self._settle("/v1/offers/decline", order.model_dump_json(), timeout_s)
+
+    def retract(self, order: Decision, timeout_s: float = 60) -> Report:
+        """Takes back your own. It stays pending while its `until` binds you."""
+        return self._settle("/v1/offers/retract", order.model_dump_json(), timeout_s)
+
+    def capture(self, order: Decision, timeout_s: float = 60) -> Report:
+        """Takes `amount` of a reservation, or all. The rest goes back."""
+        return self._settle("/v1/reservations/capture", order.model_dump_json(), timeout_s)
+
+    def release(self, order: Decision, timeout_s: float = 60) -> Report:
+        """Gives the reservation back to its maker."""
+        return self._settle("/v1/reservations/release", order.model_dump_json(), timeout_s)
+
+    def offers(self, *, account: str | None = None, sub: int | Literal["all"] | None = None) -> Iterator[Terms]:
+        """The open offers and reservations that the address has made or can take."""
+        query: dict[str, str | int | None] = {"account": account, "sub": sub, "limit": _PAGE_ITEMS}
+        while True:
+            page = call(self._nodes, Offers, "/v1/offers", query, head=self._head)
+            yield from page.offers
+            if page.next is None:
+                return
+            query["from"] = page.next
+
+    def balances(self, *, account: str | None = None, sub: int | None = None) -> dict[str, Sum]:
+        """By code, without what is offered or reserved."""
+        query: dict[str, str | int | None] = {"account": account, "sub": sub}
+        reply = call(self._nodes, Balances, "/v1/balances", query, head=self._head)
+        return {it.code: it for it in reply.balances}
+
+    def cancel(self, order: Order | Decision | str, timeout_s: float = 60) -> Report:
         """Takes an order or its id. The final report is `saved` if the payment won."""
         path, query = _locate(order)
         return self._settle(f"{path}/cancel", "{}", timeout_s, query)
 
-    def report(self, order: Order | str) -> Report:
+    def report(self, order: Order | Decision | str) -> Report:
         report = call(self._nodes, Report, *_locate(order), head=self._head)
         _note(OneHead(self._nodes, self._head), report, math.inf)
         return report
@@ -196,11 +252,11 @@ class WalletService(Connected):
         self._repeat(send_open, timeout_s)
         return [results[order.id] for order in orders]
 
-    def payments(self, from_snapshot: int = 0) -> Iterator[Report]:
+    def payments(self, from_snapshot: int = 0, *, all_assets: bool = False, offers: bool = False) -> Iterator[Report]:
         """The ids that have ended, oldest first."""
         cursor = str(from_snapshot)
         while True:
-            query: dict[str, str | int] = {"from": cursor, "limit": _PAGE_ITEMS}
+            query: dict[str, str | int] = {"from": cursor, "limit": _PAGE_ITEMS, **_lens(all_assets, offers)}
             page = call(self._nodes, _Reports, "/v1/payments", query, head=self._head)
             yield from page.payments
             if page.caught_up:
@@ -215,16 +271,20 @@ class WalletService(Connected):
         account: str | None = None,
         sub: int | Literal["all"] | None = None,
         wait_ms: int = 0,
+        all_assets: bool = False,
+        offers: bool = False,
     ) -> IncomingPage:
         """One page of new money. Store its `next` with the credits, also if it is empty.
 
         `sub` names one sub-account, or is "all" for the account together with all of them.
+        Unless asked, it has only the coin, and no offers.
         """
         query: dict[str, str | int | None] = {
             "account": account,
             "sub": sub,
             "from": cursor,
             "limit": _PAGE_ITEMS,
+            **_lens(all_assets, offers),
         }
         page = call(
             self._nodes, IncomingPage, "/v1/incoming", query, wait_ms=wait_ms, head=self._head
@@ -233,7 +293,7 @@ class WalletService(Connected):
         return page
 
     def statement(
-        self, cursor: str | None = None, *, account: str | None = None, sub: int | None = None
+        self, cursor: str | None = None, *, account: str | None = None, sub: int | None = None, asset: str | None = None
     ) -> StatementPage:
         """One page of all that came in and went out. Go on from `next` until it is caught up."""
         query: dict[str, str | int | None] = {
@@ -241,6 +301,7 @@ class WalletService(Connected):
             "sub": sub,
             "from": cursor,
             "limit": _PAGE_ITEMS,
+            "asset": asset,
         }
         page = call(self._nodes, StatementPage, "/v1/statement", query, head=self._head)
         leave_if_stuck(self._nodes, cursor, page.next, page.caught_up)
@@ -340,11 +401,15 @@ def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Inco
     return _WebhookBody.model_validate_json(body).data
 
 
+def _lens(all_assets: bool, offers: bool) -> dict[str, str]:
+    return {name: "true" for name, is_on in [("all_assets", all_assets), ("offers", offers)] if is_on}
+
+
 def _encoded(**fields: object) -> bytes:
     return json.dumps({name: it for name, it in fields.items() if it is not None}).encode()
 
 
-def _locate(order: Order | str) -> tuple[str, dict[str, str]]:
+def _locate(order: Order | Decision | str) -> tuple[str, dict[str, str]]:
     name, created_at = (order, None) if isinstance(order, str) else (order.id, order.created_at)
     return f"/v1/payments/{segment(name)}", {
         "created_at": created_at.isoformat()

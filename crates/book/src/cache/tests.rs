@@ -39,7 +39,7 @@ fn output(number: u64) -> Output {
 
 fn pay(mut cache: Cache<&Counted>, numbers: std::ops::Range<u64>, is_durable: bool) {
     for number in numbers {
-        let order = Some(Order { from: output(0).address, output: output(number) });
+        let order = Some(Order::new(output(0).address, output(number)));
         let record = Record::new(Ending::Saved(TransferId([2; 32])), Some(number), Origin::Journal);
         cache.add(key(number), Record { order, ..record }).unwrap();
     }

@@ -249,13 +249,14 @@ impl<R: Rows> Engine<R> {
 
     /// Spends all of the account's entries, as any may be earmarked.
     fn sweep(&mut self, account: Address) {
-        if self.purse(account).decided == 0 {
-            return self.want_listing(account, 1);
+        let pocket = Pocket::of_coin(account);
+        if self.purse(pocket).decided == 0 {
+            return self.want_listing(pocket, 1);
         }
-        let mut is_left = self.purse(account).entries() > 0;
+        let mut is_left = self.purse(pocket).entries() > 0;
         while is_left {
-            self.split(account, Vec::new());
-            is_left = self.purse(account).entries() > 1;
+            self.split(pocket, Vec::new());
+            is_left = self.purse(pocket).entries() > 1;
         }
         self.preparation.swept.insert(account);
     }

@@ -115,9 +115,9 @@ impl<R: Rows> Engine<R> {
         withdrawal: Option<u64>,
     ) -> io::Result<()> {
         for _ in 0..count {
-            let Flight { id, body, from, purpose, .. } = self.flights.land();
-            if !body.money_inputs().is_empty() {
-                self.purse(from).land(from, id, &body);
+            let Flight { id, body, pocket, purpose, .. } = self.flights.land();
+            if let Some(pocket) = pocket {
+                self.purse(pocket).land(pocket, id, &body);
             }
             if let Some(book) = self.book().filter(|_| body.link().is_some()) {
                 self.append(book, id, &body, snapshot, withdrawal)?;
@@ -241,22 +241,25 @@ impl<R: Rows> Engine<R> {
     }
 
     fn start_again(&mut self) {
+        let blamed = self.blame_offer();
         self.drop_flights();
+        blamed.into_iter().for_each(|key| self.amend(key, |open| open.line = Line::Aside));
         self.setbacks.read = self.want_all_read();
     }
 
     pub(super) fn drop_flights(&mut self) {
         (self.setbacks.must_resend, self.setbacks.is_outdated) = (false, false);
-        for Flight { id, body, from, purpose, .. } in self.flights.drop_all() {
-            if !body.money_inputs().is_empty() {
-                self.forget_purse(from);
-                self.preparation.swept.remove(&from);
+        for Flight { id, pocket, purpose, .. } in self.flights.drop_all() {
+            if let Some(pocket) = pocket {
+                self.forget_purse(pocket);
+                self.preparation.swept.remove(&pocket.address);
                 if self.setbacks.dropped.len() >= MAX_DROPPED {
                     self.setbacks.dropped.clear();
                 }
                 self.setbacks.dropped.insert(id);
             }
             if let Purpose::Ends(key) | Purpose::Refuses { key, .. } = purpose {
+                self.open.entry(key).and_modify(|open| open.is_offer_seen = false);
                 self.enqueue(key);
             }
         }
@@ -271,7 +274,7 @@ impl<R: Rows> Engine<R> {
     }
 
     fn next_block(&self) -> (u64, u64) {
-        (self.status.map_or(0, |it| it.height), self.now_ms + LONGEST_ASIDE_MS)
+        (self.height(), self.now_ms + LONGEST_ASIDE_MS)
     }
 
     pub(super) fn recall_aside(&mut self) {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 
-use headwater_format::Address;
 use headwater_mutants::mutant;
 
 use super::Engine;
@@ -17,9 +16,9 @@ pub struct Batch {
     ticket: u64,
     requests: Vec<Request>,
     deadline_ms: u64,
-    /// It goes by decisive listings of this number or later, which these addresses have yet to get.
+    /// It goes by decisive listings of this number or later, which these pockets have yet to get.
     first_listing: u64,
-    unlisted: Vec<Address>,
+    unlisted: Vec<Pocket>,
     /// Another wallet may have paid the batch, so money is too little only after this read of the book.
     read: Option<u64>,
 }
@@ -57,9 +56,9 @@ impl<R: Rows> Engine<R> {
         &mut self,
         batch: &mut Batch,
     ) -> io::Result<Option<Result<Vec<Reply>, Refusal>>> {
-        while let Some(&address) = batch.unlisted.last() {
-            if self.purse(address).decided < batch.first_listing {
-                self.want_listing(address, batch.first_listing);
+        while let Some(&pocket) = batch.unlisted.last() {
+            if self.purse(pocket).decided < batch.first_listing {
+                self.want_listing(pocket, batch.first_listing);
                 return Ok(None);
             }
             batch.unlisted.pop();
@@ -85,7 +84,7 @@ impl<R: Rows> Engine<R> {
             if let Some(order) =
                 task.order.as_ref().filter(|_| task.verdict.is_none() && !self.has_ended())
             {
-                *needs.entry(order.from).or_insert(0) += u128::from(order.output.amount);
+                *needs.entry(order.pocket()).or_insert(0) += u128::from(order.cost());
             }
             new.push(Task { is_funded: true, ..task });
         }
@@ -103,8 +102,8 @@ impl<R: Rows> Engine<R> {
             batch.unlisted.iter().for_each(|it| self.want_listing(*it, batch.first_listing));
             return Ok(None);
         }
-        for (address, need) in needs {
-            let purse = self.purse(address);
+        for (pocket, need) in needs {
+            let purse = self.purse(pocket);
             let has = purse.worth().saturating_sub(purse.owed);
             if has < need && !mutant("wallet-takes-any-batch") {
                 let is_sure = batch.read.is_some();

@@ -20,6 +20,9 @@ pub enum Line {
     /// For its turn at its address.
     Purse,
     Verdicts,
+    /// For a question about its offer, and then for the answer with this ticket.
+    Offers,
+    Asked(u64),
     /// For a place on the list of unpaid withdrawals.
     Withdrawals,
     /// For the next block.
@@ -31,8 +34,10 @@ pub struct Open {
     pub task: Task,
     pub arrival: u64,
     pub line: Line,
-    /// The present address of its order, if it has one.
-    pub from: Option<Address>,
+    /// Its order's, at the account's present address.
+    pub pocket: Option<Pocket>,
+    /// Since it was last dropped, a member has shown its offer open.
+    pub is_offer_seen: bool,
     /// Money counts as too little only in the decisive listing of this number, or a later one.
     pub first_listing: u64,
 }
@@ -45,32 +50,35 @@ pub struct Lines {
     pub verdicts: BTreeMap<u64, IdHash>,
     pub withdrawals: BTreeMap<u64, IdHash>,
     pub aside: BTreeMap<u64, IdHash>,
-    pub purses: HashMap<Address, Purse>,
+    pub offers: BTreeMap<u64, IdHash>,
+    pub purses: HashMap<Pocket, Purse>,
     /// All of them, oldest first.
-    ages: VecDeque<Address>,
+    ages: VecDeque<Pocket>,
     /// Those that have something to pay.
-    pub turns: VecDeque<Address>,
-    unlisted: VecDeque<Address>,
+    pub turns: VecDeque<Pocket>,
+    unlisted: VecDeque<Pocket>,
     asked: usize,
     /// Numbers the listings.
     pub listings: u64,
 }
 
 impl<R: Rows> Engine<R> {
-    pub(super) fn purse(&mut self, address: Address) -> &mut Purse {
+    pub(super) fn purse(&mut self, pocket: Pocket) -> &mut Purse {
         let Lines { purses, ages, .. } = &mut self.lines;
-        purses.entry(address).or_insert_with(|| {
-            ages.push_back(address);
+        purses.entry(pocket).or_insert_with(|| {
+            ages.push_back(pocket);
             Purse::default()
         })
     }
 
     pub fn funds(&self, address: Address) -> Funds {
-        self.lines.purses.get(&address).map_or_else(Funds::default, |purse| Funds {
-            available: purse.is_listed.then(|| purse.worth().saturating_sub(purse.promised)),
-            free_entries: purse.entries(),
-            queued: purse.queue.len(),
-            pending: purse.pending,
+        self.lines.purses.get(&Pocket::of_coin(address)).map_or_else(Funds::default, |purse| {
+            Funds {
+                available: purse.is_listed.then(|| purse.worth().saturating_sub(purse.promised)),
+                free_entries: purse.entries(),
+                queued: purse.queue.len(),
+                pending: purse.pending,
+            }
         })
     }
 
@@ -81,25 +89,34 @@ impl<R: Rows> Engine<R> {
 
     /// Whether [`Self::funds`] rests on such a listing. If not, one is asked for.
     pub fn refresh_funds(&mut self, address: Address, listing: u64) -> bool {
-        if self.purse(address).is_listed && mutant("wallet-tells-old-funds") {
+        let pocket = Pocket::of_coin(address);
+        if self.purse(pocket).is_listed && mutant("wallet-tells-old-funds") {
             return true;
         }
-        self.want_listing(address, listing);
-        self.purse(address).decided >= listing
+        self.want_listing(pocket, listing);
+        self.purse(pocket).decided >= listing
     }
 
     /// A later task for an id replaces an earlier one.
     pub(super) fn keep(&mut self, task: Task) {
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
-        let line = self.line_for(&task);
-        self.enter(Open { task, arrival, line, from: None, first_listing: 0 });
+        let line = self.line_for(&task, false);
+        self.enter(Open {
+            task,
+            arrival,
+            line,
+            pocket: None,
+            is_offer_seen: false,
+            first_listing: 0,
+        });
     }
 
-    fn line_for(&self, task: &Task) -> Line {
+    fn line_for(&self, task: &Task, is_offer_seen: bool) -> Line {
         match task.created_at_ms > Some(self.clock.time_ms()) && !mutant("wallet-signs-early") {
             true => Line::Early,
             false if task.verdict.is_some() || task.order.is_none() => Line::Verdicts,
+            false if !is_offer_seen && self.doubts_offer(task) => Line::Offers,
             false => Line::Purse,
         }
     }
@@ -114,17 +131,20 @@ impl<R: Rows> Engine<R> {
 
     /// Puts a pending id in line for what it needs next.
     pub(super) fn enqueue(&mut self, key: IdHash) {
-        if let Some(line) = self.open.get(&key).map(|open| self.line_for(&open.task)) {
+        if let Some(line) =
+            self.open.get(&key).map(|open| self.line_for(&open.task, open.is_offer_seen))
+        {
             self.amend(key, |open| open.line = line);
         }
     }
 
     fn enter(&mut self, mut open: Open) {
-        open.from = open.task.order.as_ref().map(|it| self.present(it.from));
+        let present = |it: &Order| Pocket { address: self.present(it.from), ..it.pocket() };
+        open.pocket = open.task.order.as_ref().map(present);
         open.first_listing = self.lines.listings + 1;
         self.count(&open, true);
-        if let Some(from) = open.from.filter(|_| open.line == Line::Purse) {
-            self.give_turn(from);
+        if let Some(pocket) = open.pocket.filter(|_| open.line == Line::Purse) {
+            self.give_turn(pocket);
         }
         self.open.insert(open.task.key, open);
     }
@@ -134,7 +154,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Puts it into its line and its purse's sums, or takes it out.
-    fn count(&mut self, Open { task, arrival, line, from, .. }: &Open, is_in: bool) {
+    fn count(&mut self, Open { task, arrival, line, pocket, .. }: &Open, is_in: bool) {
         fn set<K: Ord>(line: &mut BTreeMap<K, IdHash>, place: K, key: Option<IdHash>) {
             match key {
                 Some(key) => line.insert(place, key),
@@ -149,15 +169,16 @@ impl<R: Rows> Engine<R> {
             Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
             Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
             Line::Aside => set(&mut self.lines.aside, *arrival, key),
-            Line::Purse | Line::Signed => {}
+            Line::Offers => set(&mut self.lines.offers, *arrival, key),
+            Line::Purse | Line::Asked(_) | Line::Signed => {}
         }
-        let Some((from, order)) = from.zip(task.order.as_ref()) else { return };
-        let purse = self.purse(from);
+        let Some((pocket, order)) = pocket.zip(task.order.as_ref()) else { return };
+        let purse = self.purse(pocket);
         if *line == Line::Purse {
             set(&mut purse.queue, *arrival, key);
         }
         let is_owed = *line != Line::Signed && task.verdict.is_none();
-        let owed = u128::from(order.output.amount) * u128::from(is_owed);
+        let owed = u128::from(order.cost()) * u128::from(is_owed);
         let promised = owed * u128::from(task.is_funded);
         (purse.pending, purse.owed, purse.promised) = match is_in {
             true => (purse.pending + 1, purse.owed + owed, purse.promised + promised),
@@ -165,10 +186,10 @@ impl<R: Rows> Engine<R> {
         };
     }
 
-    pub(super) fn give_turn(&mut self, address: Address) {
-        let purse = self.purse(address);
+    pub(super) fn give_turn(&mut self, pocket: Pocket) {
+        let purse = self.purse(pocket);
         if !purse.queue.is_empty() && !std::mem::replace(&mut purse.is_in_turn, true) {
-            self.lines.turns.push_back(address);
+            self.lines.turns.push_back(pocket);
         }
     }
 
@@ -178,8 +199,8 @@ impl<R: Rows> Engine<R> {
         keys.into_iter().map(|(_, key)| key).collect()
     }
 
-    pub(super) fn forget_purse(&mut self, address: Address) {
-        self.lines.purses.get_mut(&address).into_iter().for_each(Purse::forget);
+    pub(super) fn forget_purse(&mut self, pocket: Pocket) {
+        self.lines.purses.get_mut(&pocket).into_iter().for_each(Purse::forget);
     }
 
     pub(super) fn forget_purses(&mut self) {
@@ -188,27 +209,27 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Unless `decisive` is 0, it needs a decisive listing of that number or a later one.
-    pub(super) fn want_listing(&mut self, address: Address, decisive: u64) {
-        let purse = self.purse(address);
+    pub(super) fn want_listing(&mut self, pocket: Pocket, decisive: u64) {
+        let purse = self.purse(pocket);
         purse.wanted = purse.wanted.max(decisive);
         if purse.needs_listing()
             && !purse.is_asked()
             && !std::mem::replace(&mut purse.is_in_line_for_listing, true)
         {
-            self.lines.unlisted.push_back(address);
+            self.lines.unlisted.push_back(pocket);
         }
     }
 
     pub(super) fn ask_entries(&mut self) {
         while self.lines.asked < MAX_LISTINGS
-            && let Some(address) = self.lines.unlisted.pop_front()
+            && let Some(pocket) = self.lines.unlisted.pop_front()
         {
             let number = self.lines.listings + 1;
             (self.lines.listings, self.lines.asked) = (number, self.lines.asked + 1);
-            let purse = self.purse(address);
+            let purse = self.purse(pocket);
             purse.is_in_line_for_listing = false;
             let is_decisive = purse.ask(number);
-            self.effects.questions.push(Question::Entries { address, is_decisive });
+            self.effects.questions.push(Question::Entries { pocket, is_decisive });
         }
         let Lines { purses, ages, .. } = &mut self.lines;
         for _ in MAX_PURSES..purses.len() {
@@ -220,10 +241,10 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    pub(super) fn on_entries(&mut self, address: Address, coins: Vec<Coin>) {
+    pub(super) fn on_entries(&mut self, pocket: Pocket, coins: Vec<Coin>) {
         self.lines.asked -= 1;
-        self.purse(address).list(coins);
-        self.want_listing(address, 0);
-        self.give_turn(address);
+        self.purse(pocket).list(coins);
+        self.want_listing(pocket, 0);
+        self.give_turn(pocket);
     }
 }

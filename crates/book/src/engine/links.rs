@@ -2,7 +2,7 @@
 
 use std::io;
 
-use headwater_format::{Body, Output, TransferId};
+use headwater_format::{Asset, Body, TransferId};
 use headwater_mutants::mutant;
 
 use super::reading::{Adoption, Frame};
@@ -173,7 +173,9 @@ impl<R: Rows> Engine<R> {
             self.effects.notices.push(Notice::OtherWriter { snapshot: *snapshot });
         }
         self.drop_flights();
-        self.forget_purse(link.from);
+        for asset in body.outputs.iter().map(|it| it.asset).chain([Asset::COIN]) {
+            self.forget_purse(Pocket { address: link.from, asset });
+        }
     }
 
     /// The link is saved, and is the next of its book.
@@ -207,10 +209,8 @@ impl<R: Rows> Engine<R> {
         }
         let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn, is_own });
         if record.is_paid() {
-            // No order matches a link that pays nothing.
-            let output = body.outputs.first().cloned().unwrap_or(Output::new(0, link.from));
-            record.withdrawal = withdrawal.filter(|_| output.to_main_ledger);
-            record.order = Some(Order { from: link.from, output });
+            record.order = Order::done_by(body);
+            record.withdrawal = withdrawal.filter(|_| record.is_withdrawn());
         }
         self.note_ending(source, key, record)
     }

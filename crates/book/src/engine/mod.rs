@@ -9,6 +9,7 @@ mod hearsay;
 mod lines;
 mod links;
 mod memos;
+mod offers;
 mod preparing;
 mod reading;
 mod reports;
@@ -76,6 +77,7 @@ pub struct Engine<R> {
     doubts: doubts::Doubts,
     open: HashMap<IdHash, Open>,
     lines: lines::Lines,
+    offers: offers::Checks,
     batches: Vec<batches::Batch>,
     clock: signing::HeadClock,
     flights: Flights,
@@ -112,6 +114,7 @@ impl<R: Rows> Engine<R> {
             doubts: Default::default(),
             open: HashMap::new(),
             lines: Default::default(),
+            offers: Default::default(),
             batches: Vec::new(),
             clock: Default::default(),
             flights: Flights::default(),
@@ -141,7 +144,8 @@ impl<R: Rows> Engine<R> {
             Event::Links(page) => self.on_links(page),
             Event::Spends(page) => self.on_spends(page)?,
             Event::Unreadable => self.on_unreadable(),
-            Event::Entries(address, coins) => self.on_entries(address, coins),
+            Event::Entries(pocket, coins) => self.on_entries(pocket, coins),
+            Event::Offers { ticket, open } => self.on_offers(ticket, &open),
             Event::Clock { time_ms } => self.on_clock(time_ms),
             Event::Payouts(answer) => {
                 if let Some((witness, (count, final_below))) = self.asked_witness.take().zip(answer)
@@ -167,6 +171,7 @@ impl<R: Rows> Engine<R> {
         self.ask_payouts();
         self.ask_for_history();
         self.ask_entries();
+        self.ask_offers();
         self.write(now_ms >= self.save_due_ms)?;
         self.effects.transfers = self.flights.take_due();
         Ok(std::mem::take(&mut self.effects))
@@ -232,6 +237,11 @@ impl<R: Rows> Engine<R> {
             gone_until_ms: self.gone_until_ms(),
             read_through: self.read_through(),
         }
+    }
+
+    /// See [`HeadStatus::height`].
+    pub fn height(&self) -> u64 {
+        self.status.map_or(0, |it| it.height)
     }
 
     fn settled(&self) -> Option<u64> {

@@ -36,9 +36,9 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn report_open(&self, key: IdHash) -> Report {
-        let Open { task, line, from, .. } = &self.open[&key];
+        let Open { task, line, pocket, .. } = &self.open[&key];
         let is_ending_unpaid = task.verdict.is_some();
-        let bar = from.filter(|_| !is_ending_unpaid).and_then(|it| self.bar_of(it));
+        let bar = pocket.filter(|_| !is_ending_unpaid).and_then(|it| self.bar_of(it.address));
         let delay = match (self.standing(), line) {
             (Standing::StandingBy, _) => Delay::StandingBy,
             (Standing::Barred(bar), _) => Delay::Barred(bar),
@@ -46,6 +46,7 @@ impl<R: Rows> Engine<R> {
             (Standing::CatchingUp, _) if self.reader.is_far_behind => Delay::LongRead,
             (Standing::CatchingUp, _) => Delay::CatchingUp,
             (_, Line::Early) => Delay::Clock,
+            (_, Line::Offers | Line::Asked(_)) => Delay::Offer,
             _ if let Some(bar) = bar => Delay::Barred(bar),
             _ => match self.awaited_answer(*line) {
                 None if *line == Line::Purse => Delay::Entries,
@@ -72,16 +73,25 @@ impl<R: Rows> Engine<R> {
 
     /// The oldest ids with no known ending. Each order is from its account's present address.
     pub fn open_tasks(&self, limit: usize) -> Vec<Task> {
-        let task =
-            |key| Task { order: self.report_open(key).order, ..self.open[&key].task.clone() };
-        self.open_in_order().into_iter().take(limit).map(task).collect()
+        self.open_tasks_of(|_| true).take(limit).collect()
     }
 
-    /// The oldest pending ids. None while some of them may have ended.
-    pub fn list_pending(&self, limit: usize) -> Option<Vec<(Task, Report)>> {
+    fn open_tasks_of(&self, counts: impl Fn(&Order) -> bool) -> impl Iterator<Item = Task> {
+        let counts = move |key: &IdHash| self.open[key].task.order.as_ref().is_none_or(&counts);
+        let task =
+            |key| Task { order: self.report_open(key).order, ..self.open[&key].task.clone() };
+        self.open_in_order().into_iter().filter(counts).map(task)
+    }
+
+    /// The oldest pending ids whose order `counts`. None while some of them may have ended.
+    pub fn list_pending(
+        &self,
+        limit: usize,
+        counts: impl Fn(&Order) -> bool,
+    ) -> Option<Vec<(Task, Report)>> {
         let with_report = |task: Task| (task.clone(), self.report_open(task.key));
         let is_pending = |task: &Task| self.is_surely_open(task.key).unwrap_or(false);
-        let pending = self.open_tasks(limit).into_iter().filter(is_pending).map(with_report);
+        let pending = self.open_tasks_of(counts).take(limit).filter(is_pending).map(with_report);
         (!self.may_have_forgotten || self.open.is_empty()).then(|| pending.collect())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_UNPAID;
-use headwater_format::{Address, Body, EntryId, Link, Output};
+use headwater_format::{Address, Body, Entry, EntryId, Link, Offered, Output};
 use headwater_mutants::{assert_rule, mutant};
 
 use super::lines::Line;
@@ -72,9 +72,9 @@ impl<R: Rows> Engine<R> {
             for key in verdicts.copied().collect::<Vec<_>>() {
                 self.link_unpaid(key, self.open[&key].task.verdict.unwrap_or(Unpaid::Cancelled));
             }
-            if let Some(address) = self.lines.turns.pop_front() {
-                self.purse(address).is_in_turn = false;
-                self.pay_from(address);
+            if let Some(pocket) = self.lines.turns.pop_front() {
+                self.purse(pocket).is_in_turn = false;
+                self.pay_from(pocket);
             }
         }
     }
@@ -87,24 +87,23 @@ impl<R: Rows> Engine<R> {
     }
 
     /// One split's worth of orders, strictly in order, so that a large one is not starved by small ones.
-    fn pay_from(&mut self, address: Address) {
-        if self.purse(address).queue.is_empty() {
+    fn pay_from(&mut self, pocket: Pocket) {
+        if self.purse(pocket).queue.is_empty() {
             return;
-        } else if self.has_key_of(address) && !self.purse(address).is_listed {
-            return self.want_listing(address, 0);
+        } else if self.has_key_of(pocket.address) && !self.purse(pocket).is_listed {
+            return self.want_listing(pocket, 0);
         }
-        let (height, mut withdrawal_room) =
-            (self.status.map_or(0, |it| it.height), self.withdrawal_room());
+        let (height, mut withdrawal_room) = (self.height(), self.withdrawal_room());
         let (mut pieces, mut sum) = (Vec::new(), 0u64);
-        let queue = self.lines.purses[&address].queue.values();
+        let queue = self.lines.purses[&pocket].queue.values();
         for key in queue
             .take(self.setbacks.pieces.min(self.flights.room().max(1)))
             .copied()
             .collect::<Vec<_>>()
         {
-            let (open, purse) = (&self.open[&key], &self.lines.purses[&address]);
-            let output = &open.task.order.as_ref().expect("only orders queue").output;
-            let (amount, is_withdrawal) = (output.amount, output.to_main_ledger);
+            let (open, purse) = (&self.open[&key], &self.lines.purses[&pocket]);
+            let order = open.task.order.as_ref().expect("only orders queue");
+            let (amount, is_withdrawal) = (order.cost(), order.output.to_main_ledger);
             let kept = if open.task.is_funded || mutant("wallet-keeps-no-money") {
                 0
             } else {
@@ -113,15 +112,17 @@ impl<R: Rows> Engine<R> {
             let has = purse.worth().saturating_sub(kept + u128::from(sum));
             if open.task.valid_until.is_some_and(|it| it < height) {
                 self.link_unpaid(key, Unpaid::Expired);
-            } else if !self.has_key_of(address) {
+            } else if !self.has_key_of(pocket.address) || order.first_height() > Some(height) {
                 self.amend(key, |open| open.line = Line::Aside);
+            } else if amount == 0 {
+                self.link_payment(key, pocket, None);
             } else if has < u128::from(amount) || sum.checked_add(amount).is_none() {
                 if !pieces.is_empty() {
                     break;
                 } else if purse.decided < open.first_listing
                     && !mutant("wallet-fails-on-an-old-listing")
                 {
-                    return self.want_listing(address, open.first_listing);
+                    return self.want_listing(pocket, open.first_listing);
                 }
                 self.fail(key, has);
             } else if is_withdrawal && withdrawal_room == 0 {
@@ -131,62 +132,73 @@ impl<R: Rows> Engine<R> {
             } else {
                 withdrawal_room -= usize::from(is_withdrawal);
                 match purse.exactly(amount) {
-                    Some(coin) if pieces.is_empty() => self.link_payment(key, address, coin),
+                    Some(coin) if pieces.is_empty() => self.link_payment(key, pocket, Some(coin)),
                     _ => (_, sum) = (pieces.push((key, amount)), sum + amount),
                 }
             }
         }
         if !pieces.is_empty() {
-            self.split_and_pay(address, pieces, sum);
+            self.split_and_pay(pocket, pieces, sum);
         }
-        if self.purse(address).entries() > MAX_ENTRIES {
-            self.split(address, Vec::new());
+        if self.purse(pocket).entries() > MAX_ENTRIES {
+            self.split(pocket, Vec::new());
         }
-        self.give_turn(address);
+        self.give_turn(pocket);
     }
 
     /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The links
     /// follow the split at once, and the head saves them all in one round.
-    fn split_and_pay(&mut self, address: Address, pieces: Vec<(IdHash, u64)>, sum: u64) {
+    fn split_and_pay(&mut self, pocket: Pocket, pieces: Vec<(IdHash, u64)>, sum: u64) {
         let is_covered = |coins: &[Coin]| coins.iter().map(|it| it.amount).sum::<u64>() >= sum;
-        while !is_covered(&self.purse(address).largest()) && self.purse(address).largest().len() > 1
-        {
-            self.split(address, Vec::new());
+        while !is_covered(&self.purse(pocket).largest()) && self.purse(pocket).largest().len() > 1 {
+            self.split(pocket, Vec::new());
         }
-        let coins = self.purse(address).largest();
+        let coins = self.purse(pocket).largest();
         if !is_covered(&coins) || (self.setbacks.lacks_entry_room && coins.len() <= pieces.len()) {
             return pieces.into_iter().for_each(|(key, _)| self.set_aside(key));
         }
-        let split = self.split(address, pieces.clone());
+        let split = self.split(pocket, pieces.clone());
         for (at, (key, amount)) in pieces.into_iter().enumerate() {
-            self.link_payment(key, address, Coin { id: EntryId::of_output(split, at), amount });
+            self.link_payment(
+                key,
+                pocket,
+                Some(Coin { id: EntryId::of_output(split, at), amount }),
+            );
         }
     }
 
-    /// Spends the address's largest entries into these pieces, and the change.
+    /// Spends the pocket's largest entries into these pieces, and the change.
     pub(super) fn split(
         &mut self,
-        address: Address,
+        pocket: Pocket,
         pieces: Vec<(IdHash, u64)>,
     ) -> headwater_format::TransferId {
-        let coins = self.purse(address).largest();
+        let coins = self.purse(pocket).largest();
         let (keys, mut amounts): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
         let change = coins.iter().map(|it| it.amount).sum::<u64>() - amounts.iter().sum::<u64>();
         amounts.extend((change > 0).then_some(change));
-        let outputs = amounts.into_iter().map(|amount| Output::new(amount, address)).collect();
+        let Pocket { address, asset } = pocket;
+        let outputs =
+            amounts.into_iter().map(|amount| Entry { amount, address, asset }.into()).collect();
         self.counts.merges += u64::from(keys.is_empty());
         let body = Body::new(coins.iter().map(|it| it.id).collect(), outputs);
-        self.launch(address, &coins, body, Purpose::Splits(keys))
+        self.launch(pocket, &coins, body, Purpose::Splits(keys))
     }
 
-    fn link_payment(&mut self, key: IdHash, from: Address, coin: Coin) {
+    fn link_payment(&mut self, key: IdHash, pocket: Pocket, coin: Option<Coin>) {
         let task = &self.open[&key].task;
         assert_rule(self.doubt(task.created_at_ms).is_none(), "no id is paid that may have ended");
-        let output = task.order.as_ref().expect("only orders queue").output.clone();
+        let order = task.order.as_ref().expect("only orders queue");
         let valid_until = task.valid_until.filter(|_| !mutant("wallet-pays-late"));
-        let body = self.link(from, Some(Note::Paid(key)), vec![coin.id], vec![output]);
+        let (takes, valid_from) = (order.takes.as_deref().copied(), order.first_height());
+        let body = self.link(pocket.address, Some(Note::Paid(key)), (takes, coin), order.outputs());
         self.amend(key, |open| open.line = Line::Signed);
-        self.launch(from, &[coin], Body { valid_until, ..body }, Purpose::Ends(key));
+        self.launch(
+            pocket,
+            coin.as_slice(),
+            Body { valid_from, valid_until, ..body },
+            Purpose::Ends(key),
+        );
     }
 
     fn fail(&mut self, key: IdHash, has: u128) {
@@ -224,16 +236,16 @@ impl<R: Rows> Engine<R> {
         adjust: impl FnOnce(&mut Body),
     ) {
         let from = from.or(self.memory.book).expect("the book is chosen");
-        let mut body = self.link(from, note, Vec::new(), Vec::new());
+        let mut body = self.link(from, note, (None, None), Vec::new());
         adjust(&mut body);
-        self.launch(from, &[], body, purpose);
+        self.launch(Pocket::of_coin(from), &[], body, purpose);
     }
 
     fn link(
         &self,
         from: Address,
         note: Option<Note>,
-        inputs: Vec<EntryId>,
+        (takes, coin): (Option<Offered>, Option<Coin>),
         outputs: Vec<Output>,
     ) -> Body {
         assert_rule(self.has_caught_up(), "a link goes only behind a chain that is known whole");
@@ -243,30 +255,40 @@ impl<R: Rows> Engine<R> {
             .tip()
             .unwrap_or(self.sources[Source::Book(self.scope(book))].position.last);
         let note = note.map_or_else(Vec::new, |it| it.bytes());
-        Link::new(book, from, note).into_body(self.head(), last, inputs, outputs)
+        let inputs = takes.map(|it| it.entry).into_iter().chain(coin.map(|it| it.id)).collect();
+        Link::new(book, from, note).taking(takes).into_body(self.head(), last, inputs, outputs)
     }
 
     fn launch(
         &mut self,
-        from: Address,
+        pocket: Pocket,
         coins: &[Coin],
         body: Body,
         purpose: Purpose,
     ) -> headwater_format::TransferId {
-        let id = body.id();
+        let (id, from) = (body.id(), pocket.address);
         let key_of = |address| self.accounts.signer(address).map(|it| it.key.clone());
         let key = key_of(from);
         let is_other = |it: &Arc<headwater_format::SecretKey>| {
             key.as_ref().is_none_or(|key| key.public() != it.public())
         };
         let keys = [body.link().and_then(|it| key_of(it.book)).filter(is_other), key];
-        if !coins.is_empty() {
-            self.purse(from).launch(from, coins, id, &body);
+        let pocket = (!coins.is_empty()).then_some(pocket);
+        if let Some(pocket) = pocket {
+            self.purse(pocket).launch(pocket, coins, id, &body);
         }
         if self.flights.is_empty() {
             self.setbacks.moved_ms = self.now_ms;
         }
-        self.flights.launch(Flight { id, body: body.into(), keys, from, purpose, answer: None });
+        self.flights.launch(Flight {
+            id,
+            body: body.into(),
+            keys,
+            from,
+            pocket,
+            purpose,
+            answer: None,
+        });
         id
     }
 

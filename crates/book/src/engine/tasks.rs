@@ -139,13 +139,14 @@ impl<R: Rows> Engine<R> {
     }
 
     fn task_for(&self, key: IdHash, request: &Request) -> io::Result<Task> {
+        let lapse = request.action.order().and_then(Order::last_height);
         Ok(Task {
             key,
             id: request.id.clone(),
             order: request.action.order().cloned(),
             created_at_ms: self.first_date(key, request)?,
             verdict: (request.action == Action::Cancel).then_some(Unpaid::Cancelled),
-            valid_until: request.valid_until,
+            valid_until: request.valid_until.into_iter().chain(lapse).min(),
             is_funded: false,
         })
     }
@@ -221,7 +222,7 @@ impl<R: Rows> Engine<R> {
 
     /// One address must not take the room of all.
     pub(super) fn is_full_for(&self, task: &Task, more: usize) -> bool {
-        let purse = task.order.as_ref().and_then(|it| self.lines.purses.get(&it.from));
+        let purse = task.order.as_ref().and_then(|it| self.lines.purses.get(&it.pocket()));
         let own = purse
             .map_or(if task.order.is_some() { 0 } else { self.lines.verdicts.len() }, |it| {
                 it.pending

@@ -92,9 +92,21 @@ struct Reuse {
 }
 
 #[derive(BorshDeserialize)]
+pub struct OldOrder {
+    pub from: Address,
+    output: Output,
+}
+
+impl From<OldOrder> for Order {
+    fn from(OldOrder { from, output }: OldOrder) -> Self {
+        Self::new(from, output)
+    }
+}
+
+#[derive(BorshDeserialize)]
 struct OldRecord {
     id: Option<String>,
-    order: Option<Order>,
+    order: Option<OldOrder>,
     ending: OldEnding,
     snapshot: Option<u64>,
     withdrawal: Option<u64>,
@@ -116,7 +128,7 @@ impl From<OldRecord> for Record {
         };
         let is_settled = ending == Ending::Unpaid(Unpaid::Settled);
         let origin = if is_settled { Origin::Settlement } else { Origin::Journal };
-        Self { id, order, withdrawal, ..Self::new(ending, snapshot, origin) }
+        Self { id, order: order.map(Into::into), withdrawal, ..Self::new(ending, snapshot, origin) }
     }
 }
 
@@ -135,7 +147,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
     let task = |(key, id, order, created_at_ms, verdict)| Task {
         key,
         id,
-        order,
+        order: Option::<OldOrder>::map(order, Into::into),
         created_at_ms,
         verdict,
         valid_until: None,

@@ -189,7 +189,7 @@ impl Memos {
             Record::new(ending, Some(snapshot), Origin::Memo { turn, rank })
         };
         let paid = || Record {
-            order: outputs.first().map(|output| Order { from, output: output.clone() }),
+            order: outputs.first().map(|output| Order::new(from, output.clone())),
             withdrawal: first_withdrawal.filter(|_| outputs[0].to_main_ledger),
             ..record(Ending::Saved(transfer))
         };

@@ -4,6 +4,6 @@ mod journal;
 mod memos;
 
 pub(crate) use journal::read_commit;
-pub use journal::{Import, head_of, paid_in, unpaid};
+pub use journal::{Import, OldOrder, head_of, paid_in, unpaid};
 pub use memos::Memo;
 pub(crate) use memos::{Earmark, Fate, LATE_RANK, Memos};

@@ -5,9 +5,11 @@
 use std::fmt;
 
 use headwater_api::ApiError;
-use headwater_format::{Address, EntryId, HeadAddress, HeadId, TransferId};
+use headwater_format::{Address, EntryId, HeadAddress, HeadId, TransferId, Unit};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, SerializeDisplay, serde_as, skip_serializing_none};
+
+use super::{Offer, Price};
 
 #[serde_as]
 #[skip_serializing_none]
@@ -16,6 +18,8 @@ pub struct Order {
     pub id: String,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// Its code. With none, the coin.
+    pub asset: Option<String>,
     /// A withdrawal may have none, and then goes to the account's owner.
     pub to: Option<HeadAddress>,
     pub reference: Option<String>,
@@ -27,6 +31,10 @@ pub struct Order {
     pub created_at: Option<String>,
     /// A height of the main ledger. If it passes first, the order fails with `expired`.
     pub valid_until: Option<u64>,
+    /// Only for an offer.
+    pub price: Option<Price>,
+    /// For an offer or a reservation: the last height at which `to` can take it.
+    pub until: Option<u64>,
 }
 
 impl Order {
@@ -62,6 +70,10 @@ pub struct Report {
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub amount: Option<u64>,
     pub reference: Option<String>,
+    /// None for the coin.
+    pub unit: Option<Unit>,
+    /// The one that it ends, or has made.
+    pub offer: Option<Offer>,
     /// If it ended in a head before this one, whose `transfer`, `snapshot` and `payout` these are.
     pub earlier_head: Option<HeadId>,
     pub transfer: Option<TransferId>,
@@ -125,6 +137,11 @@ pub struct IncomingQuery {
     /// A cursor, a snapshot number, or `now`. Without it, the head's start.
     pub from: Option<String>,
     pub wait_ms: Option<u64>,
+    /// Without these, the feed has only the coin, and no offers.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub all_assets: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub offers: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -134,6 +151,20 @@ pub enum IncomingKind {
     Deposit,
     /// The account's own money, from a former address.
     Sweep,
+    /// These two are no money, and have an amount of 0.
+    Offered,
+    OfferEnded,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Accepted,
+    Declined,
+    Captured,
+    Released,
+    Retracted,
+    Lapsed,
 }
 
 /// Credit each `entry` once, unless it is a sweep.
@@ -146,6 +177,14 @@ pub struct Incoming {
     pub kind: IncomingKind,
     #[serde_as(as = "DisplayFromStr")]
     pub amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    pub unit: Option<Unit>,
+    pub offer: Option<Offer>,
+    /// For an offer that has ended: how, and what of it went back to its maker.
+    pub outcome: Option<Outcome>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    pub returned: Option<u64>,
     pub from: Vec<Address>,
     pub reference: Option<String>,
     pub transfer: TransferId,
@@ -159,6 +198,8 @@ pub struct Incoming {
 pub struct StatementQuery {
     pub account: Option<String>,
     pub sub: Option<u32>,
+    /// Its code. With none, the coin.
+    pub asset: Option<String>,
     /// An earlier page's `next`, or a snapshot number. Without it, the head's start.
     pub from: Option<String>,
 }
@@ -170,6 +211,9 @@ pub enum LineKind {
     Received,
     Paid,
     Withdrawn,
+    /// Set aside as an offer or a reservation, and what came back from one.
+    Offered,
+    Returned,
 }
 
 #[serde_as]

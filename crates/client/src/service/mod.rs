@@ -2,6 +2,7 @@
 
 mod messages;
 mod sub_accounts;
+mod trades;
 
 use std::path::Path;
 use std::time::Duration;
@@ -11,12 +12,13 @@ use headwater_format::HeadId;
 use headwater_http::ServiceUrl;
 use headwater_http::retry::Backoff;
 use reqwest::RequestBuilder;
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::{Instant, sleep_until};
 
 pub use messages::*;
+pub use trades::*;
 
 use crate::client::{from_json, waiting};
 use crate::{Client, Error, sizes};
@@ -43,12 +45,12 @@ impl WalletService {
 
     /// Sends the order until its report is final, or `deadline` passes.
     pub async fn pay(&self, order: &Order, deadline: Instant) -> Result<Report, Error> {
-        self.settle(|| self.0.post("/v1/payments").json(order), deadline).await
+        self.order("/v1/payments", order, deadline).await
     }
 
     /// As [`Self::pay`]. It is final only once the main ledger has paid it for good.
     pub async fn withdraw(&self, order: &Order, deadline: Instant) -> Result<Report, Error> {
-        self.settle(|| self.0.post("/v1/withdrawals").json(order), deadline).await
+        self.order("/v1/withdrawals", order, deadline).await
     }
 
     /// Needs only the order's `id` and `created_at`. The final report is `Saved` if the payment won.
@@ -132,6 +134,15 @@ impl WalletService {
         let request = || self.0.post("/v1/batches").json(&body);
         let are_over = |batch: &Batch| batch.payments.iter().all(is_over);
         Ok(self.repeat(request, are_over, deadline).await?.payments)
+    }
+
+    async fn order(
+        &self,
+        path: &str,
+        order: &impl Serialize,
+        deadline: Instant,
+    ) -> Result<Report, Error> {
+        self.settle(|| self.0.post(path).json(order), deadline).await
     }
 
     async fn settle(

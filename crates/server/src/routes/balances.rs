@@ -6,10 +6,11 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, MAX_NAMED_OFFERS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance,
-    OwnerBalanceQuery, PageQuery, Unspent,
+    HorizonQuery, OffersQuery, OpenOffer, OpenOffers, OwnerBalance, OwnerBalanceQuery, PageQuery,
+    Unspent,
 };
 use headwater_format::PublicKey;
+use headwater_format::limits::MAX_NAMED_OFFERS;
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_store::Party;
 

@@ -38,7 +38,7 @@ impl World {
         };
         let expires = self.head.links_from.is_some() && self.dice.percent(15);
         let mut invoice = Invoice::default();
-        invoice.orders.push(Order { from: self.invoices.origin(from), output });
+        invoice.orders.push(Order::new(self.invoices.origin(from), output));
         invoice.created_at_ms =
             self.dice.percent(70).then(|| self.wall_ms() + self.dice.one_of(&[0, 0, 0, 2000]));
         invoice.valid_until = expires.then(|| self.head.height + self.dice.within(0..=3));
@@ -49,11 +49,11 @@ impl World {
     /// A look, if the wallet lists no address of the order's account.
     pub fn order_for(&self, wallet: usize, id: &str, order: usize) -> Request {
         let Invoice { orders, created_at_ms, valid_until, .. } = &self.invoices.all[id];
-        let Order { from, output } = orders[order].clone();
+        let Order { from, output, .. } = orders[order].clone();
         let mut listed =
             self.wallets[wallet].signers.iter().map(|it| it.address.sub_account(from.number));
         let from = listed.find(|it| self.invoices.origin(*it) == from);
-        let action = from.map_or(Action::Look, |from| Action::Pay(Order { from, output }));
+        let action = from.map_or(Action::Look, |from| Action::Pay(Order::new(from, output)));
         Request { id: id.into(), action, created_at_ms: *created_at_ms, valid_until: *valid_until }
     }
 

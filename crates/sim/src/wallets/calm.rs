@@ -70,7 +70,7 @@ impl World {
             self.run_us(SECOND_US)?;
         }
         let engine = self.wallets[0].engine.as_ref().expect("it runs");
-        broken!(W3, "{failure}: {:?} {:?}", engine.standing(), engine.list_pending(1));
+        broken!(W3, "{failure}: {:?} {:?}", engine.standing(), engine.list_pending(1, |_| true));
     }
 
     pub fn await_final(&mut self, wallets: Range<usize>, ids: Vec<String>) -> Verdict {

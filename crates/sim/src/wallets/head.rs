@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use headwater_book::old::Memo;
-use headwater_book::{Coin, Proven, SavedLink, Spend};
+use headwater_book::{Coin, Pocket, Proven, SavedLink, Spend};
 use headwater_format::*;
 use headwater_state::State;
 
@@ -249,7 +249,15 @@ impl Head {
     }
 
     pub fn coins(&self, address: Address) -> Vec<Coin> {
-        let (entries, _) = self.state.entries(&address, Asset::COIN, None, 1 << 20);
+        self.entries(Pocket::of_coin(address))
+    }
+
+    pub fn offer(&self, entry: EntryId) -> Option<Offered> {
+        self.state.entry(&entry)?.offered(entry)
+    }
+
+    pub fn entries(&self, Pocket { address, asset }: Pocket) -> Vec<Coin> {
+        let (entries, _) = self.state.entries(&address, asset, None, 1 << 20);
         entries.into_iter().map(|(id, amount)| Coin { id, amount }).collect()
     }
 

@@ -135,7 +135,7 @@ impl Invoices {
         else {
             return Ok(());
         };
-        let order = Order { from, output: output.clone() };
+        let order = Order::new(from, output.clone());
         require!(
             W1,
             self.all[&*id].orders.contains(&self.at_origin(&order)),

@@ -73,14 +73,20 @@ impl World {
             Question::Links { book: of, .. } | Question::Spends { of, .. } => {
                 self.read_archive(of, question)
             }
-            Question::Entries { address, is_decisive } => {
-                let mut coins = self.head.coins(address);
+            Question::Entries { pocket, is_decisive } => {
+                let mut coins = self.head.entries(pocket);
                 coins.retain(|_| !lies || is_decisive || self.dice.percent(50));
                 if lies && self.dice.percent(30) {
                     let id = EntryId(hash_of("invented entry", &self.dice.any()).0);
                     coins.push(Coin { id, amount: self.dice.up_to(u64::MAX) });
                 }
-                Event::Entries(address, coins)
+                Event::Entries(pocket, coins)
+            }
+            Question::Offers { ticket, offers, .. } => {
+                let open = offers
+                    .iter()
+                    .filter_map(|it| self.head.offer(it.entry).or(lies.then_some(*it)));
+                Event::Offers { ticket, open: open.collect() }
             }
             Question::Clock => Event::Clock { time_ms: self.head.time_ms(newest) },
             Question::Payouts { snapshot, accounts } => {

@@ -101,7 +101,7 @@ impl World {
 
     fn end_as_before(&mut self, past: &mut Past, id: String) -> Verdict {
         let invoice = &self.invoices.all[&id];
-        let (key, Order { from, output }) = (IdHash::of(&id), invoice.orders[0].clone());
+        let (key, Order { from, output, .. }) = (IdHash::of(&id), invoice.orders[0].clone());
         let from = self.invoices.present(from);
         // It too waited for the head's clock.
         let head_ms = self.wall_ms().saturating_add_signed(self.skew_ms);

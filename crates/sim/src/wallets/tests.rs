@@ -61,8 +61,7 @@ impl World {
     fn invoice(&mut self, id: &str, amount: u64) -> Output {
         let output = Output { reference: id.into(), ..Output::new(amount, outsider("payee")) };
         let mut invoice = Invoice::default();
-        let order =
-            |at| Order { from: self.invoices.origin(self.address(at)), output: output.clone() };
+        let order = |at| Order::new(self.invoices.origin(self.address(at)), output.clone());
         (invoice.orders, invoice.created_at_ms) =
             (vec![order(MAIN), order(SIDE)], Some(self.wall_ms()));
         self.invoices.open(id.into(), invoice);
@@ -389,7 +388,7 @@ fn a_payment_of_the_first_release_that_left_no_memo_is_known_by_its_transfer() {
     assert!(world.run_now(&payment).unwrap());
     let mut import =
         Import::new(Cache::open(world.wallets[0].disk.clone()).unwrap(), world.head.id);
-    let (order, ending) = (Some(Order { from, output }), Ending::Saved(payment.id()));
+    let (order, ending) = (Some(Order::new(from, output)), Ending::Saved(payment.id()));
     import.record(IdHash::of("rent"), Some("rent".into()), order, ending, None).unwrap();
     import.address(from, 0);
     import.finish().unwrap();
@@ -411,7 +410,7 @@ fn accounts_that_have_no_room_for_a_record_hold_up_no_other() {
         world.signers.iter().map(|it| it.address).find(|it| world.head.record(*it).book.is_none());
     let (from, output) = (unbound.unwrap(), world.invoice("stuck", 5));
     world.deposit(from, 1000);
-    world.invoices.all.get_mut("stuck").unwrap().orders[MAIN] = Order { from, output };
+    world.invoices.all.get_mut("stuck").unwrap().orders[MAIN] = Order::new(from, output);
     world.wait(1).unwrap();
     assert!(matches!(
         world.pay(0, "stuck", MAIN).unwrap(),

@@ -147,7 +147,7 @@ fn a_head_that_grows_past_several_pages_and_shrinks_to_none() {
         let skipped = step(&mut state, &mut traffic, &manifest).skipped;
         reasons.extend(skipped.iter().map(|(_, reason)| encode(reason)[0]));
     }
-    assert_eq!(reasons.len(), 14, "every reason to skip but TooLarge: {reasons:?}");
+    assert_eq!(reasons.len(), 15, "every reason to skip but TooLarge: {reasons:?}");
     assert!(state.header().other_owners.page_count() >= 5);
     traffic.merging = true;
     while state.header().other_owners.count > 0 {

@@ -189,7 +189,7 @@ impl Traffic {
             let (mut book, from) =
                 (self.book(), signers.first().copied().unwrap_or(self.address()));
             if self.is_trading && self.rng.random_bool(0.7) {
-                book = record(from).book.unwrap_or(book);
+                book = record(from).book.unwrap_or(from.account());
                 if let Some(last) = body.outputs.last_mut().filter(|_| !self.merging) {
                     (last.address, last.offer) = (from, self.offer(coins, height));
                 }

@@ -3,15 +3,18 @@
 use std::num::NonZeroU32;
 
 use headwater_book::old::Memo;
-use headwater_format::{Address, EntryId, HeadId, TransferId, hash_of, reference_text};
+use headwater_client::service::{Offer, Outcome};
+use headwater_format::{
+    Address, EntryId, HeadId, Manifest, Offered, TransferId, Unit, hash_of, reference_text,
+};
 use headwater_store::{Cursor, Movement, MovementKind};
 use serde::Serialize;
-use serde_with::{DisplayFromStr, hex::Hex, serde_as};
+use serde_with::{DisplayFromStr, hex::Hex, serde_as, skip_serializing_none};
 
 use crate::{Time, cursors};
 
 #[derive(Clone, Copy, Serialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 enum Kind {
     Deposit,
     Received,
@@ -19,6 +22,30 @@ enum Kind {
     Sweep,
     /// No money, but snapshots whose history is gone. Only the webhook has these, as it cannot fail.
     Gap,
+    /// No money either: an offer to the address, and the end of one that it made or could take.
+    Offered,
+    OfferEnded,
+}
+
+fn outcome(Offered { maker, amount, offer, .. }: Offered, by: Address, returned: u64) -> Outcome {
+    match (offer.price, returned < amount) {
+        _ if by == maker && offer.until.is_some() => Outcome::Lapsed,
+        _ if by == maker => Outcome::Retracted,
+        (Some(_), true) => Outcome::Accepted,
+        (Some(_), false) => Outcome::Declined,
+        (None, true) => Outcome::Captured,
+        (None, false) => Outcome::Released,
+    }
+}
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Default, Serialize)]
+struct Trade {
+    offer: Option<Box<Offer>>,
+    outcome: Option<Outcome>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    returned: Option<u64>,
 }
 
 #[serde_as]
@@ -32,6 +59,11 @@ pub struct Incoming {
     kind: Kind,
     #[serde_as(as = "DisplayFromStr")]
     amount: u64,
+    /// None for the coin.
+    #[serde(flatten)]
+    unit: Option<Unit>,
+    #[serde(flatten)]
+    trade: Trade,
     from: Vec<Address>,
     reference: Option<String>,
     #[serde_as(as = "Hex")]
@@ -49,8 +81,13 @@ pub struct Incoming {
 
 impl Incoming {
     /// None for what is not new to the address.
-    pub fn of(movement: Movement, (account, formers): (&str, &[Address])) -> Option<Self> {
-        let Movement { cursor: at, time_ms, id: transfer, address, amount, kind, .. } = movement;
+    pub fn of(
+        movement: Movement,
+        (account, formers): (&str, &[Address]),
+        manifest: &Manifest,
+    ) -> Option<Self> {
+        let Movement { cursor: at, time_ms, id: transfer, address, asset, amount, kind } = movement;
+        let (mut trade, show) = (Trade::default(), |it| Some(Offer::new(it, manifest).into()));
         let (kind, entry, reference_hex, from) = match kind {
             MovementKind::Deposit { entry, .. } => (Kind::Deposit, entry, Vec::new(), Vec::new()),
             MovementKind::Received { entry, reference, from, is_change: false }
@@ -65,6 +102,17 @@ impl Incoming {
                     || from.iter().all(|it| *it == address || is_former(it));
                 (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
             }
+            MovementKind::Offered { entry, reference, maker, offer } if maker != address => {
+                trade.offer = show(Offered { entry, maker, asset, amount, offer: *offer });
+                (Kind::Offered, entry, reference, vec![maker])
+            }
+            MovementKind::OfferEnded { entry, maker, offer, by, returned } => {
+                let offered = Offered { entry, maker, asset, amount, offer: *offer };
+                let outcome = Some(outcome(offered, by, returned));
+                trade = Trade { offer: show(offered), outcome, returned: Some(returned) };
+                let name = EntryId(hash_of("wallet offer's end", &(entry, address)).0);
+                (Kind::OfferEnded, name, Vec::new(), vec![by])
+            }
             _ => return None,
         };
         Some(Self {
@@ -72,7 +120,10 @@ impl Incoming {
             account: account.into(),
             sub: NonZeroU32::new(address.number),
             kind,
-            amount,
+            // So a reader that credits every item credits no offer.
+            amount: if trade.offer.is_some() { 0 } else { amount },
+            unit: (!asset.is_coin()).then(|| manifest.unit(asset)),
+            trade,
             from,
             reference: reference_text(&reference_hex).map(Into::into),
             reference_hex,
@@ -99,6 +150,8 @@ impl Incoming {
             sub: None,
             kind: Kind::Gap,
             amount: 0,
+            unit: None,
+            trade: Trade::default(),
             from: Vec::new(),
             reference: None,
             reference_hex: Vec::new(),
@@ -114,6 +167,10 @@ impl Incoming {
     /// The `type` of its post.
     pub fn event(&self) -> &'static str {
         match self.kind {
+            Kind::Offered => "offer.made",
+            Kind::OfferEnded => "offer.ended",
+            // A receiver that knows only the coin must not take it for that.
+            Kind::Deposit | Kind::Received if self.unit.is_some() => "asset.incoming",
             Kind::Deposit | Kind::Received => "payment.incoming",
             Kind::Sweep => "account.swept",
             Kind::Gap => "history.gone",

@@ -33,7 +33,7 @@ enum Key {
 
 #[derive(BorshDeserialize)]
 struct OpenRow {
-    order: Order,
+    order: old::OldOrder,
     arrival: u64,
     transfer: Option<Transfer>,
     cancellation: Option<Transfer>,
@@ -154,7 +154,7 @@ fn read_open(
                     import.earmark(order.from, *entry, key, output);
                 }
                 let verdict = cancellation.map(|_| Unpaid::Cancelled);
-                tasks.push((arrival, task(id.into(), Some(order), verdict)));
+                tasks.push((arrival, task(id.into(), Some(order.into()), verdict)));
             }
             Row::Other(Key::Bookmark(of)) => {
                 let (first_unknown, trusts_memos, trails_payments): (u64, bool, bool) =
@@ -195,7 +195,8 @@ fn read_ended(
             Row::Other(Key::Found(key)) => (key, None),
             Row::Other(_) => return Ok(()),
         };
-        let (order, ending): (Option<Order>, _) = decode(value)?;
+        let (order, ending): (Option<old::OldOrder>, _) = decode(value)?;
+        let order = order.map(Order::from);
         let (ending, snapshot) = match ending {
             EndingRow::Saved { transfer, snapshot } => (Ending::Saved(transfer), snapshot),
             EndingRow::Cancelled => (Ending::Unpaid(Unpaid::Cancelled), None),

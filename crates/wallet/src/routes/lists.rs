@@ -3,18 +3,18 @@
 use std::time::Duration;
 
 use axum::{Extension, Json, extract::State, routing::get};
-use headwater_book::Refusal;
+use headwater_book::{Kind, Order, Refusal};
 use headwater_client::api::{ApiError, ErrorCode, FROM_NOW};
 use headwater_format::{Address, HeadId};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
-use headwater_store::Cursor;
+use headwater_store::{Cursor, Lens};
 use serde::{Deserialize, Serialize};
 use serde_with::skip_serializing_none;
 
-use super::{Caller, Routes, Shared, bad, unreadable};
+use super::{Caller, Routes, Shared, unreadable};
 use crate::ended::Reader;
-use crate::incoming::{Feed, Incoming, Part, Places, first_kept};
+use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
 use crate::{Node, explain_refusal};
@@ -29,6 +29,11 @@ struct ListQuery {
     limit: Option<usize>,
     #[serde(default)]
     pending: bool,
+    asset: Option<String>,
+    #[serde(default)]
+    all_assets: bool,
+    #[serde(default)]
+    offers: bool,
 }
 
 #[skip_serializing_none]
@@ -47,6 +52,11 @@ struct IncomingQuery {
     from: Option<String>,
     limit: Option<usize>,
     wait_ms: Option<u64>,
+    asset: Option<String>,
+    #[serde(default)]
+    all_assets: bool,
+    #[serde(default)]
+    offers: bool,
 }
 
 #[derive(Serialize)]
@@ -68,12 +78,15 @@ pub fn incoming_routes() -> Routes {
 
 async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
     let (limit, head) = (extract::limit(query.limit)?, service.core.members.head);
+    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers)?;
+    let verifier = &service.core.members.verifier;
     if query.pending {
-        let found = service.inspect(move |wallet| wallet.list_pending(limit)).await?;
+        let found =
+            service.inspect(move |wallet| wallet.list_pending(limit, |it| shows(lens, it))).await?;
         let found = found.ok_or_else(|| explain_refusal("", &Refusal::CatchingUp))?;
         let payments: Vec<_> = found
             .into_iter()
-            .map(|(task, it)| PaymentJson::new(Some(task.id), &it, head))
+            .map(|(task, it)| PaymentJson::new(Some(task.id), &it, verifier))
             .collect();
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
@@ -86,11 +99,20 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
     if let Some(sources) = sources {
         reader = reader.meet(&sources, head)?;
     }
+    let caught_up = is_read && found.len() < limit;
     reader.place = found.last().map_or(first, |(last, ..)| last.next());
-    let payments: Vec<_> =
-        found.into_iter().map(|(_, id, it)| PaymentJson::new(id, &it, head)).collect();
-    let (next, caught_up) = (Some(reader.write(head)), is_read && payments.len() < limit);
+    let payments: Vec<_> = found
+        .into_iter()
+        .filter(|it| it.2.order.as_ref().is_none_or(|it| shows(lens, it)))
+        .map(|(_, id, it)| PaymentJson::new(id, &it, verifier))
+        .collect();
+    let next = Some(reader.write(head));
     Ok(Json(List { payments, next, caught_up }))
+}
+
+fn shows(lens: Lens, order: &Order) -> bool {
+    lens.asset.is_none_or(|it| it == order.output.asset)
+        && (lens.offers || matches!(order.kind(), Kind::Payment | Kind::Withdrawal))
 }
 
 async fn list_incoming(
@@ -98,19 +120,8 @@ async fn list_incoming(
     Extension(grant): Caller,
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
-    let (name, part) = match (query.account.as_deref(), query.sub.as_deref()) {
-        (name, Some("all")) => (service.whole_account(&grant, name)?.0, Part::All),
-        (name, sub) => {
-            let sub = sub.map(str::parse).transpose();
-            let sub = sub.map_err(|_| bad("`sub` is a sub-account's number, or `all`"))?;
-            let (name, address) = service.address(&grant, name, sub)?;
-            service.require_open(address)?;
-            (
-                name,
-                if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own },
-            )
-        }
-    };
+    let (name, part) = service.part(&grant, query.account.as_deref(), query.sub.as_deref())?;
+    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers)?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
     let mut places = match query.from.as_deref() {
@@ -122,7 +133,7 @@ async fn list_incoming(
         }
         Some(cursor) => Places::read(cursor, members.head)?,
     };
-    let feed = Feed::of(&service, name, part).await.map_err(no_feed)?;
+    let feed = Feed::of(&service, name, part, lens).await.map_err(no_feed)?;
     feed.meet(&mut places);
     let page = match feed.read(&mut places, limit, wait).await {
         Ok(page) => page,

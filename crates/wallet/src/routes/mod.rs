@@ -1,7 +1,9 @@
 //! The wallet's HTTP API. `docs/wallet-openapi.yaml` describes it.
 
+mod holdings;
 mod lists;
 mod metrics;
+mod order_body;
 mod orders;
 mod statement;
 mod status;
@@ -20,9 +22,11 @@ use headwater_format::Address;
 use headwater_http::Scope;
 use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
+use headwater_store::Lens;
 use tokio::time::timeout;
 
 use crate::core::Wallet;
+use crate::incoming::Part;
 use crate::state::ServiceState;
 
 type Shared = State<Arc<ServiceState>>;
@@ -34,7 +38,7 @@ pub fn router(access: &Access, service: Arc<ServiceState>) -> Router {
     let access = access.with_issued(move |token| issuer.sub_accounts.grant(token));
     let whole = status::routes().merge(lists::routes()).merge(metrics::routes());
     let in_head = map_request_with_state(service.clone(), require_head);
-    let reads = orders::reads().merge(lists::incoming_routes());
+    let reads = orders::reads().merge(lists::incoming_routes()).merge(holdings::routes());
     let reads = reads.merge(sub_accounts::reads()).merge(statement::routes());
     let orders = orders::routes().merge(sub_accounts::routes());
     let unrevoked = map_request_with_state(service.clone(), tokens::refuse_replaced);
@@ -91,6 +95,25 @@ impl ServiceState {
     fn whole_account(&self, grant: &Grant, name: Option<&str>) -> Result<(&str, Address)> {
         let (name, address) = self.address(grant, name, None)?;
         grant.require_account(&address.account()).map(|()| (name, address.account()))
+    }
+
+    /// An account's name, and the part of it that `sub` names: a number, or `all`.
+    fn part(&self, grant: &Grant, name: Option<&str>, sub: Option<&str>) -> Result<(&str, Part)> {
+        if sub == Some("all") {
+            return Ok((self.whole_account(grant, name)?.0, Part::All));
+        }
+        let sub = sub.map(str::parse).transpose();
+        let sub = sub.map_err(|_| bad("`sub` is a sub-account's number, or `all`"))?;
+        let (name, address) = self.address(grant, name, sub)?;
+        self.require_open(address)?;
+        Ok((
+            name,
+            if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own },
+        ))
+    }
+
+    fn lens(&self, asset: Option<&str>, all_assets: bool, offers: bool) -> Result<Lens> {
+        Ok(Lens { asset: Some(self.unit(asset)?.asset).filter(|_| !all_assets), offers })
     }
 
     fn require_open(&self, address: Address) -> Result<()> {

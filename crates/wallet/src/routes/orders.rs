@@ -2,22 +2,19 @@
 //! mistaken for a failed payment.
 
 use std::collections::HashSet;
-use std::num::{NonZeroU32, NonZeroU64};
 use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
-use headwater_book::{Action, Order, Refusal, Reply, Request};
+use headwater_book::{Action, Kind, Order, Refusal, Reply, Request};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
-use headwater_format::limits::MAX_REFERENCE_BYTES;
-use headwater_format::{Address, HeadAddress, Output};
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
-use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::order_body::{OrderBody, PATHS};
 use super::{Caller, Routes, ServiceState, Shared, bad, stopping, unreadable};
 use crate::core::{Ticket, Wallet};
 use crate::report::{PaymentId, PaymentJson};
@@ -31,22 +28,6 @@ const DEFAULT_WAIT_MS: u64 = 10_000;
 const WHOLE_PATIENCE: Duration = Duration::from_secs(10);
 /// Between looks at what the engine gives no notice of.
 const PAUSE: Duration = Duration::from_millis(100);
-
-#[serde_as]
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct OrderBody {
-    id: PaymentId,
-    account: Option<String>,
-    sub: Option<NonZeroU32>,
-    to: Option<HeadAddress>,
-    #[serde_as(as = "DisplayFromStr")]
-    amount: NonZeroU64,
-    #[serde(default)]
-    reference: String,
-    valid_until: Option<u64>,
-    created_at: Option<Time>,
-}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -76,20 +57,20 @@ enum BatchItem {
 }
 
 pub fn routes() -> Routes {
-    let order = |to_main_ledger| {
+    let order = |kind| {
         post(
             async move |State(service): Shared,
                         Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
                         body: Body| {
-                let request = service.order(&grant, body.json()?, to_main_ledger)?;
+                let request = service.order(&grant, body.json()?, kind)?;
                 service.take(&grant, request, query.wait_ms).await
             },
         )
     };
-    Routes::new()
-        .route("/v1/payments", order(false))
-        .route("/v1/withdrawals", order(true))
+    PATHS
+        .into_iter()
+        .fold(Routes::new(), |routes, (kind, path)| routes.route(path, order(kind)))
         .route("/v1/batches", post(batch))
         .route("/v1/payments/{id}/cancel", post(cancel))
 }
@@ -130,7 +111,8 @@ async fn batch(
         if !ids.insert(body.id.0.clone()) {
             return Err(at(ErrorCode::BadRequest, "an earlier payment has the same `id`"));
         }
-        let request = service.order(&grant, body, false);
+        let kind = body.kind.unwrap_or(Kind::Payment);
+        let request = service.order(&grant, body, kind);
         requests.push(request.map_err(|Problem(why)| at(why.code, &why.message))?);
     }
     let is_admitted = service.admit(&grant, &requests).await?;
@@ -180,37 +162,6 @@ impl IdQuery {
 }
 
 impl ServiceState {
-    fn order(&self, grant: &Grant, body: OrderBody, to_main_ledger: bool) -> Result<Request> {
-        let (_, from) = self.address(grant, body.account.as_deref(), body.sub)?;
-        if self.named_payees && !to_main_ledger && body.to.is_some_and(|it| it == it.plain().into())
-        {
-            return Err(bad(
-                "`to` names no head, so its owner may have no node in this one: ask the payee for \
-                 an address that does",
-            ));
-        }
-        // An account key is hot. It should not be able to spend what has left the head.
-        let to = body.to.map(|to| to.in_head(self.core.members.head)).transpose();
-        let to = to
-            .map_err(|why| bad(format!("`to`: {why}")))?
-            .or(to_main_ledger.then_some(Address::owner_only(from.owner)));
-        let address = to.ok_or_else(|| bad("a payment needs `to`, the payee's address"))?;
-        if to_main_ledger && address.is_sub_account() {
-            return Err(bad("`to` is a sub-account, and the main ledger has none"));
-        }
-        if body.reference.len() > MAX_REFERENCE_BYTES {
-            return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
-        }
-        let (amount, reference) = (body.amount.get(), body.reference.into_bytes());
-        let order = Order {
-            from,
-            output: Output { reference, to_main_ledger, ..Output::new(amount, address) },
-        };
-        let created_at_ms = body.created_at.map(|time| time.0);
-        let action = if body.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
-        Ok(Request { id: body.id.0, action, created_at_ms, valid_until: body.valid_until })
-    }
-
     /// Which orders the token's rate allows. Those that are not new pass anyway, or a batch that is
     /// sent again would never get past its first ones.
     async fn admit(&self, grant: &Grant, orders: &[Request]) -> Result<Vec<bool>> {
@@ -329,7 +280,7 @@ impl ServiceState {
             None if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
             None => {}
         }
-        Ok(PaymentJson::new(Some(id.clone()), &report, self.core.members.head))
+        Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier))
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.

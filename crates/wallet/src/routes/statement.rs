@@ -5,10 +5,10 @@ use std::num::NonZeroU32;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_book::IdHash;
-use headwater_format::{Address, TransferId, reference_text};
+use headwater_format::{Address, TransferId, Unit, reference_text};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::Result;
-use headwater_store::{Cursor, Movement, MovementKind, Party};
+use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -25,6 +25,7 @@ use crate::{Node, Time};
 struct StatementQuery {
     account: Option<String>,
     sub: Option<NonZeroU32>,
+    asset: Option<String>,
     from: Option<String>,
     limit: Option<usize>,
 }
@@ -32,6 +33,9 @@ struct StatementQuery {
 #[serde_as]
 #[derive(Serialize)]
 struct Page {
+    /// None for the coin.
+    #[serde(flatten)]
+    unit: Option<Unit>,
     lines: Vec<Line>,
     #[serde_as(as = "Option<DisplayFromStr>")]
     balance: Option<i128>,
@@ -58,6 +62,8 @@ struct Line {
     at: Cursor,
     #[serde(skip)]
     is_out: bool,
+    #[serde(skip)]
+    is_ordered: bool,
 }
 
 pub fn routes() -> Routes {
@@ -72,7 +78,9 @@ async fn statement(
     let (name, address) = service.address(&grant, query.account.as_deref(), query.sub)?;
     service.require_open(address)?;
     let (limit, members) = (extract::limit(query.limit)?, &service.core.members);
-    let (mark, text) = (format!("-{:x}-", tag(&address)), query.from.as_deref().unwrap_or("1"));
+    let (unit, text) =
+        (service.unit(query.asset.as_deref())?, query.from.as_deref().unwrap_or("1"));
+    let mark = format!("-{:x}.{}-", tag(&address), unit.asset.0);
     let (from, balance) = text.split_once(&mark).unwrap_or((text, ""));
     let from = read_incoming(from, members.head)?;
     let mut balance = match balance {
@@ -82,9 +90,8 @@ async fn statement(
 
     let _turn = READS.acquire().await;
     let depth = Depth { since: service.accounts[name].since, can_check: false };
-    let read = |it: Node| async move {
-        members.verifier.feed(&it, Party::Address(address), from, depth).await
-    };
+    let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
+    let read = |it: Node| async move { members.verifier.feed(&it, view, from, depth).await };
     let feed = members.ask(read).await.map_err(no_feed)?;
     if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
         return Err(cursors::of_other_head().into());
@@ -101,7 +108,13 @@ async fn statement(
     let next = left_out.unwrap_or(from.max(Cursor::start_of(feed.through.saturating_add(1))));
     let carried = balance.map(|it| it.to_string()).unwrap_or_default();
     let next = format!("{}{mark}{carried}", write_incoming(next, members.head));
-    Ok(Json(Page { lines, balance, next, caught_up: left_out.is_none() && feed.end.is_some() }))
+    Ok(Json(Page {
+        unit: unit.unless_coin(),
+        lines,
+        balance,
+        next,
+        caught_up: left_out.is_none() && feed.end.is_some(),
+    }))
 }
 
 /// For one address in one transfer. Change is set off against what was spent.
@@ -109,19 +122,32 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
     let is_change =
         |it: &&Movement| matches!(it.kind, MovementKind::Received { is_change: true, .. });
     let change: u64 = movements.iter().filter(is_change).map(|it| it.amount).sum();
+    // It has a line of its own.
+    let offered: i128 = movements.iter().map(|it| it.change_in_offers().max(0)).sum();
+    let kept = u64::try_from(i128::from(change) + offered).unwrap_or(u64::MAX);
+    let is_ordered = movements.iter().any(|it| match it.kind {
+        MovementKind::OfferEnded { by, .. } => by == it.address,
+        _ => matches!(it.kind, MovementKind::Spent { .. }),
+    });
     let line = |it: &Movement| {
         let (kind, amount, parties, reference) = match &it.kind {
             MovementKind::Deposit { .. } => ("deposit", it.amount, Vec::new(), &[][..]),
             MovementKind::Received { reference, from, is_change: false, .. } => {
                 ("received", it.amount, from.clone(), &reference[..])
             }
-            MovementKind::Spent { outputs, .. } if it.amount > change => {
+            MovementKind::Returned { reference, .. } => {
+                ("returned", it.amount, Vec::new(), &reference[..])
+            }
+            MovementKind::Offered { reference, maker, offer, .. } if *maker == it.address => {
+                ("offered", it.amount, vec![offer.taker], &reference[..])
+            }
+            MovementKind::Spent { outputs, .. } if it.amount > kept => {
                 let away =
                     outputs.iter().filter(|to| to.address != it.address || to.to_main_ledger);
                 let kind =
                     if away.clone().all(|to| to.to_main_ledger) { "withdrawn" } else { "paid" };
                 let reference = &away.clone().next()?.reference[..];
-                (kind, it.amount - change, away.map(|to| to.address).collect(), reference)
+                (kind, it.amount - kept, away.map(|to| to.address).collect(), reference)
             }
             _ => return None,
         };
@@ -136,7 +162,8 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
             snapshot: it.cursor.snapshot,
             time: Time(it.time_ms),
             at: it.cursor,
-            is_out: matches!(it.kind, MovementKind::Spent { .. }),
+            is_out: matches!(it.kind, MovementKind::Spent { .. } | MovementKind::Offered { .. }),
+            is_ordered,
         })
     };
     movements.iter().filter_map(line).collect()
@@ -146,7 +173,7 @@ impl ServiceState {
     async fn name_payments(&self, lines: &mut [Line]) -> Result<()> {
         let members = &self.core.members;
         let paid =
-            &lines.iter().filter(|it| it.is_out).map(|it| (it.snapshot, it.transfer)).collect();
+            &lines.iter().filter(|it| it.is_ordered).map(|it| (it.snapshot, it.transfer)).collect();
         let read = |it: Node| async move { members.verifier.ids_paid_by(&it.client, paid).await };
         let keys: Vec<(TransferId, IdHash)> = members.ask(read).await.map_err(no_feed)?;
         let look = move |wallet: &mut Wallet| {
@@ -154,8 +181,8 @@ impl ServiceState {
                 |(transfer, key)| Ok((transfer, wallet.cache().record(key)?.and_then(|it| it.id)));
             keys.into_iter().map(name).collect::<std::io::Result<HashMap<_, _>>>()
         };
-        let mut ids = self.inspect(look).await?.map_err(unreadable)?;
-        lines.iter_mut().for_each(|line| line.id = ids.remove(&line.transfer).flatten());
+        let ids = self.inspect(look).await?.map_err(unreadable)?;
+        lines.iter_mut().for_each(|line| line.id = ids.get(&line.transfer).cloned().flatten());
         Ok(())
     }
 }

@@ -10,8 +10,8 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
-use headwater_format::Address;
-use headwater_store::{Cursor, Movement, Party, movements};
+use headwater_format::{Address, Asset};
+use headwater_store::{Cursor, Lens, Movement, Party};
 use tokio::time::sleep;
 
 use super::recent::Round;
@@ -49,7 +49,7 @@ impl Verifier {
     pub(crate) async fn feed(
         &self,
         Node { client, is_own, .. }: &Node,
-        party: Party,
+        (party, lens): (Party, Lens),
         from: Cursor,
         depth: Depth,
     ) -> Result<Feed> {
@@ -57,13 +57,13 @@ impl Verifier {
         // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
         let is_early = async || anyhow::Ok(depth.since <= self.newest_header(client).await?.number);
         let mut feed = if is_own || (depth.can_check && !self.reads_all) {
-            self.named_rounds(client, party, start..=u64::MAX).await?
+            self.named_rounds(client, (party, lens), start..=u64::MAX).await?
         } else if start <= depth.since && is_early().await? {
-            self.named_rounds(client, party, start..=depth.since).await?
+            self.named_rounds(client, (party, lens), start..=depth.since).await?
         } else {
             self.every_round(client, party, start).await?
         };
-        feed.movements.retain(|it| it.cursor >= from);
+        feed.movements.retain_mut(|it| it.cursor >= from && lens.show(it));
         self.require_all_saved(client, &feed.movements).await?;
         feed.end = feed.end.filter(|end| Some(*end) >= self.settled());
         Ok(feed)
@@ -96,19 +96,18 @@ impl Verifier {
     async fn named_rounds(
         &self,
         client: &Client,
-        party: Party,
+        (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
     ) -> Result<Feed> {
         let (began, start, last) = (Instant::now(), *wanted.start(), *wanted.end());
         let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
-            rounds.iter().flat_map(|it| movements(&it.applied, party)).collect()
+            rounds.iter().flat_map(|it| lens.movements(&it.applied, party)).collect()
         };
         // A busy wallet has these already, from proving its answers.
         let at_hand = self.recent.run(wanted);
         let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
-        let sub_accounts = matches!(party, Party::Account(_));
-        let query = PaymentsQuery { from, limit, sub_accounts, ..Default::default() };
+        let query = PaymentsQuery { from, limit, ..feed_query(party, lens) };
         let page = client.payments(&address_of(party), &query).await?;
         let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
@@ -138,6 +137,13 @@ impl Verifier {
         }
         Ok(Feed { movements: found, through, end, is_far_behind: false })
     }
+}
+
+/// Has a member list at least what the lens shows.
+pub fn feed_query(party: Party, Lens { asset, offers }: Lens) -> PaymentsQuery {
+    let (sub_accounts, all_assets) =
+        (matches!(party, Party::Account(_)), asset != Some(Asset::COIN));
+    PaymentsQuery { sub_accounts, all_assets, offers, ..Default::default() }
 }
 
 /// A wallet reads only addresses and accounts.

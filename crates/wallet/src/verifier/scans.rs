@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use headwater_format::{Address, EventKind};
-use headwater_store::{Movement, MovementKind, Party, movements};
+use headwater_store::{Lens, Movement, MovementKind, Party};
 use tokio::sync::OnceCell;
 
 use super::recent::Round;
@@ -89,7 +89,7 @@ impl Scans {
             let touched: HashSet<_> =
                 named_in(round).map(|it| it.account()).filter(|it| watched.contains(it)).collect();
             for address in touched {
-                let own = movements(&round.applied, Party::Account(address));
+                let own = Lens::ALL.movements(&round.applied, Party::Account(address));
                 found.entry(address).or_default().extend(own);
             }
         }
@@ -129,7 +129,10 @@ fn named_in(round: &Round) -> impl Iterator<Item = Address> {
     });
     let transfers = round.applied.transfers.iter().flat_map(|it| {
         let payees = it.transfer.body.outputs.iter().map(|output| output.address);
-        it.debits.iter().map(|debit| debit.address).chain(payees)
+        let made = it.transfer.body.outputs.iter().filter_map(|it| it.offer.as_deref());
+        let ended = it.debits.iter().filter_map(|it| Some(&it.offer.as_ref()?.1));
+        let takers = made.chain(ended).map(|offer| offer.taker);
+        it.debits.iter().map(|debit| debit.address).chain(payees).chain(takers)
     });
     deposits.map(|entry| entry.address).chain(transfers)
 }

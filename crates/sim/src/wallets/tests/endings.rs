@@ -29,7 +29,7 @@ fn an_order_that_was_refused_as_too_old_is_not_paid_with_a_new_date_after_a_rest
 fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
     let mut world = World::scripted(0, true)?;
     world.serve(1)?;
-    let first = Order { from: world.address(MAIN), output: world.invoice("rent", 5) };
+    let first = Order::new(world.address(MAIN), world.invoice("rent", 5));
     assert!(has_ended(Unpaid::Cancelled)(&world.cancel(1, "rent")?));
     world.start(0, Role::Service, world.signers.clone());
     assert!(has_ended(Unpaid::Cancelled)(&world.pay(0, "rent", MAIN)?));

@@ -99,7 +99,7 @@ fn one_account_cannot_take_the_room_of_all() -> Verdict {
     let mut world = serving(0)?;
     let [main, side] = [MAIN, SIDE].map(|it| world.address(it));
     let mut order = |id: usize, from| {
-        let action = Action::Pay(Order { from, output: Output::new(1, from) });
+        let action = Action::Pay(Order::new(from, Output::new(1, from)));
         world.engine(0).request(Request::new(id.to_string(), action)).unwrap()
     };
     assert!((0..MAX_PENDING).all(|id| order(id, main).is_ok()));

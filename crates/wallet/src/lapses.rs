@@ -1,0 +1,78 @@
+//! Takes back the wallet's offers once they have lapsed. The head moves nothing by itself.
+//!
+//! It goes by a member's list, so it needs no memory, and also finds what a command or partner made.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use headwater_book::{Action, Kind, Order, Request, Standing};
+use headwater_client::api::{MAX_LIMIT, OffersQuery};
+use headwater_format::{Address, Offered};
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::debug;
+
+use crate::state::ServiceState;
+use crate::{Node, Time};
+
+pub const ID_PREFIX: &str = "headwater.lapsed.";
+const INTERVAL: Duration = Duration::from_secs(1);
+/// With very many open offers, it rests this many times as long as their list has taken.
+const REST_FACTOR: u32 = 10;
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Ends when the core does.
+pub async fn take_back_all(service: &ServiceState) -> Option<()> {
+    let mut done_at = None;
+    loop {
+        sleep(INTERVAL).await;
+        let look = |it: &mut crate::core::Wallet| {
+            (it.standing() == Standing::Current && !it.is_settled()).then(|| it.height())
+        };
+        let Some(height) = service.core.inspect(look).await?.filter(|it| Some(*it) != done_at)
+        else {
+            continue;
+        };
+        for account in service.accounts.values() {
+            if let Err(why) = take_back(service, account.address, height).await {
+                debug!("lapsed offers wait for the next block: {why:#}");
+            }
+        }
+        done_at = Some(height);
+    }
+}
+
+async fn take_back(service: &ServiceState, account: Address, height: u64) -> Result<()> {
+    let core = &service.core;
+    let ending = core.inspect(|it| it.offers_being_ended()).await.context("stopping")?;
+    let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts: true, ..<_>::default() };
+    loop {
+        let (began, asked) = (Instant::now(), &query);
+        let ask = |it: Node| async move { Ok(it.client.offers(&account, asked.clone()).await?) };
+        let page = core.members.ask(ask).await?;
+        let rest = REST_FACTOR * began.elapsed();
+        let own = page
+            .offers
+            .iter()
+            .filter(|it| account.covers(&it.maker) && !ending.contains(&it.entry));
+        let requests = own.filter_map(|it| request(it.offered(), height)).collect();
+        let deadline = Instant::now() + PATIENCE;
+        for ticket in core.request(requests).await.context("stopping")? {
+            if let Some(decided) = ticket.decided {
+                let _ = timeout_at(deadline, decided).await.context("the head is slow")?;
+            }
+        }
+        query.after = page.next;
+        if query.after.is_none() {
+            return Ok(());
+        }
+        sleep(rest).await;
+    }
+}
+
+/// The id has the height, so that a liar's false terms do not use it up for good.
+fn request(offered: Offered, height: u64) -> Option<Request> {
+    let order = Order::ending(offered, Kind::Retract, None, Vec::new()).ok()?;
+    let id = (order.first_height()? <= height)
+        .then(|| format!("{ID_PREFIX}{}.{height}", offered.entry))?;
+    Some(Request { created_at_ms: Some(Time::now().0), ..Request::new(id, Action::Pay(order)) })
+}

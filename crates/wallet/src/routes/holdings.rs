@@ -1,0 +1,78 @@
+//! An address's balances and open offers, on a member's word. Nothing is decided by these.
+
+use std::num::NonZeroU32;
+
+use axum::{Extension, Json, extract::State, routing::get};
+use futures_util::future::try_join_all;
+use headwater_client::api::{ErrorCode, OffersQuery};
+use headwater_client::service::{Balances, Offer, Offers};
+use headwater_format::Unit;
+use headwater_http::extract::{self, Query};
+use headwater_http::problem::{Problem, Result};
+use serde::Deserialize;
+
+use super::{Caller, Routes, Shared};
+use crate::incoming::{Part, READS};
+use crate::verifier::address_of;
+use crate::{Node, cursors};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BalancesQuery {
+    account: Option<String>,
+    sub: Option<NonZeroU32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ListQuery {
+    account: Option<String>,
+    sub: Option<String>,
+    from: Option<String>,
+    limit: Option<usize>,
+}
+
+pub fn routes() -> Routes {
+    Routes::new().route("/v1/balances", get(balances)).route("/v1/offers", get(offers))
+}
+
+async fn balances(
+    State(service): Shared,
+    Extension(grant): Caller,
+    Query(query): Query<BalancesQuery>,
+) -> Result<Json<Balances>> {
+    let (_, address) = service.address(&grant, query.account.as_deref(), query.sub)?;
+    service.require_open(address)?;
+    let read = async |unit: Unit| {
+        let _turn = READS.acquire().await;
+        let asset = unit.asset;
+        let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
+        service.core.members.ask(ask).await.map(|it| unit.sum(it.amount))
+    };
+    let balances = try_join_all(service.manifest().units().into_iter().map(|it| read(it))).await;
+    Ok(Json(Balances { balances: balances.map_err(unanswered)? }))
+}
+
+async fn offers(
+    State(service): Shared,
+    Extension(grant): Caller,
+    Query(query): Query<ListQuery>,
+) -> Result<Json<Offers>> {
+    let (name, part) = service.part(&grant, query.account.as_deref(), query.sub.as_deref())?;
+    let address = address_of(part.of(service.accounts[name].address));
+    let page = &OffersQuery {
+        after: query.from.map(|it| it.parse()).transpose().map_err(|_| cursors::unreadable())?,
+        limit: Some(extract::limit(query.limit)?),
+        sub_accounts: part == Part::All,
+        entries: None,
+    };
+    let _turn = READS.acquire().await;
+    let ask = |it: Node| async move { Ok(it.client.offers(&address, page.clone()).await?) };
+    let found = service.core.members.ask(ask).await.map_err(unanswered)?;
+    let offers = found.offers.iter().map(|it| Offer::new(it.offered(), service.manifest()));
+    Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| it.to_string()) }))
+}
+
+fn unanswered(error: anyhow::Error) -> Problem {
+    Problem::new(ErrorCode::NotReady, format!("no member gives that just now: {error:#}"))
+}

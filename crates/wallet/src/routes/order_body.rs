@@ -1,0 +1,213 @@
+//! An order as a caller writes it.
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use headwater_book::{Action, Kind, Order, Request, Task};
+use headwater_client::service::Offer as ShownOffer;
+use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::{Address, Asset, Entry, HeadAddress, Offer, Output, Price, Unit};
+use headwater_http::access::Grant;
+use headwater_http::problem::Result;
+use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
+
+use super::{ServiceState, bad};
+use crate::Time;
+use crate::report::PaymentId;
+
+pub const PATHS: [(Kind, &str); 9] = [
+    (Kind::Payment, "/v1/payments"),
+    (Kind::Withdrawal, "/v1/withdrawals"),
+    (Kind::Offer, "/v1/offers"),
+    (Kind::Accept, "/v1/offers/accept"),
+    (Kind::Decline, "/v1/offers/decline"),
+    (Kind::Retract, "/v1/offers/retract"),
+    (Kind::Reservation, "/v1/reservations"),
+    (Kind::Capture, "/v1/reservations/capture"),
+    (Kind::Release, "/v1/reservations/release"),
+];
+
+#[serde_as]
+#[skip_serializing_none]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OrderBody {
+    pub id: PaymentId,
+    /// Outside a batch, the path says that.
+    pub kind: Option<Kind>,
+    account: Option<String>,
+    sub: Option<NonZeroU32>,
+    to: Option<HeadAddress>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    amount: Option<NonZeroU64>,
+    asset: Option<AssetName>,
+    price: Option<PriceBody>,
+    until: Option<u64>,
+    offer: Option<Box<ShownOffer>>,
+    #[serde(default)]
+    reference: String,
+    valid_until: Option<u64>,
+    created_at: Option<Time>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, expecting = "an asset's code, such as \"EUR\", or its number")]
+enum AssetName {
+    Code(String),
+    Number(u32),
+}
+
+#[serde_as]
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PriceBody {
+    #[serde_as(as = "DisplayFromStr")]
+    amount: NonZeroU64,
+    asset: Option<AssetName>,
+}
+
+impl OrderBody {
+    /// A field that is ignored could be taken for a condition that holds.
+    fn refuse_strays(&self, kind: Kind) -> Result<()> {
+        let ends = kind.ends_an_offer();
+        let strays = [
+            ("kind", self.kind.is_some_and(|it| it != kind)),
+            ("account", self.account.is_some() && ends),
+            ("sub", self.sub.is_some() && ends),
+            ("to", self.to.is_some() && ends),
+            ("asset", self.asset.is_some() && ends),
+            ("amount", self.amount.is_some() && ends && kind != Kind::Capture),
+            ("price", self.price.is_some() && kind != Kind::Offer),
+            ("until", self.until.is_some() && !matches!(kind, Kind::Offer | Kind::Reservation)),
+            ("offer", self.offer.is_some() && !ends),
+        ];
+        let stray = strays.iter().find(|it| it.1);
+        stray.map_or(Ok(()), |it| Err(bad(format!("this kind of order takes no such `{}`", it.0))))
+    }
+}
+
+impl ServiceState {
+    pub(super) fn order(&self, grant: &Grant, mut body: OrderBody, kind: Kind) -> Result<Request> {
+        body.refuse_strays(kind)?;
+        if body.reference.len() > MAX_REFERENCE_BYTES {
+            return Err(bad(format!("`reference` has at most {MAX_REFERENCE_BYTES} bytes")));
+        }
+        let reference = std::mem::take(&mut body.reference).into_bytes();
+        let order = match kind.ends_an_offer() {
+            true => self.ending(grant, &body, kind, reference)?,
+            false => self.spending(grant, &body, kind, reference)?,
+        };
+        let pays_owner = kind == Kind::Withdrawal && body.to.is_none();
+        let action = if pays_owner { Action::PayOwner(order) } else { Action::Pay(order) };
+        let created_at_ms = body.created_at.map(|time| time.0);
+        Ok(Request { id: body.id.0, action, created_at_ms, valid_until: body.valid_until })
+    }
+
+    fn spending(
+        &self,
+        grant: &Grant,
+        body: &OrderBody,
+        kind: Kind,
+        reference: Vec<u8>,
+    ) -> Result<Order> {
+        let (_, from) = self.address(grant, body.account.as_deref(), body.sub)?;
+        let to_main_ledger = kind == Kind::Withdrawal;
+        let address = self.payee(body.to, to_main_ledger.then_some(from))?;
+        let amount = body.amount.ok_or_else(|| bad("missing field `amount`"))?.get();
+        let money = Entry { amount, address, asset: self.asset(&body.asset)? };
+        let price = match (kind, &body.price) {
+            (Kind::Offer, None) => {
+                return Err(bad("an offer needs `price`, with its `amount` and `asset`"));
+            }
+            (Kind::Offer, Some(it)) => {
+                Some(Price { asset: self.asset(&it.asset)?, amount: it.amount.get() })
+            }
+            (Kind::Reservation, _) => None,
+            _ => return Ok(Order::new(from, Output { reference, to_main_ledger, ..money.into() })),
+        };
+        let offer = Offer { taker: address, price, until: body.until };
+        Order::offering(Entry { address: from, ..money }, offer, reference).map_err(bad)
+    }
+
+    fn payee(&self, to: Option<HeadAddress>, withdrawer: Option<Address>) -> Result<Address> {
+        if self.named_payees && withdrawer.is_none() && to.is_some_and(|it| it == it.plain().into())
+        {
+            return Err(bad(
+                "`to` names no head, so its owner may have no node in this one: ask the payee for \
+                 an address that does",
+            ));
+        }
+        let to = to.map(|to| to.in_head(self.core.members.head)).transpose();
+        let to = to.map_err(|why| bad(format!("`to`: {why}")))?;
+        // An account key is hot. It should not be able to spend what has left the head.
+        let to = to.or(withdrawer.map(|it| Address::owner_only(it.owner)));
+        let address = to.ok_or_else(|| bad("a payment needs `to`, the payee's address"))?;
+        if withdrawer.is_some() && address.is_sub_account() {
+            return Err(bad("`to` is a sub-account, and the main ledger has none"));
+        }
+        Ok(address)
+    }
+
+    fn ending(
+        &self,
+        grant: &Grant,
+        body: &OrderBody,
+        kind: Kind,
+        reference: Vec<u8>,
+    ) -> Result<Order> {
+        let shown = body.offer.as_ref().ok_or_else(|| {
+            bad("this order needs `offer`, just as a report, the feed or `GET /v1/offers` has it")
+        })?;
+        let offered = shown.terms(self.manifest()).map_err(|why| bad(format!("`offer`: {why}")))?;
+        let part = body.amount.map(NonZeroU64::get);
+        let order = Order::ending(offered, kind, part, reference).map_err(bad)?;
+        // A maker can ask for anything.
+        self.asset(&Some(AssetName::Number(order.output.asset.0)))?;
+        grant.require_account(&order.from)?;
+        let side = if kind == Kind::Retract { "maker" } else { "taker" };
+        let elsewhere = || bad(format!("`offer`: its {side} is no account of this wallet"));
+        self.name_of(order.from).map(|_| order).ok_or_else(elsewhere)
+    }
+
+    fn asset(&self, name: &Option<AssetName>) -> Result<Asset> {
+        Ok(match name {
+            None => Asset::COIN,
+            Some(AssetName::Code(code)) => self.unit(Some(code))?.asset,
+            Some(AssetName::Number(number)) => self.unit(Some(&number.to_string()))?.asset,
+        })
+    }
+
+    /// By code or number. With none, the coin.
+    pub(super) fn unit(&self, name: Option<&str>) -> Result<Unit> {
+        let find =
+            |name| Unit::find(&self.manifest().units(), name).map_err(|why| bad(why.to_string()));
+        name.map_or(Ok(Unit::coin()), find)
+    }
+
+    /// The path and body with which another wallet would take the same order.
+    pub(crate) fn resend(&self, task: &Task, order: &Order) -> (&'static str, impl Serialize) {
+        let (kind, Order { from, output, takes }) = (order.kind(), order);
+        let name = |it: Asset| (!it.is_coin()).then_some(AssetName::Number(it.0));
+        let price = |it: Price| {
+            Some(PriceBody { amount: NonZeroU64::new(it.amount)?, asset: name(it.asset) })
+        };
+        let (made, spends) = (output.offer.as_deref(), takes.is_none());
+        let to = made.map_or(output.address, |it| it.taker).named(self.core.members.head);
+        let body = OrderBody {
+            id: PaymentId(task.id.clone()),
+            kind: None,
+            account: self.name_of(*from).filter(|_| spends).cloned(),
+            sub: NonZeroU32::new(from.number).filter(|_| spends),
+            to: spends.then_some(to),
+            amount: NonZeroU64::new(output.amount).filter(|_| spends || kind == Kind::Capture),
+            asset: name(output.asset).filter(|_| spends),
+            price: made.and_then(|it| price(it.price?)),
+            until: made.and_then(|it| it.until),
+            offer: takes.as_ref().map(|it| ShownOffer::new(**it, self.manifest()).into()),
+            reference: String::from_utf8_lossy(&output.reference).into(),
+            valid_until: task.valid_until,
+            created_at: task.created_at_ms.map(Time),
+        };
+        (PATHS.iter().find(|it| it.0 == kind).expect("each kind has a path").1, body)
+    }
+}

@@ -1,0 +1,237 @@
+//! Two firms' wallets trade.
+
+use std::time::Duration;
+
+use headwater_client::api::ErrorCode;
+use headwater_client::service::*;
+use headwater_format::{Entry, EntryId};
+use reqwest::Method;
+use serde_json::json;
+use tokio::time::Instant;
+
+use super::*;
+use crate::wallet::firm::{Firm, Service, init};
+
+const STOCK: u64 = 10_000;
+const FAR: Option<u64> = Some(1_000_000);
+
+/// The maker has [`STOCK`] of each asset, and the taker [`DEPOSIT`].
+struct Pair {
+    maker: WalletService,
+    taker: WalletService,
+    takers: Service,
+    firm: Firm,
+}
+
+fn soon() -> Instant {
+    Instant::now() + Duration::from_secs(120)
+}
+
+fn ending(report: Result<Report, headwater_client::Error>) -> String {
+    let report = report.unwrap();
+    report.code.unwrap_or(format!("{:?}", report.status))
+}
+
+impl Pair {
+    async fn new() -> Self {
+        let firm = Firm::prepare_in(with_assets(), STOCK).await.started().await;
+        let (net, mut config) = (&firm.net, firm.config.clone());
+        net.deposit_in(&[EUR, BOND], &[0, 1].map(|at| (member(at), DEPOSIT))).await.unwrap();
+        for asset in [EUR, BOND] {
+            net.pay(member(0), Entry { amount: STOCK, address: firm.account, asset }.into())
+                .await
+                .unwrap();
+        }
+        config["accounts"]["desk"] = json!({ "key": net.folder(member(1)).join("funds.key") });
+        let takers = firm.serve("taker", &config, init).await;
+        let head = net.plan().manifests[0].head_id();
+        let client = |it: &Service| {
+            WalletService::new(&*it.url.lock().unwrap(), &it.token, None, head).unwrap()
+        };
+        Self { maker: client(&firm), taker: client(&takers), takers, firm }
+    }
+
+    fn order(&self, id: &str, amount: u64, code: &str, until: Option<u64>) -> Order {
+        Order { asset: Some(code.into()), until, ..Order::new(id, amount, self.firm.payee) }
+    }
+
+    /// Of 5 BOND for 9.00 EUR.
+    async fn offer(&self, id: &str, until: Option<u64>) -> Offer {
+        let price = Some(Price { amount: 900, asset: "EUR".into() });
+        let order = Order { price, ..self.order(id, 5, "BOND", until) };
+        self.maker.offer(&order, soon()).await.unwrap().offer.unwrap()
+    }
+
+    /// 1.00 EUR.
+    async fn reserve(&self, id: &str, until: Option<u64>) -> Offer {
+        self.maker.reserve(&self.order(id, 100, "EUR", until), soon()).await.unwrap().offer.unwrap()
+    }
+
+    async fn assert_maker_gained(&self, gains: [i128; 3]) {
+        for (wallet, had, sign) in [(&self.maker, STOCK, 1), (&self.taker, DEPOSIT, -1)] {
+            let now = wallet.balances(None, None).await.unwrap().into_iter();
+            assert_eq!(
+                Vec::from_iter(now.map(|it| sign * (it.amount as i128 - i128::from(had)))),
+                gains
+            );
+        }
+    }
+}
+
+/// After the first money in each asset.
+async fn feed(wallet: &WalletService, all: bool) -> Vec<Incoming> {
+    let (mut query, mut items) =
+        (IncomingQuery { all_assets: all, offers: all, ..<_>::default() }, Vec::new());
+    loop {
+        let page = wallet.incoming(&query).await.unwrap();
+        items.extend(page.items);
+        if page.caught_up {
+            return items.split_off(if all { 3 } else { 1 });
+        }
+        query.from = Some(page.next);
+    }
+}
+
+/// Likewise. Its balance must be the head's.
+async fn statement(wallet: &WalletService, code: &str) -> Vec<String> {
+    let (mut query, mut lines) =
+        (StatementQuery { asset: Some(code.into()), ..<_>::default() }, Vec::new());
+    loop {
+        let page = wallet.statement(&query).await.unwrap();
+        lines.extend(page.items);
+        query.from = Some(page.next);
+        if page.caught_up {
+            break;
+        }
+    }
+    let balance =
+        wallet.balances(None, None).await.unwrap().into_iter().find(|it| it.unit.code == code);
+    assert_eq!(lines.last().unwrap().balance, balance.map(|it| it.amount as i128));
+    lines[1..]
+        .iter()
+        .map(|it| format!("{:?} {} {}", it.kind, it.amount, it.id.as_deref().unwrap_or("-")))
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_swap_is_offered_seen_and_accepted_once_also_by_a_wallet_with_no_journal() {
+    let pair @ Pair { maker, taker, firm, takers } = &Pair::new().await;
+    let offer = pair.offer("sell", FAR).await;
+    assert_eq!(pair.offer("sell", FAR).await, offer);
+    assert_eq!(taker.offers(None, None, None).await.unwrap().offers, std::slice::from_ref(&offer));
+    let seen = feed(taker, true).await.remove(0);
+    assert_eq!(
+        (seen.kind, seen.amount, seen.offer.as_ref()),
+        (IncomingKind::Offered, 0, Some(&offer))
+    );
+
+    let (mut cheaper, buy) = (offer.clone(), Decision::new("buy", offer.clone()));
+    cheaper.price.as_mut().unwrap().amount -= 1;
+    assert_eq!(
+        ending(taker.accept(&Decision::new("haggle", cheaper), soon()).await),
+        "other_terms"
+    );
+    let bought = taker.accept(&buy, soon()).await.unwrap();
+    assert_eq!(
+        (bought.status, &taker.accept(&buy, soon()).await.unwrap()),
+        (OrderStatus::Saved, &bought)
+    );
+    assert_eq!(taker.decline(&buy, soon()).await.unwrap_err().code(), Some(ErrorCode::Conflict));
+    for (id, entry) in [("twice", offer.entry), ("made-up", EntryId([7; 32]))] {
+        let decision = Decision::new(id, Offer { entry, ..offer.clone() });
+        assert_eq!(ending(taker.accept(&decision, soon()).await), "offer_gone");
+    }
+    assert_eq!(
+        ending(taker.decline(&Decision::new("no", pair.offer("b", FAR).await), soon()).await),
+        "Saved"
+    );
+    assert_eq!(
+        ending(maker.retract(&Decision::new("undo", pair.offer("c", None).await), soon()).await),
+        "Saved"
+    );
+
+    pair.assert_maker_gained([0, 900, -5]).await;
+    for wallet in [maker, taker] {
+        let outcomes = Vec::from_iter(feed(wallet, true).await.iter().filter_map(|it| it.outcome));
+        assert_eq!(outcomes, [Outcome::Accepted, Outcome::Declined, Outcome::Retracted]);
+        assert_eq!(feed(wallet, false).await, [], "an older program sees only the coin");
+        assert_eq!(wallet.payments("0").await.unwrap().items, []);
+    }
+    assert_eq!(statement(taker, "EUR").await, ["Paid 900 buy"]);
+    assert_eq!(statement(taker, "BOND").await, ["Received 5 buy"]);
+    assert_eq!(
+        statement(maker, "BOND").await,
+        ["Offered 5 sell", "Offered 5 b", "Returned 5 -", "Offered 5 c", "Returned 5 undo"]
+    );
+
+    takers.crash_and(|home| std::fs::remove_dir_all(home.join("journal/cache")).unwrap()).await;
+    let again = takers
+        .until(Method::POST, "/v1/offers/accept", &json!(buy), |it| it["final"] == true)
+        .await;
+    assert_eq!(again["transfer"], json!(bought.transfer));
+    for (path, body, why) in [
+        (
+            "payments",
+            json!({ "to": firm.payee, "amount": "1", "asset": "GOLD" }),
+            "COIN, EUR, BOND",
+        ),
+        (
+            "payments",
+            json!({ "to": firm.payee, "amount": "1", "price": { "amount": "1" } }),
+            "no such `price`",
+        ),
+        (
+            "offers",
+            json!({ "to": firm.payee, "amount": "1", "price": { "amount": "1" } }),
+            "another asset",
+        ),
+        ("reservations", json!({ "to": firm.payee, "amount": "1" }), "needs `until`"),
+        ("offers/accept", json!({ "offer": offer }), "its taker is no account"),
+    ] {
+        let mut body = body;
+        body["id"] = json!("bad");
+        let reply = firm.call(Method::POST, &format!("/v1/{path}"), &body).await;
+        assert!(reply["error"]["message"].to_string().contains(why), "{reply}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reservation_is_captured_or_released_or_comes_back_by_itself() {
+    let pair @ Pair { maker, taker, .. } = &Pair::new().await;
+    let lapsing = pair.reserve("a", maker.ledger_height().await.unwrap().map(|it| it + 30)).await;
+    let part = Decision { amount: Some(60), ..Decision::new("part", pair.reserve("b", FAR).await) };
+    assert_eq!(ending(taker.capture(&part, soon()).await), "Saved");
+    assert_eq!(
+        ending(taker.capture(&Decision::new("all", pair.reserve("c", FAR).await), soon()).await),
+        "Saved"
+    );
+    assert_eq!(
+        ending(taker.release(&Decision::new("none", pair.reserve("d", FAR).await), soon()).await),
+        "Saved"
+    );
+    assert_eq!(
+        ending(maker.reserve(&pair.order("past", 1, "EUR", Some(1)), soon()).await),
+        "expired"
+    );
+    assert_eq!(
+        ending(maker.pay(&pair.order("much", STOCK, "EUR", None), soon()).await),
+        "insufficient_funds"
+    );
+    let is_back = async || {
+        anyhow::ensure!(maker.offers(None, None, None).await?.offers.is_empty());
+        Ok(())
+    };
+    headwater_devnet::wait_for(None, is_back).await.unwrap();
+    assert_eq!(ending(taker.capture(&Decision::new("late", lapsing), soon()).await), "expired");
+    pair.assert_maker_gained([0, -160, 0]).await;
+    let mut ends = Vec::from_iter(
+        feed(maker, true)
+            .await
+            .iter()
+            .map(|it| format!("{:?} {}", it.outcome.unwrap(), it.returned.unwrap())),
+    );
+    ends.sort();
+    assert_eq!(ends, ["Captured 0", "Captured 40", "Lapsed 100", "Released 100"]);
+    assert_eq!(statement(taker, "EUR").await, ["Received 60 part", "Received 100 all"]);
+    assert_eq!(statement(maker, "EUR").await.len(), 7);
+}
