@@ -102,6 +102,7 @@ paths:
         - $ref: "#/components/parameters/address"
         - $ref: "#/components/parameters/subAccounts"
         - $ref: "#/components/parameters/lastSaved"
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: The balance
@@ -119,10 +120,27 @@ paths:
         - $ref: "#/components/parameters/address"
         - $ref: "#/components/parameters/pageAfter"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: One page
           content: { application/json: { schema: { $ref: "#/components/schemas/Entries" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/offers:
+    get:
+      operationId: offers
+      summary: List the open offers that an address has made or can take, oldest first
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - $ref: "#/components/parameters/pageAfter"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/subAccounts"
+        - { name: entries, in: query, description: "List only these: up to 100 ids, with commas between them.", schema: { type: string } }
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/OpenOffers" } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/payments:
     get:
@@ -135,6 +153,9 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/subAccounts"
+        - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/allAssets"
+        - $ref: "#/components/parameters/offers"
       responses:
         "200":
           description: One page
@@ -188,6 +209,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/owner"
         - $ref: "#/components/parameters/lastSaved"
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: The total
@@ -206,6 +228,7 @@ paths:
         - $ref: "#/components/parameters/pageAfter"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/subAccounts"
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: One page
@@ -222,6 +245,9 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/subAccounts"
+        - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/allAssets"
+        - $ref: "#/components/parameters/offers"
       responses:
         "200":
           description: One page
@@ -234,6 +260,7 @@ paths:
       x-scope: read
       parameters:
         - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: The page, if the owner is on one
@@ -249,6 +276,9 @@ paths:
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/subAccounts"
+        - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/allAssets"
+        - $ref: "#/components/parameters/offers"
       responses:
         "200":
           description: One page
@@ -520,6 +550,21 @@ components:
     token: { type: http, scheme: bearer }
 
   parameters:
+    asset:
+      name: asset
+      in: query
+      description: An asset's code or number. Without it, the coin.
+      schema: { type: string }
+    allAssets:
+      name: all_assets
+      in: query
+      description: List every asset.
+      schema: { type: boolean, default: false }
+    offers:
+      name: offers
+      in: query
+      description: List offers and reservations too.
+      schema: { type: boolean, default: false }
     id: { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Bytes32" } }
     owner: { name: owner, in: path, required: true, schema: { $ref: "#/components/schemas/Bytes32" } }
     address: { name: address, in: path, required: true, schema: { $ref: "#/components/schemas/Address" } }
@@ -607,6 +652,65 @@ components:
         account: { $ref: "#/components/schemas/Address" }
         key: { oneOf: [{ $ref: "#/components/schemas/Bytes32" }, { type: "null" }] }
         book: { oneOf: [{ $ref: "#/components/schemas/Address" }, { type: "null" }] }
+    Offer:
+      description: With no price, a reservation.
+      type: object
+      required: [taker]
+      properties:
+        taker: { $ref: "#/components/schemas/Address" }
+        price: { oneOf: [{ $ref: "#/components/schemas/Price" }, { type: "null" }] }
+        until: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
+    Price:
+      type: object
+      required: [amount]
+      properties:
+        asset: { $ref: "#/components/schemas/Count" }
+        amount: { $ref: "#/components/schemas/Amount" }
+    OpenOffer:
+      type: object
+      required: [entry, maker, amount, offer]
+      properties:
+        entry: { $ref: "#/components/schemas/Bytes32" }
+        maker: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        offer: { $ref: "#/components/schemas/Offer" }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+    OpenOffers:
+      type: object
+      required: [snapshot, offers, next]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        offers: { type: array, items: { $ref: "#/components/schemas/OpenOffer" } }
+        next: { type: [string, "null"] }
+    HeadAsset:
+      type: object
+      required: [asset, code, decimals, min_deposit]
+      properties:
+        asset: { $ref: "#/components/schemas/Count" }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+        min_deposit: { $ref: "#/components/schemas/Amount" }
+    AssetStatus:
+      type: object
+      required: [asset, code, decimals, exit_amount, withdrawals_in_transit, deposits_waiting]
+      properties:
+        asset: { $ref: "#/components/schemas/Count" }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+        exit_amount: { $ref: "#/components/schemas/Amount" }
+        withdrawals_in_transit: { $ref: "#/components/schemas/Amount" }
+        deposits_waiting: { $ref: "#/components/schemas/Amount" }
+    AssetTotals:
+      type: object
+      required: [asset, member_totals, other_total, deposited, withdrawn]
+      properties:
+        asset: { $ref: "#/components/schemas/Count" }
+        member_totals: { type: array, items: { $ref: "#/components/schemas/Amount" } }
+        other_total: { $ref: "#/components/schemas/Amount" }
+        deposited: { $ref: "#/components/schemas/Amount" }
+        withdrawn: { $ref: "#/components/schemas/Amount" }
     Link:
       type: object
       required: [book, from]
@@ -614,6 +718,7 @@ components:
         book: { $ref: "#/components/schemas/Address" }
         from: { $ref: "#/components/schemas/Address" }
         note: { $ref: "#/components/schemas/Hex" }
+        takes: { $ref: "#/components/schemas/OpenOffer", description: "The offer that it spends, without `code` and `decimals`." }
     Output:
       type: object
       required: [amount, address]
@@ -623,6 +728,8 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         reference: { $ref: "#/components/schemas/Hex" }
         to_main_ledger: { type: boolean }
+        asset: { $ref: "#/components/schemas/Count", description: Left out for the coin. }
+        offer: { $ref: "#/components/schemas/Offer" }
     Witness:
       type: object
       required: [key, signature]
@@ -657,7 +764,7 @@ components:
          input_never_made, head_settled, busy, stalled, catching_up, closing, bad_witness, too_large,
          input_missing, not_yet_valid, unpaid_list_full, too_many_entries, not_here_yet,
          malformed_rekey, malformed_link, withdrawal_to_sub_account, upgrading, other_book,
-         old_memo, not_at_from, too_many_records,
+         old_memo, not_at_from, too_many_records, offer_needs_link, offer_interval, wrong_price, other_terms,
          amending, history_gone]
     ErrorBody:
       type: object
@@ -703,6 +810,9 @@ components:
         address: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
         entries: { $ref: "#/components/schemas/Count" }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
     SavedBalance:
       type: object
       required: [snapshot, amount, may_be_outdated]
@@ -710,6 +820,9 @@ components:
         snapshot: { $ref: "#/components/schemas/Count" }
         amount: { $ref: "#/components/schemas/Amount" }
         may_be_outdated: { const: true }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
     OwnerBalance:
       type: object
       required: [snapshot, owner, amount]
@@ -717,12 +830,16 @@ components:
         snapshot: { $ref: "#/components/schemas/Count" }
         owner: { $ref: "#/components/schemas/Bytes32" }
         amount: { $ref: "#/components/schemas/Amount" }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
     Entry:
       type: object
       required: [amount, address]
       properties:
         amount: { $ref: "#/components/schemas/Amount" }
         address: { $ref: "#/components/schemas/Address" }
+        asset: { $ref: "#/components/schemas/Count", description: Left out for the coin. }
     Unspent:
       type: object
       required: [id, amount]
@@ -762,6 +879,7 @@ components:
       properties:
         owner: { $ref: "#/components/schemas/Bytes32" }
         total: { $ref: "#/components/schemas/Amount" }
+        asset: { $ref: "#/components/schemas/Count", description: Left out for the coin. }
     Payments:
       type: object
       required: [payments, next, caught_up]
@@ -780,13 +898,21 @@ components:
         id: { $ref: "#/components/schemas/Bytes32" }
         address: { $ref: "#/components/schemas/Address" }
         amount: { $ref: "#/components/schemas/Amount" }
-        kind: { type: string, enum: [deposit, received, change, spent, withdrawal] }
+        kind: { type: string, enum: [deposit, received, change, spent, withdrawal, offered, offer_ended, returned] }
         number: { $ref: "#/components/schemas/Count" }
         entry: { $ref: "#/components/schemas/Bytes32" }
         reference: { $ref: "#/components/schemas/Hex" }
         from: { type: array, items: { $ref: "#/components/schemas/Address" } }
         inputs: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
         outputs: { type: array, items: { $ref: "#/components/schemas/Output" } }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+        offer: { $ref: "#/components/schemas/Offer" }
+        offer_entry: { $ref: "#/components/schemas/Bytes32" }
+        maker: { $ref: "#/components/schemas/Address" }
+        by: { $ref: "#/components/schemas/Address" }
+        returned: { $ref: "#/components/schemas/Amount" }
     DepositProgress:
       type: object
       required: [id, stage, final, deadline]
@@ -860,6 +986,7 @@ components:
         withdrawals: { $ref: "#/components/schemas/Withdrawals" }
         checkpoint: { $ref: "#/components/schemas/Checkpoint" }
         last: { type: boolean }
+        assets: { type: array, items: { $ref: "#/components/schemas/AssetTotals" }, description: All but the coin. }
     OtherOwners:
       type: object
       required: [total, count, root]
@@ -1004,6 +1131,7 @@ components:
         nonce: { $ref: "#/components/schemas/Bytes32" }
         terms: { $ref: "#/components/schemas/Terms" }
         members: { type: array, items: { $ref: "#/components/schemas/MemberCard" } }
+        assets: { type: array, items: { $ref: "#/components/schemas/HeadAsset" }, description: All but the coin. }
         amends:
           description: The head, the hash of the manifest before, this one's edition, and the first members' funds keys.
           type: object
@@ -1167,6 +1295,7 @@ components:
                 tone: { enum: [bad, warn] }
                 title: { type: string }
                 note: { type: string }
+        assets: { type: array, items: { $ref: "#/components/schemas/AssetStatus" }, description: All but the coin. }
     GroupStatus:
       type: object
       required: [node, role, term, has_slack, is_tower_out, pair, nodes, retired]

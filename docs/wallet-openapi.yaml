@@ -23,6 +23,9 @@ paths:
         - { name: from, in: query, description: "An earlier `next`, or a snapshot number.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - { name: pending, in: query, description: "Instead, list the oldest pending ids.", schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/allAssets"
+        - $ref: "#/components/parameters/offers"
       responses:
         "200":
           description: One page
@@ -71,6 +74,9 @@ paths:
         - { name: from, in: query, description: "An earlier `next` or `cursor`, a snapshot number, or `now`. Without it, the head's start.", schema: { type: string } }
         - $ref: "#/components/parameters/limit"
         - { name: wait_ms, in: query, description: How long to wait if there is none yet., schema: { type: integer, minimum: 0, maximum: 60000, default: 0 } }
+        - $ref: "#/components/parameters/asset"
+        - $ref: "#/components/parameters/allAssets"
+        - $ref: "#/components/parameters/offers"
       responses:
         "200":
           description: One page. It can be empty although `caught_up` is false.
@@ -122,6 +128,131 @@ paths:
           description: The payment. It is `saved` if the cancellation came too late.
           content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/balances:
+    get:
+      operationId: balances
+      summary: Get an address's saved balance in each of the head's assets, without what is offered or reserved
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - { name: sub, in: query, schema: { $ref: "#/components/schemas/Sub" } }
+      responses:
+        "200":
+          description: The balances
+          content: { application/json: { schema: { $ref: "#/components/schemas/Balances" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/offers:
+    get:
+      operationId: offers
+      summary: List the open offers and reservations that an address has made or can take
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/account"
+        - $ref: "#/components/parameters/limit"
+        - { name: sub, in: query, description: "A sub-account's number, or `all`.", schema: { type: string } }
+        - { name: from, in: query, description: An earlier `next`., schema: { type: string } }
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/Offers" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: offer
+      summary: Set an amount aside for `to`, who can have it by paying the price
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to, price] } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/offers/accept:
+    post:
+      operationId: accept
+      summary: Pay an offer's price and get its amount, in one transfer
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/offers/decline:
+    post:
+      operationId: decline
+      summary: Give an offer back to its maker
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/offers/retract:
+    post:
+      operationId: retract
+      summary: Take back your own offer or reservation. It stays pending while an `until` binds you.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reservations:
+    post:
+      operationId: reserve
+      summary: Set an amount aside for `to`, who can capture any part of it
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to, until] } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reservations/capture:
+    post:
+      operationId: capture
+      summary: Take all or part of a reservation. The rest goes back to its maker.
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reservations/release:
+    post:
+      operationId: release
+      summary: Give a reservation back to its maker
+      x-scope: pay
+      parameters: [{ $ref: "#/components/parameters/wait" }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Decision" } } }
+      responses:
+        "200":
+          description: The order, final unless the wait ran out
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payment" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/statement:
     get:
       operationId: statement
@@ -132,6 +263,7 @@ paths:
         - $ref: "#/components/parameters/limit"
         - { name: sub, in: query, schema: { $ref: "#/components/schemas/Sub" } }
         - { name: from, in: query, description: "An earlier `next`. Without it, the head's start. With a snapshot number, every `balance` is null.", schema: { type: string } }
+        - $ref: "#/components/parameters/asset"
       responses:
         "200":
           description: One page. It can be empty although `caught_up` is false.
@@ -267,6 +399,21 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    asset:
+      name: asset
+      in: query
+      description: An asset's code or number. Without it, the coin.
+      schema: { type: string }
+    allAssets:
+      name: all_assets
+      in: query
+      description: List every asset.
+      schema: { type: boolean, default: false }
+    offers:
+      name: offers
+      in: query
+      description: List offers and reservations too.
+      schema: { type: boolean, default: false }
     id:
       name: id
       in: path
@@ -324,6 +471,70 @@ components:
         created_at:
           $ref: "#/components/schemas/Time"
           description: When the order was first made. A resend must keep it. Needed only where history is gone.
+        kind: { $ref: "#/components/schemas/Kind", description: Needed only in a batch. }
+        asset: { $ref: "#/components/schemas/Asset" }
+        price: { $ref: "#/components/schemas/Price", description: Only for an offer. }
+        until: { $ref: "#/components/schemas/Count", description: "For an offer or a reservation: the last main-ledger height at which `to` can take it." }
+    Kind: { enum: [payment, withdrawal, offer, reservation, accept, decline, retract, capture, release] }
+    Asset: { type: [string, integer], description: "Its code or number. Without it, the coin." }
+    Unit:
+      type: object
+      required: [asset, code, decimals]
+      properties:
+        asset: { $ref: "#/components/schemas/Count" }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+    Sum:
+      type: object
+      required: [amount, asset, code, decimals]
+      properties:
+        amount: { $ref: "#/components/schemas/Amount" }
+        asset: { $ref: "#/components/schemas/Count" }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+    Price:
+      type: object
+      required: [amount]
+      properties:
+        amount: { $ref: "#/components/schemas/Amount" }
+        asset: { $ref: "#/components/schemas/Asset" }
+    Offer:
+      description: With no price, a reservation. Keep it whole, and send it back unchanged.
+      type: object
+      required: [entry, maker, taker, amount, asset, code, decimals]
+      properties:
+        entry: { $ref: "#/components/schemas/Hash" }
+        maker: { $ref: "#/components/schemas/Address" }
+        taker: { $ref: "#/components/schemas/Address" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        asset: { $ref: "#/components/schemas/Count" }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+        price: { oneOf: [{ $ref: "#/components/schemas/Sum" }, { type: "null" }] }
+        until: { type: [string, "null"], pattern: "^[0-9]+$", description: "A height. It is text, as it must come back exact." }
+    Offers:
+      type: object
+      required: [offers, next]
+      properties:
+        offers: { type: array, items: { $ref: "#/components/schemas/Offer" } }
+        next: { type: [string, "null"] }
+    Balances:
+      type: object
+      required: [balances]
+      properties:
+        balances: { type: array, items: { $ref: "#/components/schemas/Sum" } }
+    Decision:
+      description: An order that ends an offer. Its account is the offer's taker, or for `retract` its maker.
+      type: object
+      required: [id, offer]
+      properties:
+        id: { $ref: "#/components/schemas/PaymentId" }
+        kind: { $ref: "#/components/schemas/Kind", description: Needed only in a batch. }
+        offer: { $ref: "#/components/schemas/Offer" }
+        amount: { $ref: "#/components/schemas/Amount", description: Only for a capture of a part. }
+        reference: { type: string, maxLength: 36 }
+        valid_until: { $ref: "#/components/schemas/Count" }
+        created_at: { $ref: "#/components/schemas/Time" }
     Payment:
       type: object
       description: The order's fields are missing for an unpaid id that this wallet had no order for.
@@ -348,9 +559,12 @@ components:
         code:
           type: string
           description: >-
-            When failed, `insufficient_funds`, `expired` or `head_settled`. When pending, the member's latest
+            When failed, `insufficient_funds`, `expired`, `offer_gone`, `other_terms` or `head_settled`. When pending, the member's latest
             refusal, with the codes of the client API.
         message: { type: string }
+        kind: { $ref: "#/components/schemas/Kind" }
+        unit: { $ref: "#/components/schemas/Unit", description: Of `amount`. Left out for the coin. }
+        offer: { $ref: "#/components/schemas/Offer", description: "The one that it ends, or once it is saved, has made." }
     Payments:
       type: object
       required: [payments, caught_up]
@@ -363,7 +577,7 @@ components:
       required: [payments]
       properties:
         whole: { type: boolean, default: false, description: "Take no id unless the accounts cover all the new orders. A refusal is then one error, such as `insufficient_funds`." }
-        payments: { type: array, maxItems: 10000, items: { allOf: [{ $ref: "#/components/schemas/Order" }], required: [to] } }
+        payments: { type: array, maxItems: 10000, items: { oneOf: [{ $ref: "#/components/schemas/Order" }, { $ref: "#/components/schemas/Decision" }] } }
     BatchReport:
       type: object
       required: [payments]
@@ -387,7 +601,7 @@ components:
         sub: { $ref: "#/components/schemas/Sub", description: If it was paid to a sub-account. }
         kind:
           description: Credit only the first two. A `sweep` came from one of the account's former addresses. A `gap` is only posted, and says that history is gone from its `snapshot` up to its `cursor`.
-          enum: [received, deposit, sweep, gap]
+          enum: [received, deposit, sweep, gap, offered, offer_ended]
         amount: { $ref: "#/components/schemas/Amount" }
         from: { type: array, items: { $ref: "#/components/schemas/Address" } }
         reference: { type: [string, "null"], description: Null if it is empty or is not text. }
@@ -396,6 +610,12 @@ components:
         snapshot: { $ref: "#/components/schemas/Count" }
         time: { $ref: "#/components/schemas/Time" }
         cursor: { type: string, description: The `from` that goes on just after it. }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
+        offer: { $ref: "#/components/schemas/Offer", description: "For `offered` and `offer_ended`, whose `amount` is 0." }
+        outcome: { enum: [accepted, declined, captured, released, retracted, lapsed] }
+        returned: { $ref: "#/components/schemas/Amount", description: What of an offer that has ended went back to its maker. }
     IncomingPage:
       type: object
       required: [payments, next, caught_up]
@@ -412,11 +632,14 @@ components:
         balance: { $ref: "#/components/schemas/Balance", description: After this page. }
         next: { type: string, description: The next request's `from`. }
         caught_up: { type: boolean }
+        asset: { $ref: "#/components/schemas/Count", description: "This, `code` and `decimals` are left out for the coin." }
+        code: { type: string }
+        decimals: { $ref: "#/components/schemas/Count" }
     Line:
       type: object
       required: [kind, amount, balance, id, parties, reference, transfer, snapshot, time]
       properties:
-        kind: { enum: [deposit, received, paid, withdrawn] }
+        kind: { enum: [deposit, received, paid, withdrawn, offered, returned] }
         amount: { $ref: "#/components/schemas/Amount" }
         balance: { $ref: "#/components/schemas/Balance", description: After this line. }
         id: { type: [string, "null"], description: "The payment id, if this wallet has been told it." }
@@ -464,7 +687,7 @@ components:
       type: object
       required: [type, data]
       properties:
-        type: { enum: [payment.incoming, account.swept, history.gone] }
+        type: { enum: [payment.incoming, asset.incoming, offer.made, offer.ended, account.swept, history.gone] }
         data: { $ref: "#/components/schemas/Incoming" }
     Payout:
       type: object

@@ -144,7 +144,7 @@ async fn take_turns(service: &ServiceState) -> Option<()> {
                 }
                 turn.put_off();
             }
-            Ok(status) => {
+            Ok(_) => {
                 let handed = hand_over(service, &partner).await;
                 let why = handed.err().map(|error| format!("{error:#}"));
                 if let Some(why) = why.filter(|why| *why != complaint) {
