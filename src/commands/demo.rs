@@ -20,6 +20,7 @@ pub fn run(_: Args, out: Output) -> Result<()> {
     spec.terms.window_blocks = MIN_WINDOW_BLOCKS;
     // With no other money on the main ledger, all that they end with came out of the head.
     spec.member_funds = Vec::new();
+    spec.assets = vec![story::bond()];
     spec.groups.insert(story::id(story::GROUPED));
     let demo = async {
         out.progress(format_args!(

@@ -18,7 +18,7 @@ use crate::output::Output;
 
 /// Write statements: opening balance, movements, closing balance, and their proofs.
 ///
-/// They are CSV, a workbook if --out ends in .xlsx, or one line of JSON each with --json.
+/// They are CSV, a workbook if --out ends in .xlsx, camt.053 if it ends in .xml, or one line of JSON each with --json.
 #[derive(clap::Args)]
 pub struct Args {
     /// The accounts, as their exact addresses.
@@ -85,6 +85,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         };
         let format = match path.extension() {
             Some(ending) if ending.eq_ignore_ascii_case("xlsx") => Format::Xlsx,
+            Some(ending) if ending.eq_ignore_ascii_case("xml") => Format::Camt,
             _ if out.json => Format::Json,
             _ => Format::CsvFile,
         };

@@ -3,6 +3,7 @@
 
 mod archive;
 mod archiver;
+mod camt;
 mod chain;
 mod edge;
 mod holder;

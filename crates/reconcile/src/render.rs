@@ -1,4 +1,4 @@
-//! Statements as JSON or as a table, written line by line.
+//! Statements as JSON, camt.053 or a table, written line by line.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -12,6 +12,7 @@ use headwater_store::Party;
 use jiff::Timestamp;
 use serde_json::{json, to_writer};
 
+use crate::camt::{self, Camt};
 use crate::edge::Edge;
 use crate::holder::Holding;
 use crate::lines::Line;
@@ -50,6 +51,7 @@ pub enum Format {
     CsvFile,
     Xlsx,
     Json,
+    Camt,
 }
 
 /// Whether a [`Sheet`] wrote this file, in any format.
@@ -57,6 +59,7 @@ pub fn is_statement(file: File) -> bool {
     let start = String::from_utf8_lossy(&first_bytes(&file)).into_owned();
     let is_json = start.starts_with(r#"{"head":""#) && start.contains(r#"","basis":""#);
     is_json
+        || start.starts_with(camt::START)
         || has_columns(&start, file, &[&COLUMNS, &COLUMNS[..COIN_COLUMNS], &COLUMNS[..OLD_COLUMNS]])
 }
 
@@ -70,6 +73,7 @@ pub struct Sheet<W: Write> {
 
 enum Kind<W: Write> {
     Table(Table<W>),
+    Camt(Box<Camt<W>>),
     Json { out: W, separator: &'static str },
 }
 
@@ -88,6 +92,7 @@ impl<W: Write + Send> Sheet<W> {
         let kind = match format {
             Format::Csv | Format::CsvFile => Kind::Table(Table::csv(columns, out)?),
             Format::Xlsx => Kind::Table(Table::xlsx(columns, out)?),
+            Format::Camt => Kind::Camt(Camt::new(unit.clone(), out)?.into()),
             Format::Json => Kind::Json { out, separator: "" },
         };
         Ok(Self { kind, payment_ids, unknown_ids: 0, unit })
@@ -108,6 +113,10 @@ impl<W: Write + Send> Sheet<W> {
     ) -> Result<()> {
         match &mut self.kind {
             Kind::Table(table) => edge_row(table, &self.unit, "opening", party, header, edge),
+            Kind::Camt(camt) => {
+                camt.open(header, edge.balance);
+                Ok(())
+            }
             Kind::Json { out, separator } => {
                 *separator = "";
                 let (head, (field, party)) = (header.head, name_of(party));
@@ -138,6 +147,8 @@ impl<W: Write + Send> Sheet<W> {
         self.unknown_ids += u64::from(payment_id == Some(&None));
         let payment_id = payment_id.map(|id| id.as_deref().unwrap_or(UNKNOWN_ID));
         match &mut self.kind {
+            Kind::Camt(camt) if is_own => camt.line(header, line, payment_id),
+            Kind::Camt(_) => Ok(()),
             Kind::Table(table) => {
                 let counterparties: Vec<_> =
                     line.counterparties.iter().map(ToString::to_string).collect();
@@ -188,6 +199,7 @@ impl<W: Write + Send> Sheet<W> {
     pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
         match &mut self.kind {
             Kind::Table(table) => edge_row(table, &self.unit, "closing", party, header, edge),
+            Kind::Camt(camt) => camt.close(&name_of(party).1, header, edge.balance),
             Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
         }
     }
@@ -195,6 +207,7 @@ impl<W: Write + Send> Sheet<W> {
     pub fn finish(self) -> Result<()> {
         match self.kind {
             Kind::Table(table) => table.finish(),
+            Kind::Camt(camt) => camt.finish(),
             Kind::Json { mut out, .. } => Ok(out.flush()?),
         }
     }

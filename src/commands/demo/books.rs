@@ -22,11 +22,14 @@ pub struct Account {
     /// Spendable on the main ledger at the end: withdrawals and the payout.
     #[serde_as(as = "DisplayFromStr")]
     pub paid: u64,
+    /// That it should have there too.
+    #[serde_as(as = "DisplayFromStr")]
+    pub bonds: u64,
 }
 
 impl Account {
     pub fn new(name: &'static str, address: Address) -> Self {
-        Self { name, address, deposited: 0, received: 0, sent: 0, paid: 0 }
+        Self { name, address, deposited: 0, received: 0, sent: 0, paid: 0, bonds: 0 }
     }
 
     fn owed(&self) -> u64 {
@@ -53,6 +56,10 @@ impl Report {
             let (name, owed, paid) = (account.name, account.owed(), account.paid);
             if paid != owed {
                 problems.push(format!("{name} is owed {owed}, and was paid {paid}"));
+            }
+            let bonds = ledger.all_entries(&account.address, super::story::bond().asset).await?;
+            if bonds.iter().map(|found| found.entry.amount).sum::<u64>() != account.bonds {
+                problems.push(format!("{name} was not paid {} bonds", account.bonds));
             }
         }
         let supply = ledger.supply(Asset::COIN).await?;

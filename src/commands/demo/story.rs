@@ -2,12 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 use headwater_client::api::NodeRole;
 use headwater_devnet::{Devnet, MachineId, MemberId, wait_for};
 use headwater_format::limits::FINALITY_BLOCKS;
-use headwater_format::{Address, Answer, EntryId, HeadId, Output as Payment, SecretKey, encode};
+use headwater_format::{
+    Address, Answer, Asset, Entry, EntryId, HeadId, Link, Offer, Output as Payment, Price,
+    SecretKey, TransferId, Unit, encode,
+};
 use headwater_ledger_net::{Erased, HeadStatus, LedgerEntry, Rollback, TransferStatus};
+use headwater_wallet::engine::{Kind, Order};
 
 use super::books::{Account, Report};
 use crate::output::Output;
@@ -20,10 +24,14 @@ pub const GROUPED: usize = 1;
 const PAUSED: usize = 2;
 const WITHDRAWER: usize = 3;
 const CHEAT: usize = 4;
+const SELLER: usize = 2;
+const BUYER: usize = 3;
 const CUSTOMER: usize = MEMBERS;
 
 const DEPOSIT: u64 = 1_000_000;
-const TRADES: usize = 200;
+const PAYMENTS: usize = 200;
+const BONDS: u64 = 5_000;
+const PRICE: u64 = 49_000;
 const WITHDRAWAL: u64 = 50_000;
 /// What the cheat pays, and then tries to take back.
 const STAKE: u64 = 900_000;
@@ -36,13 +44,18 @@ pub async fn tell(devnet: &Devnet, out: Output) -> Result<Report> {
     let head = devnet.plan().manifests[0].head_id();
     let mut story = Story { devnet, head, out, accounts: accounts.collect() };
     story.deposit().await?;
-    story.trade().await?;
+    story.pay().await?;
+    story.swap().await?;
     story.pause().await?;
     story.fail_over().await?;
     story.roll_back().await?;
     let newest = story.cheat().await?;
     story.pay_out(newest).await?;
     Report::audit(story.accounts, devnet.ledger_client()).await
+}
+
+pub fn bond() -> Unit {
+    Unit { asset: Asset(1), code: "BOND".into(), decimals: 0 }
 }
 
 pub fn id(member: usize) -> MemberId {
@@ -66,11 +79,11 @@ impl Story<'_> {
         Ok(())
     }
 
-    async fn trade(&mut self) -> Result<()> {
+    async fn pay(&mut self) -> Result<()> {
         self.say(format!("2. They pay each other and {}, a customer.", NAMES[CUSTOMER]));
         let mut waits = Vec::new();
-        for trade in 0..TRADES {
-            let from = trade % MEMBERS;
+        for number in 0..PAYMENTS {
+            let from = number % MEMBERS;
             let to = (from + rand::random_range(1..NAMES.len())) % NAMES.len();
             let payment = self.book(from, to, rand::random_range(1..1000));
             let transfer = self.devnet.prepare(id(from), payment).await?;
@@ -79,14 +92,58 @@ impl Story<'_> {
             waits.push(sent.elapsed());
         }
         waits.sort();
-        let median = waits[TRADES / 2];
-        self.say(format!("   {TRADES} payments saved by all members. Median wait: {median:.1?}."));
+        let median = waits[PAYMENTS / 2];
+        self.say(format!(
+            "   {PAYMENTS} payments saved by all members. Median wait: {median:.1?}."
+        ));
         Ok(())
+    }
+
+    async fn swap(&mut self) -> Result<()> {
+        let ([seller, buyer], asset) = ([SELLER, BUYER].map(|it| NAMES[it]), bond().asset);
+        self.say(format!(
+            "3. {seller} deposits {}, and offers them to {buyer} for {PRICE}.",
+            bond().show(BONDS)
+        ));
+        self.devnet.deposit_in(&[asset], &[(id(SELLER), BONDS)]).await?;
+        let [address, taker] = [SELLER, BUYER].map(|it| self.accounts[it].address);
+        let terms =
+            Offer { taker, price: Some(Price { asset: Asset::COIN, amount: PRICE }), until: None };
+        let offer = Order::offering(Entry { amount: BONDS, address, asset }, terms, Vec::new())
+            .map_err(Error::msg)?;
+        let made = self.link(SELLER, &offer).await?;
+        let offered = offer.offered(Some(made)).context("it made no offer")?;
+        self.link(
+            BUYER,
+            &Order::ending(offered, Kind::Accept, None, Vec::new()).map_err(Error::msg)?,
+        )
+        .await?;
+        self.book(BUYER, SELLER, PRICE);
+        self.accounts[BUYER].bonds = BONDS;
+        self.say(format!("   {buyer} accepts. One transfer moves both the bonds and the money."));
+        Ok(())
+    }
+
+    /// Saves the order as the first link of the member's book.
+    async fn link(&self, member: usize, order: &Order) -> Result<TransferId> {
+        let (member, from) = (id(member), order.from);
+        let exact = self
+            .devnet
+            .prepare(member, Entry { address: from, ..order.output.entry() }.into())
+            .await?;
+        self.devnet.save(member, &exact).await?;
+        let inputs =
+            order.takes.iter().map(|it| it.entry).chain([EntryId::of_output(exact.id(), 0)]);
+        let link = Link { takes: order.takes.clone(), ..Link::new(from, from, Vec::new()) };
+        let body =
+            link.into_body(self.head, TransferId::default(), inputs.collect(), order.outputs());
+        let link = body.sign([&self.devnet.plan().member(member).funds_key]);
+        self.devnet.save(member, &link).await.map(|_| link.id())
     }
 
     async fn pause(&mut self) -> Result<()> {
         let (payer, paused) = (NAMES[HONEST], NAMES[PAUSED]);
-        self.say(format!("3. {paused}'s node freezes, and {payer} pays {}.", NAMES[CUSTOMER]));
+        self.say(format!("4. {paused}'s node freezes, and {payer} pays {}.", NAMES[CUSTOMER]));
         let payment = self.book(HONEST, CUSTOMER, 777);
         let transfer = self.devnet.prepare(id(HONEST), payment).await?;
         let client = self.devnet.client(id(HONEST))?;
@@ -105,7 +162,7 @@ impl Story<'_> {
 
     async fn fail_over(&mut self) -> Result<()> {
         let (devnet, name) = (self.devnet, NAMES[GROUPED]);
-        self.say(format!("4. {name} runs three machines, and the one that leads is killed."));
+        self.say(format!("5. {name} runs three machines, and the one that leads is killed."));
         let leader = || async {
             let group = devnet.client(id(GROUPED))?.status().await?.member.group;
             let nodes = group.filter(|group| group.has_slack).context("it has no slack")?.nodes;
@@ -124,7 +181,7 @@ impl Story<'_> {
 
     async fn roll_back(&mut self) -> Result<()> {
         let name = NAMES[WITHDRAWER];
-        self.say(format!("5. {name} withdraws {WITHDRAWAL}, and the ledger rolls back."));
+        self.say(format!("6. {name} withdraws {WITHDRAWAL}, and the ledger rolls back."));
         let payment = Payment::new(WITHDRAWAL, self.accounts[WITHDRAWER].address);
         self.devnet.pay(id(WITHDRAWER), Payment { to_main_ledger: true, ..payment }).await?;
         let payout = EntryId::of_withdrawal(self.head, 0);
@@ -144,7 +201,7 @@ impl Story<'_> {
     /// Returns the newest snapshot that a client was told about.
     async fn cheat(&mut self) -> Result<u64> {
         let (cheat, honest) = (NAMES[CHEAT], NAMES[HONEST]);
-        self.say(format!("6. {cheat} pays {honest} {STAKE}, then closes as if she had not."));
+        self.say(format!("7. {cheat} pays {honest} {STAKE}, then closes as if she had not."));
         let stale = self.devnet.client(id(CHEAT))?.latest_snapshot().await?;
         let payment = self.book(CHEAT, HONEST, STAKE);
         let newest = self.devnet.pay(id(CHEAT), payment).await?;
@@ -177,7 +234,7 @@ impl Story<'_> {
         let (number, due) =
             (head.certificate.number(), head.certificate.header.member_totals[HONEST]);
         self.say(format!(
-            "7. {honest}'s node contests with snapshot {number}, which pays her {due}."
+            "8. {honest}'s node contests with snapshot {number}, which pays her {due}."
         ));
         let window = head.manifest.terms.window_blocks;
         self.say(format!("   It waits out the window of {window} blocks."));

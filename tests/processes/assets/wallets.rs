@@ -10,6 +10,8 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::*;
+use crate::api::openapi::Checker;
+use crate::wallet::api::OPENAPI;
 use crate::wallet::firm::{Firm, Service, init};
 
 const STOCK: u64 = 10_000;
@@ -234,4 +236,61 @@ async fn a_reservation_is_captured_or_released_or_comes_back_by_itself() {
     assert_eq!(ends, ["Captured 0", "Captured 40", "Lapsed 100", "Released 100"]);
     assert_eq!(statement(taker, "EUR").await, ["Received 60 part", "Received 100 all"]);
     assert_eq!(statement(maker, "EUR").await.len(), 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn trades_are_as_both_openapi_files_say() {
+    let Pair { firm, takers, .. } = &Pair::new().await;
+    let checker =
+        |it: &Service| Checker::of(OPENAPI, it.url.lock().unwrap().clone(), it.token.clone());
+    let ([maker, taker], node, null) =
+        ([&**firm, takers].map(checker), Checker::new(&firm.net), Value::Null);
+    let post = async |at: &Checker, path: &str, body: Value| {
+        let report = at.call(path, &format!("{path}?wait_ms=60000"), &body).await;
+        assert_eq!(report["status"], "saved");
+        report["offer"].clone()
+    };
+    let get = async |template: &str, query: &str| {
+        node.call(
+            template,
+            &(template.replace("{address}", &firm.payee.to_string()) + query),
+            &null,
+        )
+        .await
+    };
+    let (price, until) =
+        (("price", json!({ "amount": "9", "asset": "EUR" })), ("until", json!(FAR)));
+    for (path, (field, value), endings) in [
+        ("/v1/offers", price, &[("accept", &taker), ("decline", &taker), ("retract", &maker)][..]),
+        ("/v1/reservations", until, &[("capture", &taker), ("release", &taker)]),
+    ] {
+        for (verb, by) in endings {
+            let order = json!({ "id": format!("to-{verb}"), "to": firm.payee, "amount": "5", "asset": "BOND", field: value });
+            let offer = post(&maker, path, order).await;
+            assert_eq!(
+                taker.call("/v1/offers", "/v1/offers", &null).await["offers"],
+                json!([offer])
+            );
+            get("/v1/addresses/{address}/offers", "").await;
+            post(by, &format!("{path}/{verb}"), json!({ "id": verb, "offer": offer })).await;
+        }
+    }
+    let all = "?all_assets=true&offers=true";
+    for (path, query) in [
+        ("/v1/incoming", all),
+        ("/v1/payments", all),
+        ("/v1/statement", "?asset=BOND"),
+        ("/v1/balances", ""),
+    ] {
+        for wallet in [&maker, &taker] {
+            wallet.call(path, &format!("{path}{query}"), &null).await;
+        }
+    }
+    get("/v1/payments", all).await;
+    get("/v1/addresses/{address}/balance", "?asset=EUR").await;
+    for path in
+        ["/v1/status", "/v1/manifest", "/v1/snapshots/latest", "/v1/addresses/{address}/links"]
+    {
+        get(path, "").await;
+    }
 }

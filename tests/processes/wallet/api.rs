@@ -61,8 +61,8 @@ async fn every_path_and_mistake_answers_as_the_openapi_file_says() {
     );
     assert_eq!(
         checker.spec["paths"].as_object().unwrap().len(),
-        15,
-        "every path is tried, here or for sub-accounts"
+        23,
+        "every path is tried: here, for sub-accounts or for assets"
     );
 
     let (bad, conflict) = ((400, "bad_request"), (409, "conflict"));

@@ -1,6 +1,6 @@
 //! `headwater wallet`, against real members.
 
-mod api;
+pub mod api;
 mod batches;
 mod deposits;
 mod desk;
