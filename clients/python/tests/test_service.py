@@ -14,7 +14,9 @@ import pytest
 from headwater import (
     Address,
     ApiError,
+    Ask,
     Client,
+    Decision,
     Invalid,
     Order,
     Output,
@@ -24,8 +26,10 @@ from headwater import (
     WalletService,
     verify_webhook,
 )
+from pycamt.parser import Camt053Parser
 
 BLOCK_MS = 200
+DEVNET_OPTIONS = ["--asset", "EUR:2", "--asset", "BOND:0"]
 SECRET = "whsec_" + "QUJD" * 8
 POSTS: queue.Queue[tuple[dict[str, str], bytes]] = queue.Queue()
 PAYEE = Address.of(SecretKey.generate().public)
@@ -159,3 +163,33 @@ def test_an_order_expires_and_a_whole_batch_takes_all_ids_or_none(service: Walle
     with pytest.raises(ApiError, match="not_found"):
         service.report("whole-0")
     assert [it.status for it in service.pay_all(wages, whole=True)] == ["saved"] * 1200
+
+
+def test_a_customer_captures_cash_and_buys_a_bond(members, wallet_url, service, tmp_path):
+    (customer,) = service.open_sub_accounts([900])
+    hold = Order(id="hold", to=customer.address, amount=1000, asset="EUR", until=2**60 + 1)
+    assert service.reserve(hold).unit.show(1000) == "10.00 EUR"
+    (held,) = service.offers(sub=900)
+    assert service.capture(Decision(id="bill", offer=held, amount=950)).status == "saved"
+    price = Ask(amount=900, asset="EUR")
+    sale = service.offer(Order(id="sell", to=customer.address, amount=5, asset="BOND", price=price))
+    buy = Decision(id="buy", offer=sale.offer, reference="<5 & more>")
+    assert service.accept(buy) == service.accept(buy)
+    assert service.decline(Decision(id="no", offer=sale.offer)).code == "offer_gone"
+    assert [str(it) for it in service.balances(sub=900).values()] == ["0", "0.50 EUR", "5 BOND"]
+    feed = service.incoming(None, sub=900, all_assets=True, offers=True).payments
+    assert [it.offer for it in feed if it.kind == "offered"] == [held, sale.offer]
+    assert service.incoming(None, sub=900).payments == ()
+
+    own, file = members[0], tmp_path / "statement.xml"
+    command = [os.environ["HEADWATER_BIN"], "statement", held.maker, "--asset", "EUR"]
+    command += ["--url", own["url"], "--token-file", own["token_file"], "--out", file]
+    command += ["--wallet", wallet_url, "--wallet-token-file", own["token_file"]]
+    subprocess.run(command, check=True)
+    statement = Camt053Parser.from_file(file)
+    lines = [
+        (it["CreditDebitIndicator"], it["Amount"], it["EndToEndId"])
+        for it in statement.get_transactions()[1:]
+    ]
+    assert lines == [("DBIT", "10.00", "hold"), ("CRDT", "0.50", "bill"), ("CRDT", "9.00", "buy")]
+    assert statement.get_transactions()[-1]["RemittanceInformation"] == buy.reference

@@ -13,7 +13,7 @@ import * as hw from "headwater-client";
 import { startDevnet } from "./devnet.js";
 
 const SECRET = "QUJD".repeat(8);
-const { members, ledger_url, stop } = await startDevnet("--block-ms", "200");
+const { members, ledger_url, stop } = await startDevnet("--block-ms", "200", "--asset", "EUR:2");
 const [own, other] = members;
 const receiver = createServer(async (request, response) => {
   receiver.emit("post", request.headers, await buffer(request));
@@ -138,4 +138,20 @@ test("an order expires, and a whole batch takes all ids or none", async () => {
   await assert.rejects(service.report("whole-0"), { code: "not_found" });
   const saved = (await payWhole(wages)).filter((it) => it.status === "saved");
   assert.equal(saved.length, 1200);
+});
+
+test("a customer captures euros, and buys coins with them", async () => {
+  const [{ address, sub }] = await service.openSubAccounts([900]);
+  await service.reserve({ id: "hold", to: address, amount: 1000n, asset: "EUR", until: 999_999 });
+  const { value: held } = await service.offers({ sub }).next();
+  const billed = await service.capture({ id: "bill", offer: held, amount: 950n });
+  assert.equal(hw.showAmount(billed.amount, billed.unit), "9.50 EUR");
+  const price = { amount: 900n, asset: "EUR" };
+  const { offer } = await service.offer({ id: "sell", to: address, amount: 5n, price });
+  assert.deepEqual(await service.accept({ id: "buy", offer }), await service.report("buy"));
+  assert.equal((await service.retract({ id: "undo", offer })).code, "offer_gone");
+  const { COIN, EUR } = await service.balances({ sub });
+  assert.deepEqual([COIN.amount, EUR.amount], [5n, 50n]);
+  const { payments } = await service.incoming(null, { sub, allAssets: true, offers: true });
+  assert.deepEqual(payments.flatMap((it) => it.outcome ?? []), ["captured", "accepted"]);
 });

@@ -133,7 +133,7 @@ impl World {
     }
 }
 
-fn links(
+pub(super) fn links(
     head: &Head,
     book: Address,
     after: TransferId,
@@ -156,7 +156,13 @@ fn links(
     }
 }
 
-fn spends(head: &Head, address: Address, first: u64, newest: u64, rounds: u64) -> Spends {
+pub(super) fn spends(
+    head: &Head,
+    address: Address,
+    first: u64,
+    newest: u64,
+    rounds: u64,
+) -> Spends {
     if first <= head.gone_through {
         let (gone_until_ms, through) = (Some(head.time_ms(head.gone_through)), head.gone_through);
         let ends_memos = head.links_from.is_some_and(|it| it <= through + 1);

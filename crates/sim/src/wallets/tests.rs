@@ -3,6 +3,7 @@
 mod adopters;
 mod crowds;
 mod endings;
+mod market;
 mod payouts;
 mod reuses;
 mod stops;
