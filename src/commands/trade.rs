@@ -174,7 +174,7 @@ impl Trader {
         out: Output,
     ) -> Result<()> {
         let order = async |member: &Member| {
-            let (Price { asset, amount }, price) = read(member.verifier.manifest())?;
+            let (Price { asset, amount }, price) = read(&member.verifier.manifest())?;
             let offer = Offer { taker: to.in_head(member.verifier.head())?, price, until };
             let money = Entry { amount, asset, address: self.payer.address()? };
             Order::offering(money, offer, self.reference()).map_err(|why| anyhow!(why))
@@ -192,7 +192,7 @@ impl Trader {
     ) -> Result<()> {
         let order = async |member: &Member| {
             let offered = self.find(member, entry, out).await?;
-            let part = part(offered, member.verifier.manifest())?;
+            let part = part(offered, &member.verifier.manifest())?;
             let order =
                 Order::ending(offered, kind, part, self.reference()).map_err(|why| anyhow!(why))?;
             ensure!(order.from == self.payer.address()?, "only {} can do that", order.from);
@@ -235,7 +235,7 @@ impl Trader {
         let client = self.node.client()?;
         naming_stalls(&client, out, async {
             let member = self.payer.member(&self.node, &client).await?;
-            let (manifest, order) = (member.verifier.manifest(), order(&member).await?);
+            let (manifest, order) = (&member.verifier.manifest(), order(&member).await?);
             let reply = self.ask(&member, Action::Pay(order.clone()), out).await?;
             let unit = manifest.unit(order.output.asset);
             if let Err(Refusal::TooLittle { has }) = reply {
@@ -286,7 +286,7 @@ async fn list(
     out: Output,
 ) -> Result<()> {
     let client = node.client()?;
-    let manifest = client.manifest().await?;
+    let manifest = client.newest_manifest().await?;
     let (address, mut offers) = (address.in_head(manifest.head_id())?, Vec::new());
     let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts, ..<_>::default() };
     loop {

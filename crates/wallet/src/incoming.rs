@@ -230,11 +230,9 @@ impl<'a> Feed<'a> {
                 is_far_behind |= feed.is_far_behind;
             }
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
-            payments.extend(
-                own.filter_map(|it| {
-                    Incoming::of(it, (self.name, &formers), self.service.manifest())
-                }),
-            );
+            payments.extend(own.filter_map(|it| {
+                Incoming::of(it, (self.name, &formers), &self.service.manifest())
+            }));
         }
         payments.retain(|it| it.at.snapshot <= through);
         payments.retain(|it| self.part != Part::SubAccounts || it.address.is_sub_account());

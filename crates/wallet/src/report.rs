@@ -117,7 +117,7 @@ impl PaymentJson {
             to: output.map(|output| output.offer.as_ref().map_or(output.address, |it| it.taker)),
             amount: output.map(|output| output.amount),
             unit: output.filter(|it| !it.asset.is_coin()).map(|it| manifest.unit(it.asset)),
-            offer: order.as_ref().and_then(|it| Some(Offer::new(it.offered(transfer)?, manifest))),
+            offer: order.as_ref().and_then(|it| Some(Offer::new(it.offered(transfer)?, &manifest))),
             reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
             withdrawal: output.map(|output| output.to_main_ledger),
             transfer,

@@ -1,8 +1,8 @@
 //! What the service's routes and background tasks share.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 
 use headwater_format::{Address, Manifest};
 
@@ -31,7 +31,7 @@ pub struct ServiceState {
 }
 
 impl ServiceState {
-    pub fn manifest(&self) -> &Manifest {
+    pub fn manifest(&self) -> Arc<Manifest> {
         self.core.members.verifier.manifest()
     }
 

@@ -49,7 +49,7 @@ async fn balances(
         let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
         service.core.members.ask(ask).await.map(|it| unit.sum(it.amount))
     };
-    let balances = try_join_all(service.manifest().units().into_iter().map(|it| read(it))).await;
+    let balances = try_join_all(service.manifest().units().into_iter().map(read)).await;
     Ok(Json(Balances { balances: balances.map_err(unanswered)? }))
 }
 
@@ -69,7 +69,7 @@ async fn offers(
     let _turn = READS.acquire().await;
     let ask = |it: Node| async move { Ok(it.client.offers(&address, page.clone()).await?) };
     let found = service.core.members.ask(ask).await.map_err(unanswered)?;
-    let offers = found.offers.iter().map(|it| Offer::new(it.offered(), service.manifest()));
+    let offers = found.offers.iter().map(|it| Offer::new(it.offered(), &service.manifest()));
     Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| it.to_string()) }))
 }
 

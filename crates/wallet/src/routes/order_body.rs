@@ -158,7 +158,8 @@ impl ServiceState {
         let shown = body.offer.as_ref().ok_or_else(|| {
             bad("this order needs `offer`, just as a report, the feed or `GET /v1/offers` has it")
         })?;
-        let offered = shown.terms(self.manifest()).map_err(|why| bad(format!("`offer`: {why}")))?;
+        let offered =
+            shown.terms(&self.manifest()).map_err(|why| bad(format!("`offer`: {why}")))?;
         let part = body.amount.map(NonZeroU64::get);
         let order = Order::ending(offered, kind, part, reference).map_err(bad)?;
         // A maker can ask for anything.
@@ -203,7 +204,7 @@ impl ServiceState {
             asset: name(output.asset).filter(|_| spends),
             price: made.and_then(|it| price(it.price?)),
             until: made.and_then(|it| it.until),
-            offer: takes.as_ref().map(|it| ShownOffer::new(**it, self.manifest()).into()),
+            offer: takes.as_ref().map(|it| ShownOffer::new(**it, &self.manifest()).into()),
             reference: String::from_utf8_lossy(&output.reference).into(),
             valid_until: task.valid_until,
             created_at: task.created_at_ms.map(Time),
