@@ -209,7 +209,7 @@ def main() -> None:
             pin(members)
         time.sleep(LEAD_S + RAMP_S)
         start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
-        machine = observe(members, args.seconds - 2)
+        machine = observe([] if args.kill else members, args.seconds - 2)
         if args.perf:
             record = ["perf", "record", "-qaF", "499", "-o", f"{folder}/perf", "sleep", "1"]
             subprocess.run(record, capture_output=True)
