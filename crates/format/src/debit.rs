@@ -18,6 +18,7 @@ pub struct Debit {
 
 impl Debit {
     /// Adds the next input of the transfer at `position` to a round's debits.
+    #[inline]
     pub fn note(
         debits: &mut Vec<(u32, Self)>,
         position: u32,

@@ -3,6 +3,8 @@
 //! [`validate`] is all of them. A head calls its three steps apart, because the first two need no
 //! state and so run in batches, ahead of the round.
 
+use std::borrow::Borrow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_mutants::mutant;
 
@@ -201,8 +203,9 @@ fn check_shape_in_head(body: &BodyView) -> Result<(), Invalid> {
 pub fn check_spend(
     transfer: &Transfer,
     height: u64,
-    find: impl FnMut(&EntryId) -> Option<Entry>,
+    mut find: impl FnMut(&EntryId) -> Option<Entry>,
 ) -> Result<(), Invalid> {
+    let find = |id: &_| find(id).map(HeadEntry::from);
     check_spend_in_head(transfer, HeadId::default(), height, find, Account::initial)
 }
 
@@ -211,7 +214,7 @@ pub fn check_spend(
 ///
 /// Any error but `InputMissing` shows that every input is unspent, and so that the transfer was
 /// never applied. Final answers to clients rest on that order, and none rests on a key or a binding.
-pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
+pub fn check_spend_in_head<'a, E: Borrow<HeadEntry>>(
     transfer: impl Into<TransferView<'a>>,
     head: HeadId,
     height: u64,
@@ -238,19 +241,20 @@ pub fn check_spend_in_head<'a, E: Into<HeadEntry>>(
     let (mut given, mut is_at_from) = (Sums::default(), true);
     let (mut offer_verdict, mut taken) = (None, None);
     for input in body.money_inputs() {
-        let HeadEntry { entry, offer } = find(input).ok_or(Invalid::InputMissing)?.into();
+        let found = find(input).ok_or(Invalid::InputMissing)?;
+        let HeadEntry { entry, offer } = found.borrow();
         let Entry { amount, address, asset } = entry;
-        given.add(asset, amount);
+        given.add(*asset, *amount);
         match link {
-            Some(link) => is_at_from &= address == link.from || offer.is_some(),
-            None => witnessed &= is_witnessed(&address),
+            Some(link) => is_at_from &= *address == link.from || offer.is_some(),
+            None => witnessed &= is_witnessed(address),
         }
         if let Some(offer) = offer {
-            taken = Some(Offered::new(*input, entry, *offer));
+            taken = Some(Offered::new(*input, *entry, **offer));
             offer_verdict = Some(match offer_verdict {
                 // One payment must not pass for the price of two offers.
                 Some(_) if !mutant("one-price-for-two-offers") => Err(Invalid::OfferNeedsLink),
-                _ => offer.allows(&entry, body),
+                _ => offer.allows(entry, body),
             });
         }
     }

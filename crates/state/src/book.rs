@@ -87,6 +87,7 @@ fn halves(key: &[u8; 32]) -> (u128, u128) {
     bytemuck::cast::<_, [u128; 2]>(*key).into()
 }
 
+#[inline]
 fn address_of(account: &AccountRecord, owner: &OwnerRecord) -> Address {
     let (owner, number) = (PublicKey(owner.key.get()), account.number.get());
     Address { owner, account: account.key().map(PublicKey), number }
@@ -246,6 +247,7 @@ impl Book {
         self.tree.forget_below(number);
     }
 
+    #[inline]
     fn at(&self, account: &AccountRecord, amount: u64) -> Entry {
         let owner = &self.owners.slots[account.owner.get()];
         Entry { amount, address: address_of(account, owner), asset: Asset(owner.asset.get()) }

@@ -164,8 +164,11 @@ impl State {
         spent: &mut Vec<(Slot, HeadEntry)>,
     ) -> Result<(), Invalid> {
         let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
-        let find =
-            |id: &_| self.book.find(id).inspect(|found| spent.push(found.clone())).map(|it| it.1);
+        for id in sound.transfer.body.money_inputs() {
+            spent.push(self.book.find(id).ok_or(Invalid::InputMissing)?);
+        }
+        let mut unread = spent.iter();
+        let find = |_: &_| unread.next().map(|(_, entry)| entry);
         check_spend_in_head(sound.transfer, *head, *ledger_height, find, |it| {
             records.or_initial(it)
         })?;

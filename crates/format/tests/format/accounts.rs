@@ -161,8 +161,15 @@ fn each_case_gives_its_verdict_in_a_head_and_survives_both_encodings() {
     for Case { name, value, expected } in cases() {
         let find = |id: &EntryId| unspent().iter().find(|it| it.0 == *id).map(|it| it.1);
         let record = |it: &Address| record(it).unwrap_or(Account::initial(it));
-        let verdict = check_shape(&value, Venue::Head)
-            .and_then(|()| check_spend_in_head(&value, header().head, HEIGHT, find, record));
+        let verdict = check_shape(&value, Venue::Head).and_then(|()| {
+            check_spend_in_head(
+                &value,
+                header().head,
+                HEIGHT,
+                |id| find(id).map(HeadEntry::from),
+                record,
+            )
+        });
         assert_eq!(verdict, expected, "{name}");
         assert_eq!(Transfer::decode_with_id(&encode(&value)).unwrap(), (value.id(), value.clone()));
         let json = serde_json::to_string(&value).unwrap();
