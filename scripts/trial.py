@@ -54,7 +54,7 @@ def workload(
         field, value = setting.split("=")
         text = re.sub(rf"(?m)^{field} = .*", f"{field} = {value}", text)
     for at_s in kills_s:
-        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0\nkind = "kill"\nvalue = 0\n'
+        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0.1\nkind = "kill"\nvalue = 0\n'
         text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 8000\n"
     return text
 
