@@ -80,10 +80,9 @@ impl State {
         }
         let mut applied = Applied::with_capacity(checked.len());
         let mut results = self.advance(&inputs, checked, height, Some(&mut applied));
-        results.debits = applied.name_in(&mut self.header, &inputs.events, |header| {
-            self.book.write_root(header);
-            self.accounts.write_root(header);
-        });
+        results.debits = applied.name_in(&mut self.header, &inputs.events);
+        self.book.write_root(&mut self.header);
+        self.accounts.write_root(&mut self.header);
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }

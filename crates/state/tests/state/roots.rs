@@ -1,4 +1,4 @@
-//! Roots come out the same on other threads, and when a restart puts them off.
+//! Roots come out the same as their definitions give, and when a restart puts them off.
 
 use headwater_format::*;
 use headwater_state::{Recalled, State};
