@@ -1,6 +1,7 @@
 //! An amendment's work on the ledger: the headers that it must see, and the `Amend`.
 
 use headwater_format::{HeadOnLedger, Header, Operation};
+use headwater_mutants::mutant;
 
 use crate::Context;
 use crate::bidding::{DutyOrder, Waits, Work};
@@ -10,7 +11,11 @@ use crate::offering::{Job, Offering};
 /// Rises with each header that the ledger must have. The old manifest's last is one of them, for a
 /// member that has missed it: its peers have turned, and no longer link under that manifest.
 pub(crate) fn stage(header: &Header) -> (u32, bool, bool) {
-    (header.edition(), header.next().is_some(), header.turns_to().is_some())
+    (
+        header.edition(),
+        header.next().is_some(),
+        header.turns_to().is_some() && !mutant("keep-the-last-header-back"),
+    )
 }
 
 pub(crate) fn offer(

@@ -7,6 +7,7 @@ use headwater_format::{
     AmendProposal, Asset, Changing, HeadView, Header, Manifest, PublicKey, decode, encode,
 };
 use headwater_guard::Guard;
+use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use crate::config::{Known, NodeKeys};
@@ -118,7 +119,8 @@ impl Amending {
     }
 
     pub fn proposal(&self, header: &Header) -> Option<Box<AmendProposal>> {
-        let Approval { manifest, most_owned } = self.standing(header).filter(|_| self.has_fuel)?;
+        let Approval { manifest, most_owned } =
+            self.standing(header).filter(|_| self.has_fuel || mutant("propose-without-fuel"))?;
         let most = |asset| (asset, u64::try_from(most_owned.of(asset)).unwrap_or(u64::MAX));
         let limited = manifest.units().into_iter().filter(|_| self.place_under(manifest).is_none());
         let most_owned = limited.map(|unit| most(unit.asset)).collect();
@@ -185,7 +187,7 @@ impl Amending {
         let coming = self.coming().filter(|it| it.edition() == older + 1);
         let key = |it: &Manifest| Some(it.members[self.place_under(it)?].keys.head);
         let (old, new) = (key(known.at(older)), key(coming.unwrap_or(known.at(older + 1))));
-        old.is_none() || old != new
+        (old.is_none() || old != new) && !mutant("take-transfers-while-exposed")
     }
 
     /// `proposed` is what each member's newest seal proposes.

@@ -49,8 +49,8 @@ mod member;
 
 pub use config::{Config, LinkId, NodeKeys, Now, Tuning};
 pub use headwater_api::{
-    CloseHold, Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole, NodeTrouble, Owed,
-    Standing, Status,
+    Approval, CloseHold, Condition, Debt, GroupNode, GroupStatus, LedgerStatus, NodeRole,
+    NodeTrouble, Owed, Standing, Status,
 };
 pub use headwater_marks::Contact;
 pub use incarnation::{Incarnation, Succession};

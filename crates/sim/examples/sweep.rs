@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use headwater_sim::{simulate, simulate_wallets, sweep_with};
+use headwater_sim::{simulate, simulate_members, simulate_wallets, sweep_with};
 
 /// Simulates whole heads under faults. Set HEADWATER_SIM_TRACE=1 to print every step of a seed.
 #[derive(Parser)]
@@ -24,15 +24,25 @@ struct Arguments {
     /// Simulate wallets that share their accounts, instead of heads.
     #[arg(long)]
     wallets: bool,
+    /// Simulate heads whose members and keys change, instead.
+    #[arg(long, conflicts_with = "wallets")]
+    members: bool,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, threads, max_failures, wallets, json } = Arguments::parse();
+    let Arguments { seed, count, threads, max_failures, wallets, members, json } =
+        Arguments::parse();
     let started = Instant::now();
-    let world = if wallets { simulate_wallets } else { simulate };
+    let world = if wallets {
+        simulate_wallets
+    } else if members {
+        simulate_members
+    } else {
+        simulate
+    };
     let found = sweep_with(world, seed..seed.saturating_add(count), threads, max_failures);
     let (seconds, passed) = (started.elapsed().as_secs_f64(), found.failures.is_empty());
     if json {

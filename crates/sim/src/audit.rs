@@ -15,6 +15,9 @@ pub struct Books {
     pub absorbed: Vec<DepositId>,
     pub refunded: BTreeSet<DepositId>,
     pub withdrawals_paid: u64,
+    /// The manifests that an `Amend` has shown, and those that a certificate has named.
+    pub announced: BTreeSet<headwater_format::Hash>,
+    pub signed_under: BTreeSet<headwater_format::Hash>,
     /// The highest certificate shown.
     pub highest: u64,
     /// The snapshot that it ended on.
@@ -32,8 +35,8 @@ impl Head {
                         && self.deposits.get(id).is_some_and(|made| made.terms.entries == *entries)
                 }
                 EventKind::WithdrawalsPaid { count } => *count <= self.books.withdrawals_paid,
-                // No simulated head is amended.
-                EventKind::Announced { .. } | EventKind::Turned { .. } => false,
+                EventKind::Announced { manifest } => self.books.announced.contains(manifest),
+                EventKind::Turned { manifest } => self.books.signed_under.contains(manifest),
             };
             require!(
                 P6,
@@ -88,6 +91,10 @@ impl World {
     fn read_final(&mut self, included: &Included, absorbed: &[usize]) -> Verdict {
         let operation = included.transfer.body.operation.as_deref();
         let Some(operation) = operation.filter(|_| !included.is_void) else { return Ok(()) };
+        if let Operation::Amend { manifest } = operation {
+            let head = self.head_named(manifest.head_id());
+            self.heads[head].books.announced.insert(manifest.hash());
+        }
         let certificate = match operation {
             Operation::Sync { certificate, .. } | Operation::Contest { certificate } => {
                 Some(certificate)
@@ -105,6 +112,7 @@ impl World {
             if !may_fork || certificate.number() > head.books.highest {
                 head.model.certify(certificate, may_fork)?;
             }
+            head.books.signed_under.insert(certificate.header.manifest_hash());
             head.books.highest = head.books.highest.max(certificate.number());
             if let Operation::Sync { approved, absorb, .. } = operation {
                 for deposit in absorb.iter().map(|at| approved[usize::from(*at)]) {

@@ -173,6 +173,7 @@ impl World {
     fn on_new_tip(&mut self) -> Verdict {
         self.tip_made_us = self.now_us();
         self.fingerprint.mix(self.ledger.tip().hash);
+        self.follow_manifests();
         self.read_final_blocks()?;
         for head in 0..self.heads.len() {
             let is_closed = self.phase(head).is_some_and(|phase| phase != Phase::Open);

@@ -16,6 +16,7 @@ macro_rules! trace {
 mod findings;
 
 mod agenda;
+mod amending;
 mod assumptions;
 mod audit;
 mod cast;
@@ -33,6 +34,7 @@ mod history;
 mod keeping;
 mod liar;
 mod lie;
+mod members;
 mod model;
 mod network;
 mod node;
@@ -56,10 +58,12 @@ pub use findings::{Paths, Promise, Verdict, Violation};
 pub use group::{GroupFault, name_of};
 pub use liar::Plot;
 pub use lie::Lie;
+pub use members::simulate_members;
 pub use relays::SliceLie;
 pub use setup::{Fuel, NO_STALL_LIMIT, Setup};
 pub use story::{
-    FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, FIRST_TRADE_SEED, Outcome, simulate,
+    FIRST_AMENDING_SEED, FIRST_GROUP_SEED, FIRST_RELAY_SEED, FIRST_SCHEME_SEED, FIRST_TRADE_SEED,
+    Outcome, simulate,
 };
 pub use sweep::{Sweep, sweep, sweep_with};
 pub use traffic::{Errand, forged};

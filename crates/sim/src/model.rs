@@ -77,7 +77,7 @@ impl Snapshot {
 
 /// Every round that an honest member executed, and the one chain among them that is certified.
 pub struct Model {
-    manifest: Manifest,
+    pub(crate) manifest: Manifest,
     executed: BTreeMap<Hash, Rc<Snapshot>>,
     /// By number.
     certified: Vec<Rc<Snapshot>>,

@@ -284,7 +284,7 @@ impl World {
         let firm = &head.cast.firms[this.member];
         let incarnation = Incarnation::new(head.id, now.wall_ms, self.dice.any(), &firm.head);
         let config = Config {
-            manifest: head.cast.manifest.clone(),
+            manifest: head.cast.manifest.first().clone(),
             head_key: firm.head.clone(),
             fuel_key: firm.fuel.clone(),
             incarnation,

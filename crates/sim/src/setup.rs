@@ -53,6 +53,8 @@ pub struct Setup {
     /// How many there are besides the coin. With any, clients also make and take offers.
     pub assets: usize,
     pub terms: Terms,
+    /// Operators approve one amendment of the terms after another.
+    pub amends: bool,
     pub ledger: LedgerConfig,
     pub store: StoreConfig,
     pub tuning: Tuning,
@@ -76,6 +78,7 @@ impl Default for Setup {
             groups: 0,
             fuel: Fuel::AsPlanned,
             assets: 0,
+            amends: false,
             terms: Terms {
                 window_blocks: MIN_WINDOW_BLOCKS,
                 stall_limit_blocks: NO_STALL_LIMIT,

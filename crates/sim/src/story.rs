@@ -29,6 +29,9 @@ pub const FIRST_RELAY_SEED: u64 = 3_000_000_000;
 /// From here on, heads have several assets instead, and their clients trade.
 pub const FIRST_TRADE_SEED: u64 = 3_500_000_000;
 
+/// From here on, operators amend the terms again and again instead. Odd seeds have groups.
+pub const FIRST_AMENDING_SEED: u64 = 3_750_000_000;
+
 pub fn simulate(seed: u64) -> Outcome {
     let mut dice = Dice::new(seed);
     let setup = Setup::draw(&mut dice);
@@ -37,6 +40,10 @@ pub fn simulate(seed: u64) -> Outcome {
         .then(|| Scheme::of_seed(seed, &mut dice));
     let setup = match scheme {
         Some(scheme) => scheme.fit(setup, &mut dice),
+        None if seed >= FIRST_AMENDING_SEED => {
+            let setup = Setup { amends: true, ..setup };
+            if seed % 2 == 1 { setup.with_groups(&mut dice) } else { setup }
+        }
         None if seed >= FIRST_TRADE_SEED => setup.with_assets(&mut dice),
         None if seed >= FIRST_RELAY_SEED => setup.with_relays(&mut dice),
         None if seed >= FIRST_GROUP_SEED => setup.with_groups(&mut dice),
@@ -97,6 +104,7 @@ impl World {
         let fault_percent = self.dice.one_of(&[2, 5, 10, 25]);
         let most_bursts = if self.dice.percent(10) { 80 } else { 24 };
         for _ in 0..self.dice.within(6..=most_bursts) {
+            self.approve_new_terms();
             // Faults fall among requests, where they meet rounds that are under way.
             let round_us = 2 * (self.setup.delay_us + self.setup.sync_us);
             for _ in 0..self.dice.within(1..=10) {

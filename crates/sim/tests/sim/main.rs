@@ -1,6 +1,7 @@
 //! Scripted faults and random seeds. The world checks the promises at every step of each.
 
 mod accounts;
+mod amendments;
 mod answers;
 mod assertions;
 mod beats;

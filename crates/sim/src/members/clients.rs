@@ -1,0 +1,87 @@
+//! Clients that pass coins among the firms, and send each transfer until it is saved.
+
+use std::collections::BTreeMap;
+
+use headwater_format::{Answer, Body, EntryId, Output, Transfer, TransferId, encode};
+use headwater_head::{Event, Sender, Ticket};
+use headwater_ledger::testkit::address;
+
+use super::world::{BLOCK_US, World};
+use crate::Verdict;
+
+pub const COIN: u64 = 1_000_003;
+const RESEND_US: u64 = 5 * BLOCK_US;
+
+struct Open {
+    transfer: Transfer,
+    payee: usize,
+    due_us: u64,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    /// Each with the firm that owns it.
+    pub coins: Vec<(EntryId, usize)>,
+    open: BTreeMap<TransferId, Open>,
+    /// By ticket.
+    sent: Vec<TransferId>,
+    pub saved_in: BTreeMap<TransferId, u64>,
+    /// By firm, the highest snapshot that it has answered for.
+    pub answered_for: BTreeMap<usize, u64>,
+    /// The firms that have refused a transfer, or kept one waiting.
+    pub unhelpful: Vec<usize>,
+}
+
+impl Clients {
+    pub fn are_done(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn begin_payment(&mut self, world: &mut World) {
+        if !self.coins.is_empty() {
+            let (coin, payer) = self.coins.swap_remove(world.dice.index(self.coins.len()));
+            let payee = world.dice.index(world.firms.len());
+            let output = Output::new(COIN, address(&world.firms[payee].keys.funds));
+            let transfer =
+                Body::new(vec![coin], vec![output]).sign([&world.firms[payer].keys.funds]);
+            self.open.insert(transfer.id(), Open { transfer, payee, due_us: 0 });
+        }
+    }
+
+    pub fn run(&mut self, world: &mut World) -> Verdict {
+        let now_us = world.now().mono_us;
+        for (firm, ticket, answer) in std::mem::take(&mut world.answers) {
+            let id = self.sent[ticket as usize];
+            match answer {
+                Answer::Saved { snapshot } => {
+                    let earlier = *self.saved_in.entry(id).or_insert(snapshot);
+                    require!(
+                        P4,
+                        earlier == snapshot,
+                        "{id:?} was saved in {earlier} and {snapshot}"
+                    );
+                    let highest = self.answered_for.entry(firm).or_default();
+                    *highest = snapshot.max(*highest);
+                    let paid = self.open.remove(&id);
+                    self.coins.extend(paid.map(|it| (EntryId::of_output(id, 0), it.payee)));
+                }
+                Answer::Rejected(why) => {
+                    require!(P4, world.sole_guard.is_some(), "firm {firm} rejected {id:?}: {why}");
+                }
+                _ => {
+                    self.unhelpful.push(firm);
+                    let refused = self.open.get_mut(&id).filter(|_| answer != Answer::Pending);
+                    refused.into_iter().for_each(|it| it.due_us = now_us + BLOCK_US / 10);
+                }
+            }
+        }
+        for (id, open) in self.open.iter_mut().filter(|(_, it)| it.due_us <= now_us) {
+            let transfers = vec![(self.sent.len() as Ticket, encode(&open.transfer).into())];
+            let firm = world.dice.index(world.firms.len());
+            world.tell(firm, Event::Submit { transfers, sender: Sender::default() });
+            self.sent.push(*id);
+            open.due_us = now_us + if world.firms[firm].process.is_some() { RESEND_US } else { 0 };
+        }
+        Ok(())
+    }
+}

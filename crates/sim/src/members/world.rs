@@ -1,0 +1,330 @@
+//! Real members, stores and the real ledger, in a shell that knows firms and not places.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use headwater_format::{Answer, Certificate, Manifest, Rank, Transfer, ViewQuery};
+use headwater_head::{
+    Config, Effect, Event, Incarnation, Job, LinkId, Member, NodeKeys, Notice, Now, Reply, Ticket,
+    Tuning,
+};
+use headwater_ledger::Ledger;
+use headwater_ledger::testkit::TestMember;
+use headwater_lookout::Sighting;
+use headwater_store::{Database, FakeDisk, Log, Record, StoreConfig};
+
+use crate::agenda::Agenda;
+use crate::dice::Dice;
+use crate::node::EPOCH_MS;
+
+pub const BLOCK_US: u64 = 200_000;
+const LINK_US: u64 = 400;
+const STORE: StoreConfig = StoreConfig { history_bytes: 4 << 20, segment_bytes: 256 << 10 };
+
+pub struct Firm {
+    pub keys: TestMember,
+    pub next_keys: Option<TestMember>,
+    /// The file in its settings.
+    pub manifest: Manifest,
+    pub disk: FakeDisk,
+    pub process: Option<Process>,
+    runs: u64,
+}
+
+pub struct Process {
+    member: Member,
+    log: Log,
+    db: Database,
+    seat: Arc<Manifest>,
+    incarnation: Incarnation,
+    /// With the firm at the far end.
+    pub links: BTreeMap<LinkId, usize>,
+    query: Option<ViewQuery>,
+    unwritten: Vec<Record>,
+    written: u64,
+    poll_at_us: u64,
+}
+
+enum Task {
+    Event(Event),
+    Poll { at_us: u64 },
+    Sync,
+    Run(Job),
+}
+
+pub struct World {
+    pub ledger: Ledger,
+    pub firms: Vec<Firm>,
+    pub dice: Dice,
+    /// These firms get nothing from their peers, though what they send arrives.
+    pub deaf: BTreeSet<usize>,
+    /// A firm that loses its power as soon as another has the old manifest's last certificate.
+    pub stranded: Option<usize>,
+    /// All that any member has logged.
+    pub certificates: BTreeMap<Rank, Arc<Certificate>>,
+    pub answers: Vec<(usize, Ticket, Answer)>,
+    pub replies: BTreeMap<Ticket, Reply>,
+    pub notices: Vec<(usize, Notice)>,
+    /// Only this firm's guard reaches the ledger.
+    pub sole_guard: Option<usize>,
+    agenda: Agenda<(usize, u64, Task)>,
+    offers: Vec<Transfer>,
+    tip_made_us: u64,
+    links_made: LinkId,
+}
+
+impl Firm {
+    pub fn new(keys: TestMember, manifest: &Manifest, seed: u64) -> Self {
+        let (manifest, disk) = (manifest.clone(), FakeDisk::new(seed));
+        Self { keys, next_keys: None, manifest, disk, process: None, runs: 0 }
+    }
+}
+
+impl World {
+    pub fn new(ledger: Ledger, firms: Vec<Firm>, dice: Dice) -> Self {
+        let (deaf, stranded, certificates, answers, replies, notices) = Default::default();
+        let (sole_guard, offers, tip_made_us, links_made) = Default::default();
+        let agenda = Agenda::new();
+        Self {
+            ledger,
+            firms,
+            dice,
+            deaf,
+            stranded,
+            certificates,
+            answers,
+            replies,
+            notices,
+            sole_guard,
+            agenda,
+            offers,
+            tip_made_us,
+            links_made,
+        }
+    }
+
+    pub fn now(&self) -> Now {
+        let mono_us = self.agenda.now_us();
+        Now { mono_us, wall_ms: EPOCH_MS as u64 + mono_us / 1000 }
+    }
+
+    pub fn start(&mut self, firm: usize) {
+        let (now, this) = (self.now(), &mut self.firms[firm]);
+        let (head, TestMember { head: key, fuel, .. }) =
+            (this.manifest.head_id(), this.keys.clone());
+        let (log, db, summary) = headwater_store::open(Arc::new(this.disk.clone()), head, STORE)
+            .expect("the disk is sound");
+        let incarnation = Incarnation::new(head, now.wall_ms, self.dice.any(), &key);
+        let seat = Arc::new(this.manifest.first_with(&key.public()).expect("it is a member"));
+        let (manifest, tuning) = (this.manifest.clone(), Tuning::default());
+        let tuning = Tuning { inline_transfers: self.dice.one_of(&[0, 256]), ..tuning };
+        let config = Config {
+            manifest,
+            head_key: key,
+            fuel_key: fuel,
+            incarnation,
+            has_tower: false,
+            tuning,
+        };
+        let (member, (links, query, unwritten, written)) =
+            (Member::new(config, summary, now), <_>::default());
+        let poll_at_us = u64::MAX;
+        this.process = Some(Process {
+            member,
+            log,
+            db,
+            seat,
+            incarnation,
+            links,
+            query,
+            unwritten,
+            written,
+            poll_at_us,
+        });
+        this.runs += 1;
+        self.give_next_keys(firm);
+        self.poll_by(firm, 0);
+    }
+
+    pub fn give_next_keys(&mut self, firm: usize) {
+        if let Some(TestMember { head, fuel, .. }) = self.firms[firm].next_keys.clone() {
+            self.tell(firm, Event::Keys(Box::new(NodeKeys { head, fuel })));
+        }
+    }
+
+    pub fn lose_power(&mut self, firm: usize) {
+        self.cut_links(firm);
+        self.firms[firm].process = None;
+        self.firms[firm].disk.crash();
+    }
+
+    pub fn cut_links(&mut self, firm: usize) {
+        let links = self.firms[firm].process.as_ref().map(|it| it.links.clone());
+        for link in links.unwrap_or_default().into_keys() {
+            self.close(firm, link);
+            self.tell(firm, Event::LinkDown { link });
+        }
+    }
+
+    fn close(&mut self, firm: usize, link: LinkId) {
+        if let Some(far) = self.firms[firm].process.as_mut().and_then(|it| it.links.remove(&link)) {
+            self.after(LINK_US, far, Task::Event(Event::LinkDown { link }));
+        }
+    }
+
+    /// As in a handshake, both must be under the same manifest.
+    fn make_links(&mut self) {
+        for (a, b) in (0..self.firms.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
+            let (Some(one), Some(other)) = (&self.firms[a].process, &self.firms[b].process) else {
+                continue;
+            };
+            if one.seat.edition() != other.seat.edition() || one.links.values().any(|&it| it == b) {
+                continue;
+            }
+            self.links_made += 1;
+            let (link, seat) = (self.links_made, one.seat.clone());
+            for (near, far, incarnation) in [(a, b, other.incarnation), (b, a, one.incarnation)] {
+                let peer = seat.member_funded_by(&self.firms[far].keys.funds.public());
+                self.firms[near].process.iter_mut().for_each(|it| _ = it.links.insert(link, far));
+                self.tell(
+                    near,
+                    Event::LinkUp { link, peer: peer.expect("it is a member"), incarnation },
+                );
+            }
+        }
+    }
+
+    pub fn tell(&mut self, firm: usize, event: Event) {
+        let now = self.now();
+        let Some(process) = &mut self.firms[firm].process else { return };
+        if let Event::LinkDown { link } = &event {
+            process.links.remove(link);
+        }
+        process.member.handle(now, event);
+        self.poll_by(firm, now.mono_us);
+    }
+
+    fn poll_by(&mut self, firm: usize, at_us: u64) {
+        let this = &mut self.firms[firm];
+        if let Some(process) = this.process.as_mut().filter(|it| at_us < it.poll_at_us) {
+            process.poll_at_us = at_us;
+            self.agenda.at(at_us, (firm, this.runs, Task::Poll { at_us }));
+        }
+    }
+
+    fn after(&mut self, delay_us: u64, firm: usize, task: Task) {
+        self.agenda.after(delay_us, (firm, self.firms[firm].runs, task));
+    }
+
+    pub fn run_us(&mut self, duration_us: u64) {
+        self.make_links();
+        let limit_us = self.agenda.now_us() + duration_us;
+        while let Some((firm, run, task)) = self.agenda.next_by(limit_us) {
+            if self.firms[firm].runs == run {
+                self.perform(firm, task);
+            }
+        }
+        std::mem::take(&mut self.offers).into_iter().for_each(|it| _ = self.ledger.offer(it));
+        if limit_us >= self.tip_made_us + BLOCK_US {
+            self.tip_made_us = limit_us;
+            self.ledger.mine();
+            (0..self.firms.len()).for_each(|firm| self.show_ledger(firm));
+        }
+    }
+
+    fn show_ledger(&mut self, firm: usize) {
+        let Some(query) = self.firms[firm].process.as_ref().and_then(|it| it.query.clone()) else {
+            return;
+        };
+        let (sent, view) = (self.now(), self.ledger.view(&query));
+        let sighting = Sighting {
+            endpoint: 0,
+            sent,
+            tip_age_ms: Some(0),
+            time_ms: Some(sent.wall_ms),
+            known_final: query.known_final,
+            view,
+            inherited: None,
+            offer_answered: Some(sent),
+        };
+        let delay_us = self.dice.up_to(BLOCK_US / 4);
+        self.after(delay_us, firm, Task::Event(Event::Ledger(Box::new(sighting))));
+    }
+
+    fn perform(&mut self, firm: usize, task: Task) {
+        let now = self.now();
+        let Some(process) = &mut self.firms[firm].process else { return };
+        match task {
+            Task::Event(Event::Message { .. }) if self.deaf.contains(&firm) => {}
+            Task::Event(event) => self.tell(firm, event),
+            Task::Run(job) => {
+                let done = job.run(&process.db);
+                self.tell(firm, Event::Done(done));
+            }
+            Task::Sync => {
+                let records = std::mem::take(&mut process.unwritten);
+                process.log.append(&records).expect("the disk is sound");
+                process.written += records.len() as u64;
+                let records = process.written;
+                self.tell(firm, Event::Durable { records });
+            }
+            Task::Poll { at_us } if at_us == process.poll_at_us => {
+                let effects = process.member.poll(now);
+                let wake_at_us = process.member.wake_at_us().max(now.mono_us + 1);
+                process.poll_at_us = u64::MAX;
+                self.poll_by(firm, wake_at_us);
+                effects.into_iter().for_each(|effect| self.carry_out(firm, effect));
+            }
+            Task::Poll { .. } => {}
+        }
+    }
+
+    fn carry_out(&mut self, firm: usize, effect: Effect) {
+        let delay_us = self.dice.up_to(2_000);
+        let Some(process) = &mut self.firms[firm].process else { return };
+        match effect {
+            Effect::Send { links, message } => {
+                let open = process.links.clone().into_iter().filter(|it| links.contains(&it.0));
+                for (link, far) in open {
+                    self.after(
+                        LINK_US,
+                        far,
+                        Task::Event(Event::Message { link, message: message.clone() }),
+                    );
+                }
+            }
+            Effect::Append(record) => {
+                process.unwritten.push(record.clone());
+                if process.unwritten.len() == 1 {
+                    self.after(delay_us, firm, Task::Sync);
+                }
+                let Record::Certified(certificate) = record else { return };
+                let is_last = certificate.header.turns_to().is_some();
+                self.certificates.insert(certificate.rank(), certificate);
+                self.stranded
+                    .take_if(|it| is_last && *it != firm)
+                    .inspect(|&it| self.lose_power(it));
+            }
+            Effect::Reseated { manifest, incarnation, .. } => {
+                (process.seat, process.incarnation) = (manifest, incarnation);
+            }
+            Effect::Disconnect { link, .. } => self.close(firm, link),
+            Effect::Run(job) => self.after(delay_us / 4, firm, Task::Run(job)),
+            Effect::Answers(all) => {
+                self.answers.extend(all.into_iter().map(|it| (firm, it.0, it.1)))
+            }
+            Effect::Reply { ticket, reply } => _ = self.replies.insert(ticket, reply),
+            Effect::Offer(transfer) if self.sole_guard.is_none_or(|it| it == firm) => {
+                self.offers.push(transfer)
+            }
+            Effect::Follow(query) => process.query = Some(query),
+            Effect::Notice(notice) => {
+                if std::env::var_os("HEADWATER_SIM_TRACE").is_some() {
+                    println!("{:9} firm {firm}: {notice}", self.agenda.now_us());
+                }
+                self.notices.push((firm, notice));
+            }
+            _ => {}
+        }
+    }
+}
