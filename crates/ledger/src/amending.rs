@@ -41,6 +41,10 @@ impl HeadRecord {
         )
     }
 
+    pub fn with_edition(&self, edition: u32) -> Option<&Arc<Manifest>> {
+        self.earlier.iter().chain([&self.manifest]).chain(&self.announced).nth(edition as usize)
+    }
+
     /// Goes over to the manifest of a `certificate` that is about to become the ledger's.
     pub fn turn_to(&mut self, certificate: &Certificate) -> Result<Option<EventKind>, Violation> {
         let manifest = self.manifest_of(certificate)?.clone();

@@ -230,6 +230,8 @@ impl<'a> Planner<'a> {
 
     fn close(&mut self, by: &PublicKey, certificate: Option<&Certificate>) -> Checked<HeadRecord> {
         let mut head = self.disputed_head()?;
+        // A turn must not void a close that is on its way, so an outdated certificate counts as none.
+        let certificate = certificate.filter(|it| it.header.edition() >= head.manifest.edition());
         // One that joins can close with the first certificate that it has signed.
         let shown = certificate.map(|it| head.manifest_of(it)).transpose()?;
         let lists_closer = |it: &Arc<Manifest>| it.member_closing_with(by).is_some();

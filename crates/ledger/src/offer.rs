@@ -106,7 +106,8 @@ impl Ledger {
         let head = candidate.head().and_then(|head| self.state.heads.get(&head));
         let first_input = self.state.entries.get(&candidate.transfer.body.inputs[0]);
         let address = first_input.map(|found| found.entry.address);
-        let manifest = head.and_then(|head| head.manifest_of(candidate.certificate()?).ok());
+        let manifest =
+            head.and_then(|head| head.with_edition(candidate.certificate()?.header.edition()));
         Unverified { manifest: manifest.cloned(), address, candidate }
     }
 

@@ -17,6 +17,7 @@ use super::{Member, Role};
 use crate::config::NodeKeys;
 use crate::intake::Mail;
 use crate::interface::Effect;
+use crate::message::Message;
 use crate::notice::{Halt, Notice};
 use crate::request::{Failure, Reply, Ticket};
 use crate::stall::OwedProposals;
@@ -63,7 +64,7 @@ impl Member {
         let keeper = &mut self.keeper;
         if let Some(best) = keeper.votes.certificates().best().cloned() {
             // A peer that lacks it would otherwise have to wait until the ledger shows it.
-            let message = crate::message::Message::Certificates(vec![best]);
+            let message = Message::Certificates(vec![best]);
             keeper.links.broadcast(message, &mut keeper.out);
         }
         let identity = Arc::new(keeper.identity.under(edition, keys.head.clone()));
@@ -139,6 +140,16 @@ impl Keeper {
         !has_had_other_keys
             || self.votes.certificates().best().is_some()
             || self.ledger.view().is_some()
+    }
+
+    /// Whether a message has a certificate that it cannot check yet. That is no fault of the sender's.
+    pub(super) fn lacks_manifest_for(&self, message: &Message) -> bool {
+        let certificate = match message {
+            Message::Certificates(all) => all.last(),
+            Message::Parcel { best, .. } => best.as_ref(),
+            _ => None,
+        };
+        certificate.is_some_and(|it| it.header.edition() > self.identity.known.get().edition())
     }
 
     /// Whether `round` is one that its present links and manifests allow.

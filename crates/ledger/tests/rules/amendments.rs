@@ -129,6 +129,17 @@ fn after_the_turn_the_old_keys_can_do_nothing() {
 }
 
 #[test]
+fn a_turn_does_not_void_a_close_with_an_old_certificate() {
+    let (mut world, manifest, members) = announced();
+    let old = world.head.certify();
+    let close = world.bid(2 * DISPUTE_FEE, world.head.close(0, Some(old))).unwrap();
+    let first = world.head.turn(manifest, members);
+    world.run(show(first.clone()));
+    assert!(world.is_included(&close));
+    assert_eq!(world.on_ledger().certificate, first);
+}
+
+#[test]
 fn a_joiner_closes_with_its_first_certificate_under_the_new_terms() {
     let (mut world, manifest, members) = announced();
     world.payer = members[2].head.clone();
