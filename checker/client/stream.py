@@ -10,7 +10,7 @@ FLAWS = (
     "withdrawal_to_sub_account",
 )
 REJECTIONS = {1: "unbalanced", 2: "input_spent", 3: "expired", 4: "head_settled", 5: "input_never_made"}
-REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet", 6: "upgrading"}
+REFUSALS = {0: "busy", 1: "stalled", 2: "catching_up", 3: "closing", 5: "not_here_yet", 6: "upgrading", 7: "amending"}
 REASONS = {
     1: "bad_witness",
     2: "too_large",

@@ -54,7 +54,7 @@ export class Client {
     return call(this.#nodes, replies.Status, ["status"]);
   }
 
-  /** As the member tells it. Compare its `headId` with one that you trust. */
+  /** The head's first, as the member tells it. Compare its `headId` with one that you trust. */
   manifest(): Promise<Manifest> {
     return call(this.#nodes, Manifest, ["manifest"]);
   }

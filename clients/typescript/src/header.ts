@@ -32,6 +32,14 @@ const AssetTotals = z.object({
   withdrawn: Total,
 });
 
+/** How far an amendment has come. */
+const Changing = z.discriminatedUnion("step", [
+  z.object({ step: z.literal("agreed"), manifest: Hex32, round: U64 }),
+  z.object({ step: z.literal("announcing"), next: Hex32 }),
+  z.object({ step: z.literal("turning"), next: Hex32, round: U64 }),
+  z.object({ step: z.literal("retiring") }),
+]);
+
 const LaterHeader = WholeHeader.extend({
   manifest: Hex32,
   record: Hex32,
@@ -45,6 +53,8 @@ export const Header = z.discriminatedUnion("version", [
     version: z.literal(3),
     accounts: Hex32,
     assets: z.array(AssetTotals).optional(),
+    edition: U32.optional(),
+    changing: Changing.optional(),
   }),
 ]);
 export type Header = z.output<typeof Header>;
@@ -64,6 +74,8 @@ const PublicHeader = z.object({
   hidden: Hex32,
   /** From version 3 on, the salted root of the accounts' records. */
   accounts: Hex32.optional(),
+  /** An amendment was under way, so the header is only as good as a member that stays. */
+  changing: z.boolean().optional(),
 });
 
 export const ShownHeader = z.union([Header, PublicHeader]);
@@ -104,6 +116,9 @@ const ASSET_TOTALS = P.struct({
   withdrawn: P.U128LE,
 });
 const HIDDEN_V3 = P.tuple([HIDDEN, list(ASSET_TOTALS)]);
+const HIDDEN_AMENDED = P.tuple([HIDDEN, list(ASSET_TOTALS), P.U32LE, option(P.bytes(null))]);
+const STEP = P.tuple([P.U8, HASH]);
+const STEP_WITH_ROUND = P.tuple([P.U8, HASH, P.U64LE]);
 const SUMMARY = P.struct({
   manifest: HASH,
   time_ms: P.U64LE,
@@ -113,6 +128,7 @@ const SUMMARY = P.struct({
   hidden: HASH,
 });
 const SUMMARY_V3 = P.tuple([SUMMARY, HASH]);
+const CHANGING_SUMMARY = P.tuple([SUMMARY, option(HASH)]);
 const CHAINED = P.tuple([P.U8, HASH, P.U64LE, HASH, HASH]);
 const TOTAL_SALT = P.tuple([HASH, P.U32LE]);
 const ASSET_SALT = P.tuple([HASH, P.U32LE, P.U32LE]);
@@ -123,11 +139,28 @@ export function headerHash(header: ShownHeader): string {
   if ("version" in header && header.version === 1) return hashOf("header", HEADER_V1, header);
   const shown = "version" in header ? summarize(header) : header;
   const accounts = accountsDigest(header);
-  const summary =
-    accounts === undefined
+  const summary = isChanging(header)
+    ? hashOf("changing summary", CHANGING_SUMMARY, [shown, accounts ?? null])
+    : accounts === undefined
       ? hashOf("summary", SUMMARY, shown)
       : hashOf("summary", SUMMARY_V3, [shown, accounts]);
   return chainedHash(header.head, header.number, header.previous, summary);
+}
+
+export const isChanging = (header: ShownHeader): boolean =>
+  "changing" in header && Boolean(header.changing);
+
+function stepBytes(changing: z.output<typeof Changing>): Uint8Array {
+  switch (changing.step) {
+    case "agreed":
+      return STEP_WITH_ROUND.encode([0, changing.manifest, changing.round]);
+    case "announcing":
+      return STEP.encode([1, changing.next]);
+    case "turning":
+      return STEP_WITH_ROUND.encode([2, changing.next, changing.round]);
+    case "retiring":
+      return Uint8Array.of(3);
+  }
 }
 
 /** The salted root of the accounts' records. Undefined before version 3. */
@@ -154,13 +187,17 @@ function totalsRoot(header: Extract<Header, { version: 2 | 3 }>): string {
   return others.length === 0 ? coin.root : hashOf("totals", ASSET_ROOTS, [coin, ...others]);
 }
 
-function summarize(header: Extract<Header, { version: 2 | 3 }>) {
+function hiddenHash(header: Extract<Header, { version: 2 | 3 }>): string {
   const fields = { ...header, time_fall: header.time_fall ?? null };
-  const hidden =
-    header.version === 2
-      ? hashOf("hidden", HIDDEN, fields)
-      : hashOf("hidden", HIDDEN_V3, [fields, header.assets ?? []]);
-  return { ...header, totals_root: totalsRoot(header), hidden };
+  if (header.version === 2) return hashOf("hidden", HIDDEN, fields);
+  const { assets = [], edition = 0, changing } = header;
+  if (edition === 0 && changing === undefined) return hashOf("hidden", HIDDEN_V3, [fields, assets]);
+  const step = changing === undefined ? null : stepBytes(changing);
+  return hashOf("hidden", HIDDEN_AMENDED, [fields, assets, edition, step]);
+}
+
+function summarize(header: Extract<Header, { version: 2 | 3 }>) {
+  return { ...header, totals_root: totalsRoot(header), hidden: hiddenHash(header) };
 }
 
 export function chainedHash(head: string, number: bigint, previous: string, summary: string) {

@@ -18,6 +18,7 @@ export { checkLinks, linkBody, NO_LINK, rekeyBody } from "./links.js";
 export {
   checkManifest,
   headId,
+  manifestHash,
   parseManifest,
   unitOf,
   verifyCertificate,

@@ -11,11 +11,11 @@ import { Amount, fromJson, HeaderSignature, Hex32, Signature, U32, U8, U64 } fro
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
 import { COIN, Unit } from "./units.js";
-import { ASSET, HASH, hashOf, KEY, list, MAX_AMOUNT, SIGNATURE, sum, VERSION } from "./wire.js";
+import { ASSET, HASH, hashOf, KEY, list, MAX_AMOUNT, option, SIGNATURE, sum, VERSION } from "./wire.js";
 
 const [MAX_ASSETS, MAX_DECIMALS] = [8, 18];
 
-export const Manifest = z.object({
+const Edition = z.object({
   version: U8,
   ledger: Hex32,
   nonce: Hex32,
@@ -35,6 +35,12 @@ export const Manifest = z.object({
   ),
   /** Besides the coin. */
   assets: z.array(Unit.extend({ min_deposit: Amount })).optional(),
+  amends: z.object({ head: Hex32, previous: Hex32, edition: U32, founders: z.array(Hex32) }).optional(),
+});
+
+export const Manifest = Edition.extend({
+  /** The head's manifests before this one, from the first. */
+  earlier: z.array(Edition).optional(),
 });
 export type Manifest = z.output<typeof Manifest>;
 
@@ -66,7 +72,8 @@ const HEAD_ASSET = P.struct({
   decimals: P.U8,
   min_deposit: P.U64LE,
 });
-const MANIFEST_V2 = P.struct({ first: MANIFEST, amends: P.bool, assets: list(HEAD_ASSET) });
+const AMENDS = P.struct({ head: HASH, previous: HASH, edition: P.U32LE, founders: list(KEY) });
+const MANIFEST_V2 = P.struct({ first: MANIFEST, amends: option(AMENDS), assets: list(HEAD_ASSET) });
 const ENTRIES = list(P.struct({ amount: P.U64LE, asset: ASSET, address: ADDRESS }));
 
 const TERM_RANGES = [
@@ -80,10 +87,23 @@ const TERM_RANGES = [
 
 export const parseManifest = (json: string): Manifest => fromJson(Manifest, json);
 
-export function headId(manifest: Manifest): string {
-  const { version, assets = [] } = manifest;
-  if (version <= VERSION && assets.length === 0) return hashOf("head", MANIFEST, manifest);
-  return hashOf("head", MANIFEST_V2, { first: manifest, amends: false, assets });
+/** What headers name. Its first 40 digits are the fingerprint. */
+export function manifestHash(manifest: Manifest): string {
+  const { version, assets = [], amends = null } = manifest;
+  if (version <= VERSION && assets.length === 0 && !amends) return hashOf("head", MANIFEST, manifest);
+  return hashOf("head", MANIFEST_V2, { first: manifest, amends, assets });
+}
+
+/** It vouches only for a first manifest: anyone can write an amended one for any head. */
+export const headId = (manifest: Manifest): string => manifest.amends?.head ?? manifestHash(manifest);
+
+/** The header's own manifest, and the one after it. Throws `Invalid` if it is unknown. */
+export function manifestsOf(header: ShownHeader, newest: Manifest): [Manifest, Manifest | undefined] {
+  const editions = [...(newest.earlier ?? []), newest];
+  const at = editions.findIndex((it) => manifestHash(it) === (header.manifest ?? header.head));
+  const own = header.head === headId(newest) ? editions[at] : undefined;
+  ensure(own !== undefined, "OtherHead", "the certificate is from another head, or a later manifest");
+  return [own, editions[at + 1]];
 }
 
 /** The head's asset with this code. Its `asset` is the number that calls take. */
@@ -111,9 +131,13 @@ function checkAssets(assets: NonNullable<Manifest["assets"]>): void {
 }
 
 /** Throws `Invalid` unless the main ledger would open this head. */
-export function checkManifest({ version, terms, members, assets = [] }: Manifest): void {
+export function checkManifest(manifest: Manifest): void {
+  const { version, terms, members, amends, assets = [], earlier = [] } = manifest;
+  const before = [undefined, ...earlier.map(manifestHash)];
+  const isLine = [...earlier, manifest].every((it, at) => it.amends?.previous === before[at]);
+  ensure(isLine, "Earlier", "its earlier manifests are not those that it follows");
   ensure(
-    version === VERSION + Number(assets.length > 0),
+    version === VERSION + Number(assets.length > 0 || amends !== undefined),
     "Version",
     "the manifest's version does not fit its fields",
   );
@@ -138,8 +162,9 @@ export function checkManifest({ version, terms, members, assets = [] }: Manifest
 }
 
 /** Throws `Invalid` unless every member signed. That alone does not prove it saved. */
-export function verifyCertificate(certificate: Certificate, manifest: Manifest): void {
+export function verifyCertificate(certificate: Certificate, newest: Manifest): void {
   const { header, signatures, unpaid } = certificate;
+  const [manifest] = manifestsOf(header, newest);
   const { withdrawals, member_totals } = header;
   verifySigned(header, signatures, manifest);
   const fits = member_totals.length === manifest.members.length;
@@ -158,10 +183,8 @@ export function verifyCertificate(certificate: Certificate, manifest: Manifest):
   }
 }
 
-export function verifySigned(header: ShownHeader, signatures: string[], manifest: Manifest): void {
-  const head = headId(manifest);
-  const isOurs = header.head === head && (header.manifest ?? head) === head;
-  ensure(isOurs, "OtherHead", "the certificate is from another head");
+export function verifySigned(header: ShownHeader, signatures: string[], newest: Manifest): void {
+  const [[manifest], { head }] = [manifestsOf(header, newest), header];
   const fits = signatures.length === manifest.members.length;
   ensure(fits, "MemberCount", "it needs one signature for each member");
   const [hash, inBeat] = [headerHash(header), accountsDigest(header) !== undefined];

@@ -5,10 +5,10 @@ import { z } from "zod";
 
 import { signsHold } from "./beat.js";
 import { ensure } from "./errors.js";
-import { chainedHash, type Header, headerHash, ShownHeader } from "./header.js";
+import { chainedHash, type Header, headerHash, isChanging, ShownHeader } from "./header.js";
 import { fromJson, HeaderSignature, Hex32, HoldSignature, toJson, U32, U64 } from "./json.js";
 import { merkleRoot, parent } from "./merkle.js";
-import { checkManifest, everyPair, type Manifest, verifySigned } from "./proofs.js";
+import { checkManifest, everyPair, type Manifest, manifestsOf, verifySigned } from "./proofs.js";
 import { Body, bodyId } from "./transfer.js";
 import { HASH, hashOf } from "./wire.js";
 
@@ -98,7 +98,7 @@ export function verifySaved(
   if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return;
   if (typeof settled === "number" && isCovered(BigInt(settled))) return;
   ensure(holds.length > 0, "NeedsSettlement", "it has no holds: give the settled header");
-  const areHeld = everyPair(manifest.members, holds, (card, { number, header, signature }) => {
+  const areBy = ({ members }: Manifest) => everyPair(members, holds, (card, { number, header, signature }) => {
     const covers = isCovered(number, header);
     const digest =
       header === undefined
@@ -106,6 +106,9 @@ export function verifySaved(
         : hashOf("hold", HOLD, [certified.head, number, header]);
     return covers && signsHold(signature, card.keys.head, certified.head, digest);
   });
+  // The last snapshots of one manifest may be held by the members of the next.
+  const [signers, next] = manifestsOf(certified, manifest);
+  const areHeld = areBy(signers) || (isChanging(certified) && next !== undefined && areBy(next));
   ensure(areHeld, "Holds", "not every member has a valid hold for that snapshot");
 }
 

@@ -7,12 +7,12 @@ from pydantic import model_validator
 from . import merkle, wire
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, Total
 
-_VARYING_FIELDS = ("manifest", "record", "time_fall", "accounts", "assets")
+_VARYING_FIELDS = ("manifest", "record", "time_fall", "accounts", "assets", "edition", "changing")
 # Which of those each version needs, and which it may have.
 _VERSION_FIELDS: dict[int, tuple[set[str], set[str]]] = {
     1: (set(), set()),
     2: ({"manifest", "record"}, {"time_fall"}),
-    3: ({"manifest", "record", "accounts"}, {"time_fall", "assets"}),
+    3: ({"manifest", "record", "accounts"}, {"time_fall", "assets", "edition", "changing"}),
 }
 
 
@@ -53,6 +53,15 @@ class AssetTotals(Model):
     withdrawn: Total
 
 
+class Changing(SparseModel):
+    """How far an amendment has come."""
+
+    step: Literal["agreed", "announcing", "turning", "retiring"]
+    manifest: Hex32 | None = None
+    next: Hex32 | None = None
+    round: U64 | None = None
+
+
 class PublicHeader(SparseModel):
     """A header of version 2 or 3 with no amounts in it."""
 
@@ -67,10 +76,13 @@ class PublicHeader(SparseModel):
     hidden: Hex32
     accounts: Hex32 | None = None
     """From version 3 on, the salted root of the accounts' records."""
+    changing: bool | None = None
+    """An amendment was under way, so the header is only as good as a member that stays."""
 
     @property
     def hash(self) -> str:
-        summary = wire.hash_of("summary", wire.SUMMARY, dict(self))
+        domain = "changing summary" if self.changing else "summary"
+        summary = wire.hash_of(domain, wire.SUMMARY, dict(self))
         return chained_hash(self.head, self.number, self.previous, summary)
 
 
@@ -81,6 +93,8 @@ class Header(SparseModel):
     time_fall: TimeFall | None = None
     accounts: Hex32 | None = None
     assets: tuple[AssetTotals, ...] | None = None
+    edition: U32 | None = None
+    changing: Changing | None = None
     head: Hex32
     number: U64
     previous: Hex32
@@ -118,8 +132,10 @@ class Header(SparseModel):
         if self.version == 1:
             return wire.hash_of("header", wire.HEADER_V1, fields)
         absent = {"time_fall": None, "assets": () if self.version == 3 else None}
+        if self.edition or self.changing:
+            fields["amended"] = [self.edition or 0, fields.get("changing")]
         hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
-        fields["accounts"] = self.accounts_digest
+        fields |= {"accounts": self.accounts_digest, "changing": self.changing is not None}
         return PublicHeader(**fields, totals_root=self._totals_root(), hidden=hidden).hash
 
     def _totals_root(self) -> str:

@@ -14,6 +14,7 @@ from .keys import has_small_order, is_signed
 from .model import (
     MAX_AMOUNT,
     U8,
+    U32,
     U64,
     AddressField,
     Amount,
@@ -61,6 +62,13 @@ class HeadAsset(Unit):
     min_deposit: Amount
 
 
+class Amends(Model):
+    head: Hex32
+    previous: Hex32
+    edition: U32
+    founders: tuple[Hex32, ...]
+
+
 class Manifest(Model):
     version: U8
     ledger: Hex32
@@ -68,11 +76,14 @@ class Manifest(Model):
     terms: Terms
     members: tuple[MemberCard, ...]
     assets: tuple[HeadAsset, ...] = Field(default=(), exclude_if=lambda it: not it)
+    amends: Amends | None = Field(default=None, exclude_if=lambda it: not it)
+    earlier: tuple["Manifest", ...] = Field(default=(), exclude_if=lambda it: not it)
+    """The head's manifests before this one, from the first."""
 
     @model_validator(mode="after")
     def _hashes_its_assets(self) -> Self:
-        if self.assets and self.version == wire.VERSION:
-            raise ValueError("a manifest of version 1 has no assets")
+        if (self.assets or self.amends) and self.version == wire.VERSION:
+            raise ValueError("a manifest of version 1 has no assets, and amends nothing")
         return self
 
     def unit(self, code: str) -> Unit:
@@ -82,15 +93,32 @@ class Manifest(Model):
         return units[code.upper()]
 
     @property
+    def hash(self) -> str:
+        """What headers name. Its first 40 digits are the fingerprint."""
+        return wire.hash_of("head", wire.MANIFEST, {"amends": None} | self.model_dump())
+
+    @property
     def head_id(self) -> str:
-        return wire.hash_of("head", wire.MANIFEST, self.model_dump())
+        """It vouches only for a first manifest: anyone can write an amended one for any head."""
+        return self.amends.head if self.amends else self.hash
+
+    def since(self, header: Header | PublicHeader) -> tuple["Manifest", ...]:
+        """The header's own manifest, and those after it. Raises `Invalid` if it is unknown."""
+        editions, own = (*self.earlier, self), header.manifest or header.head
+        hashes = [it.hash for it in editions]
+        is_ours = header.head == self.head_id and own in hashes
+        require(is_ours, "OtherHead", "the certificate is from another head, or a later manifest")
+        return editions[hashes.index(own) :]
 
     def check(self) -> None:
         """Raises `Invalid` unless the main ledger would open this head."""
-        fits = self.version == wire.VERSION + bool(self.assets)
+        fits = self.version == wire.VERSION + bool(self.assets or self.amends)
         require(fits, "Version", "the manifest's version does not fit its fields")
         require(2 <= len(self.members) <= 16, "MemberCount", "a head has 2 to 16 members")
         self._check_assets()
+        follows = [it.amends.previous if it.amends else None for it in (*self.earlier, self)]
+        is_line = follows == [None, *(it.hash for it in self.earlier)]
+        require(is_line, "Earlier", "its earlier manifests are not those that it follows")
         for name, (least, most) in _TERM_RANGES.items():
             fits = least <= getattr(self.terms, name) <= most
             require(fits, "Term", f"{name} must be from {least} to {most}")
@@ -131,6 +159,7 @@ class Certificate(Model):
     def verify(self, manifest: Manifest) -> None:
         """Raises `Invalid` unless every member signed. That alone does not prove it saved."""
         header, withdrawals = self.header, self.header.withdrawals
+        manifest = manifest.since(header)[0]
         verify_signed(header, self.signatures, manifest)
         fits = len(header.member_totals) == len(manifest.members)
         require(fits, "MemberCount", "it needs one total for each member")
@@ -148,8 +177,7 @@ class Certificate(Model):
 def verify_signed(
     header: Header | PublicHeader, signatures: Sequence[str], manifest: Manifest
 ) -> None:
-    is_ours = header.head == (header.manifest or header.head) == manifest.head_id
-    require(is_ours, "OtherHead", "the certificate is from another head")
+    manifest = manifest.since(header)[0]
     fits = len(signatures) == len(manifest.members)
     require(fits, "MemberCount", "it needs one signature for each member")
     digest, in_beat = header.hash, header.accounts is not None

@@ -78,11 +78,17 @@ class SavedHeader(SparseModel):
         if isinstance(settled, int) and is_covered(settled, None):
             return
         require(bool(self.holds), "NeedsSettlement", "it has no holds: give the settled header")
-        are_held = len(self.holds) == len(manifest.members) and all(
-            is_covered(hold.number, hold.header) and hold.is_by(card.keys.head, certified.head)
+        # The last snapshots of one manifest may be held by the members of the next.
+        holders = manifest.since(certified)[: 2 if certified.changing else 1]
+        are_covered = all(is_covered(hold.number, hold.header) for hold in self.holds)
+        are_held = are_covered and any(self._is_held_under(it) for it in holders)
+        require(are_held, "Holds", "not every member has a valid hold for that snapshot")
+
+    def _is_held_under(self, manifest: Manifest) -> bool:
+        return len(self.holds) == len(manifest.members) and all(
+            hold.is_by(card.keys.head, self.certificate.header.head)
             for hold, card in zip(self.holds, manifest.members, strict=True)
         )
-        require(are_held, "Holds", "not every member has a valid hold for that snapshot")
 
 
 class Receipt(SavedHeader):

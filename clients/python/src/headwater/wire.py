@@ -88,6 +88,7 @@ MEMBER_KEYS = c.Struct(head=KEY, fuel=KEY, funds=KEY)
 _HEAD_ASSET = c.Struct(
     asset=U32, code=c.PascalString(U32, "utf8"), decimals=c.Byte, min_deposit=U64
 )
+_AMENDS = c.Struct(head=HASH, previous=HASH, edition=U32, founders=_list(KEY))
 MANIFEST = c.Struct(
     version=c.Byte,
     ledger=HASH,
@@ -101,7 +102,7 @@ MANIFEST = c.Struct(
         checkpoint_transfers=U64,
     ),
     members=_list(c.Struct(keys=MEMBER_KEYS, proofs=c.Array(3, SIGNATURE))),
-    amends=c.If(c.this.version > 1, c.Const(0, c.Byte)),
+    amends=c.If(c.this.version > 1, _option(_AMENDS)),
     assets=c.Default(c.If(c.this.version > 1, _list(_HEAD_ASSET)), ()),
 )
 _LAST_FIELDS: dict[str, Layout] = {
@@ -127,6 +128,12 @@ HEADER_V1 = c.Struct(
 _ASSETS = _list(
     c.Struct(asset=U32, member_totals=_list(U64), other_total=U64, deposited=U128, withdrawn=U128)
 )
+_CHANGING = c.Struct(
+    step=c.Enum(c.Byte, agreed=0, announcing=1, turning=2, retiring=3),
+    manifest=c.If(c.this.step == "agreed", HASH),
+    next=c.If(lambda context: context.step in ("announcing", "turning"), HASH),
+    round=c.If(lambda context: context.step in ("agreed", "turning"), U64),
+)
 HIDDEN = c.Struct(
     inputs=HASH,
     record=HASH,
@@ -134,6 +141,7 @@ HIDDEN = c.Struct(
     ledger_height=U64,
     **_LAST_FIELDS,
     assets=c.If(lambda context: context.assets is not None, _ASSETS),
+    amended=c.If(c.this.amended, c.Sequence(U32, _option(_CHANGING))),
 )
 SUMMARY = c.Struct(
     manifest=HASH,
@@ -142,6 +150,8 @@ SUMMARY = c.Struct(
     transfers_root=HASH,
     totals_root=HASH,
     hidden=HASH,
+    # In a changing summary `accounts` is an option, and this is its tag.
+    changing=c.If(c.this.changing, c.Flag),
     accounts=c.If(lambda context: context.accounts is not None, HASH),
 )
 CHAINED = c.Sequence(c.Byte, HASH, U64, HASH, HASH)

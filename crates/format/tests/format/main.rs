@@ -2,6 +2,7 @@
 
 mod accounts;
 mod addresses;
+mod amendments;
 mod beats;
 mod fixture;
 mod heads;

@@ -285,3 +285,17 @@ fn signatures() {
         json!({ "signed": signed, "zip215": array(edges), "small_order_keys": small_order_keys }),
     );
 }
+
+#[test]
+fn amendments() {
+    use crate::amendments::{amended, certificates, receipts};
+    let receipts = receipts().map(
+        |(name, receipt, expected)| json!({ "name": name, "receipt": receipt, "error": error(&expected) }),
+    );
+    let (manifest, head) = (amended(), amended().head_id());
+    pin(
+        "amendments",
+        json!({ "manifest": manifest, "hash": manifest.hash(), "head_id": head,
+            "certificates": certificates(), "receipts": receipts }),
+    );
+}

@@ -1,0 +1,36 @@
+"""Certificates and receipts of an amended head, against the vectors."""
+
+import json
+from pathlib import Path
+
+import pytest
+from headwater import Certificate, Invalid, Manifest, Receipt
+
+VECTORS = json.loads((Path(__file__).parents[3] / "vectors/amendments.json").read_text())
+MANIFEST = Manifest.model_validate_json(json.dumps(VECTORS["manifest"]))
+
+
+def test_an_amended_manifest_keeps_the_heads_id_and_needs_those_before_it():
+    assert (MANIFEST.hash, MANIFEST.head_id) == (VECTORS["hash"], VECTORS["head_id"])
+    MANIFEST.check()
+    with pytest.raises(Invalid, match="earlier manifests"):
+        MANIFEST.model_copy(update={"earlier": ()}).check()
+
+
+def test_certificates_of_every_step_verify():
+    for given in VECTORS["certificates"]:
+        certificate = Certificate.model_validate_json(json.dumps(given))
+        certificate.verify(MANIFEST)
+    with pytest.raises(Invalid, match="a later manifest"):
+        certificate.verify(MANIFEST.earlier[0])
+
+
+@pytest.mark.parametrize("case", VECTORS["receipts"], ids=lambda case: case["name"])
+def test_receipts_have_the_vectors_verdicts(case):
+    receipt = Receipt.model_validate_json(json.dumps(case["receipt"]))
+    if case["error"] is None:
+        assert receipt.verify(MANIFEST, receipt.id) == 7
+    else:
+        with pytest.raises(Invalid) as raised:
+            receipt.verify(MANIFEST, receipt.id)
+        assert raised.value.rule == case["error"]
