@@ -41,7 +41,12 @@ export function linkBody(
   inputs: readonly string[] = [],
   outputs: readonly Output[] = [],
 ): Body {
-  const link = { book: addressIn(book, head), from: addressIn(from, head), note, ...(takes && { takes }) };
+  const link = {
+    book: addressIn(book, head),
+    from: addressIn(from, head),
+    note,
+    ...(takes && { takes }),
+  };
   const tip = tipId(head, link.book, last);
   return { ...PLAIN, inputs: [tip, ...inputs], outputs: [...outputs], operation: { link } };
 }

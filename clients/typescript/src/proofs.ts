@@ -11,7 +11,18 @@ import { Amount, fromJson, HeaderSignature, Hex32, Signature, U32, U8, U64 } fro
 import { hasSmallOrder, isSigned } from "./keys.js";
 import { MAX_WITHDRAWALS } from "./transfer.js";
 import { COIN, Unit } from "./units.js";
-import { ASSET, HASH, hashOf, KEY, list, MAX_AMOUNT, option, SIGNATURE, sum, VERSION } from "./wire.js";
+import {
+  ASSET,
+  HASH,
+  hashOf,
+  KEY,
+  list,
+  MAX_AMOUNT,
+  option,
+  SIGNATURE,
+  sum,
+  VERSION,
+} from "./wire.js";
 
 const [MAX_ASSETS, MAX_DECIMALS] = [8, 18];
 
@@ -35,7 +46,9 @@ const Edition = z.object({
   ),
   /** Besides the coin. */
   assets: z.array(Unit.extend({ min_deposit: Amount })).optional(),
-  amends: z.object({ head: Hex32, previous: Hex32, edition: U32, founders: z.array(Hex32) }).optional(),
+  amends: z
+    .object({ head: Hex32, previous: Hex32, edition: U32, founders: z.array(Hex32) })
+    .optional(),
 });
 
 export const Manifest = Edition.extend({
@@ -90,19 +103,28 @@ export const parseManifest = (json: string): Manifest => fromJson(Manifest, json
 /** What headers name. Its first 40 digits are the fingerprint. */
 export function manifestHash(manifest: Manifest): string {
   const { version, assets = [], amends = null } = manifest;
-  if (version <= VERSION && assets.length === 0 && !amends) return hashOf("head", MANIFEST, manifest);
+  if (version <= VERSION && assets.length === 0 && !amends)
+    return hashOf("head", MANIFEST, manifest);
   return hashOf("head", MANIFEST_V2, { first: manifest, amends, assets });
 }
 
 /** It vouches only for a first manifest: anyone can write an amended one for any head. */
-export const headId = (manifest: Manifest): string => manifest.amends?.head ?? manifestHash(manifest);
+export const headId = (manifest: Manifest): string =>
+  manifest.amends?.head ?? manifestHash(manifest);
 
 /** The header's own manifest, and the one after it. Throws `Invalid` if it is unknown. */
-export function manifestsOf(header: ShownHeader, newest: Manifest): [Manifest, Manifest | undefined] {
+export function manifestsOf(
+  header: ShownHeader,
+  newest: Manifest,
+): [Manifest, Manifest | undefined] {
   const editions = [...(newest.earlier ?? []), newest];
   const at = editions.findIndex((it) => manifestHash(it) === (header.manifest ?? header.head));
   const own = header.head === headId(newest) ? editions[at] : undefined;
-  ensure(own !== undefined, "OtherHead", "the certificate is from another head, or a later manifest");
+  ensure(
+    own !== undefined,
+    "OtherHead",
+    "the certificate is from another head, or a later manifest",
+  );
   return [own, editions[at + 1]];
 }
 

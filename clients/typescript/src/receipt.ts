@@ -98,14 +98,15 @@ export function verifySaved(
   if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return;
   if (typeof settled === "number" && isCovered(BigInt(settled))) return;
   ensure(holds.length > 0, "NeedsSettlement", "it has no holds: give the settled header");
-  const areBy = ({ members }: Manifest) => everyPair(members, holds, (card, { number, header, signature }) => {
-    const covers = isCovered(number, header);
-    const digest =
-      header === undefined
-        ? hashOf("hold", HOLD_V1, [certified.head, number])
-        : hashOf("hold", HOLD, [certified.head, number, header]);
-    return covers && signsHold(signature, card.keys.head, certified.head, digest);
-  });
+  const areBy = ({ members }: Manifest) =>
+    everyPair(members, holds, (card, { number, header, signature }) => {
+      const covers = isCovered(number, header);
+      const digest =
+        header === undefined
+          ? hashOf("hold", HOLD_V1, [certified.head, number])
+          : hashOf("hold", HOLD, [certified.head, number, header]);
+      return covers && signsHold(signature, card.keys.head, certified.head, digest);
+    });
   // The last snapshots of one manifest may be held by the members of the next.
   const [signers, next] = manifestsOf(certified, manifest);
   const areHeld = areBy(signers) || (isChanging(certified) && next !== undefined && areBy(next));

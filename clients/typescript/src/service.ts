@@ -95,7 +95,9 @@ const Incoming = Unit.partial().extend({
   sub: Count.optional(),
   kind: z.enum(["received", "deposit", "sweep", "gap", "offered", "offer_ended"]),
   offer: Terms.optional(),
-  outcome: z.enum(["accepted", "declined", "captured", "released", "retracted", "lapsed"]).optional(),
+  outcome: z
+    .enum(["accepted", "declined", "captured", "released", "retracted", "lapsed"])
+    .optional(),
   returned: Amount.optional(),
   amount: Amount,
   from: z.array(z.string()),
@@ -145,41 +147,44 @@ export class WalletService {
 
   /** The order needs a `price`. Once it is saved, its report has the `offer`. */
   offer(order: Order, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['offers'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["offers"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Likewise, with an `until` and no price. */
   reserve(order: Order, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['reservations'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["reservations"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Pays the offer's price and gets its amount, in one transfer. */
   accept(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['offers', 'accept'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["offers", "accept"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Gives the offer back to its maker. */
   decline(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['offers', 'decline'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["offers", "decline"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Takes back your own. It stays pending while its `until` binds you. */
   retract(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['offers', 'retract'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["offers", "retract"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Takes `amount` of a reservation, or all. The rest goes back. */
   capture(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['reservations', 'capture'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["reservations", "capture"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Gives the reservation back to its maker. */
   release(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(['reservations', 'release'], { body: encoded(order) }, timeoutMs);
+    return this.#settle(["reservations", "release"], { body: encoded(order) }, timeoutMs);
   }
 
   /** The open offers and reservations that the address has made or can take. */
-  async *offers({ account, sub }: InAccount & { sub?: number | "all" } = {}): AsyncGenerator<Terms, void> {
+  async *offers({ account, sub }: InAccount & { sub?: number | "all" } = {}): AsyncGenerator<
+    Terms,
+    void
+  > {
     const query = { account, sub, from: null as string | null, limit: PAGE_ITEMS };
     do {
       const page = await this.#call(Offers, ["offers"], { query });
@@ -189,7 +194,9 @@ export class WalletService {
   }
 
   /** By code, without what is offered or reserved. */
-  async balances({ account, sub }: InAccount & { sub?: number } = {}): Promise<Record<string, Sum>> {
+  async balances({ account, sub }: InAccount & { sub?: number } = {}): Promise<
+    Record<string, Sum>
+  > {
     const { balances } = await this.#call(Balances, ["balances"], { query: { account, sub } });
     return Object.fromEntries(balances.map((it) => [it.code, it]));
   }
@@ -249,7 +256,9 @@ export class WalletService {
   /** The ids that have ended, oldest first. */
   async *payments(fromSnapshot = 0, lens: Lens = {}): AsyncGenerator<Report, void> {
     for (let from = String(fromSnapshot); ;) {
-      const page = await this.#call(Reports, ["payments"], { query: { from, limit: PAGE_ITEMS, ...flags(lens) } });
+      const page = await this.#call(Reports, ["payments"], {
+        query: { from, limit: PAGE_ITEMS, ...flags(lens) },
+      });
       yield* page.payments;
       if (page.caught_up) return;
       leaveIfStuck(this.#nodes, from, page);
@@ -263,7 +272,12 @@ export class WalletService {
    */
   async incoming(
     cursor: string | null,
-    { account, sub, waitMs, ...lens }: InAccount & Lens & { sub?: number | "all"; waitMs?: number } = {},
+    {
+      account,
+      sub,
+      waitMs,
+      ...lens
+    }: InAccount & Lens & { sub?: number | "all"; waitMs?: number } = {},
   ): Promise<IncomingPage> {
     const query = { account, sub, from: cursor, limit: PAGE_ITEMS, ...flags(lens) };
     const page = await this.#call(IncomingPage, ["incoming"], { query, waitMs });

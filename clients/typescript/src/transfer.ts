@@ -51,9 +51,13 @@ const Rekey = z.object({ account: z.string(), key: Hex32.nullable(), book: z.str
 /** Gives an account another key in one head, or none. Only the owner can sign it. */
 export type Rekey = z.output<typeof Rekey>;
 
-const Link = z.object({ book: z.string(), from: z.string(), note: Reference,
-/** The offer among its inputs. The head checks these terms. */
-takes: Offered.optional() });
+const Link = z.object({
+  book: z.string(),
+  from: z.string(),
+  note: Reference,
+  /** The offer among its inputs. The head checks these terms. */
+  takes: Offered.optional(),
+});
 /** Makes a transfer the next in a book. It needs the keys of `book` and of `from`. */
 export type Link = z.output<typeof Link>;
 
@@ -93,7 +97,10 @@ const OFFER_FIELDS = P.struct({
 });
 const OFFER = P.wrap<Offer>({
   encodeStream(writer, { price, ...offer }) {
-    OFFER_FIELDS.encodeStream(writer, { ...offer, price: price && { ...price, asset: price.asset ?? 0 } });
+    OFFER_FIELDS.encodeStream(writer, {
+      ...offer,
+      price: price && { ...price, asset: price.asset ?? 0 },
+    });
   },
   decodeStream(reader) {
     const { taker, price = null, until = null } = OFFER_FIELDS.decodeStream(reader);
@@ -105,7 +112,9 @@ const LINK = P.struct({
   book: ADDRESS,
   from: ADDRESS,
   note: P.bytes(P.U32LE),
-  takes: wire.option(P.struct({ entry: wire.HASH, maker: ADDRESS, asset: P.U32LE, amount: P.U64LE, offer: OFFER })),
+  takes: wire.option(
+    P.struct({ entry: wire.HASH, maker: ADDRESS, asset: P.U32LE, amount: P.U64LE, offer: OFFER }),
+  ),
 });
 const OPERATION = P.wrap<Operation | undefined>({
   encodeStream(writer, operation) {
@@ -115,7 +124,10 @@ const OPERATION = P.wrap<Operation | undefined>({
     if (operation.rekey) REKEY.encodeStream(writer, operation.rekey);
     else {
       const { takes, ...link } = operation.link;
-      LINK.encodeStream(writer, { ...link, takes: takes ? { ...takes, asset: takes.asset ?? 0 } : null });
+      LINK.encodeStream(writer, {
+        ...link,
+        takes: takes ? { ...takes, asset: takes.asset ?? 0 } : null,
+      });
     }
   },
   decodeStream(reader) {

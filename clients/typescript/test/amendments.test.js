@@ -6,11 +6,16 @@ import { test } from "node:test";
 
 import * as hw from "headwater-client";
 
-const vectors = JSON.parse(readFileSync(`${process.env.HEADWATER_VECTORS}/amendments.json`, "utf8"));
+const vectors = JSON.parse(
+  readFileSync(`${process.env.HEADWATER_VECTORS}/amendments.json`, "utf8"),
+);
 const manifest = hw.parseManifest(JSON.stringify(vectors.manifest));
 
 test("an amended manifest keeps the head's id, and needs those before it", () => {
-  assert.deepEqual([hw.manifestHash(manifest), hw.headId(manifest)], [vectors.hash, vectors.head_id]);
+  assert.deepEqual(
+    [hw.manifestHash(manifest), hw.headId(manifest)],
+    [vectors.hash, vectors.head_id],
+  );
   hw.checkManifest(manifest);
   assert.throws(() => hw.checkManifest({ ...manifest, earlier: [] }), { rule: "Earlier" });
 });
@@ -18,7 +23,9 @@ test("an amended manifest keeps the head's id, and needs those before it", () =>
 test("whole headers of every step have the hash that was signed", () => {
   const { receipt: shown } = vectors.receipts[0];
   for (const { header, signatures } of vectors.certificates) {
-    const receipt = hw.parseReceipt(JSON.stringify({ ...shown, certificate: { header, signatures } }));
+    const receipt = hw.parseReceipt(
+      JSON.stringify({ ...shown, certificate: { header, signatures } }),
+    );
     const settled = hw.parseHeader(JSON.stringify(header));
     assert.equal(hw.verifyReceipt(receipt, manifest, receipt.id, settled), 7);
   }

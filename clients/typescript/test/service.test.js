@@ -153,5 +153,8 @@ test("a customer captures euros, and buys coins with them", async () => {
   const { COIN, EUR } = await service.balances({ sub });
   assert.deepEqual([COIN.amount, EUR.amount], [5n, 50n]);
   const { payments } = await service.incoming(null, { sub, allAssets: true, offers: true });
-  assert.deepEqual(payments.flatMap((it) => it.outcome ?? []), ["captured", "accepted"]);
+  assert.deepEqual(
+    payments.flatMap((it) => it.outcome ?? []),
+    ["captured", "accepted"],
+  );
 });

@@ -136,11 +136,15 @@ each("headers", [...head.headers, ...headV2.headers, ...headV3.headers], ({ head
   assert.equal(format.headerHash(parse(format.Header, header)), hash);
 });
 
-each("certificates", [...head.certificates, ...headV2.certificates, ...headV3.certificates], (one) => {
-  const certificate = parse(format.Certificate, one.certificate);
-  const broken = brokenRule(() => hw.verifyCertificate(certificate, manifestOf(head)));
-  assert.equal(broken, one.error);
-});
+each(
+  "certificates",
+  [...head.certificates, ...headV2.certificates, ...headV3.certificates],
+  (one) => {
+    const certificate = parse(format.Certificate, one.certificate);
+    const broken = brokenRule(() => hw.verifyCertificate(certificate, manifestOf(head)));
+    assert.equal(broken, one.error);
+  },
+);
 
 each("receipts", [...receipts.receipts, ...receiptsV1.receipts], (one) => {
   const [receipt, manifest] = [hw.parseReceipt(JSON.stringify(one.receipt)), manifestOf(receipts)];

@@ -239,7 +239,7 @@ impl HeadHistory {
         let (steps, keys) = (self.plan.steps.len(), self.plan.keys.len());
         let probe_fits = |probe: &Probe| probe.read.is_none_or(|read| (read.key as usize) < keys);
         self.plan.is_whole(members)
-            && self.manifest.members.len() == members
+            && self.manifest.first().members.len() == members
             && self.addresses.len() == keys
             && (self.ids.len(), self.traces.len()) == (steps, steps)
             && self.heard.iter().all(|heard| (heard.step as usize) < steps)

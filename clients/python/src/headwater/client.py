@@ -75,7 +75,7 @@ class Client(Connected):
         return call(self._nodes, Status, "/v1/status")
 
     def manifest(self) -> Manifest:
-        """The head's first, as the member tells it. Compare its `head_id` with one that you trust."""
+        """The head's first, on the member's word. Compare its `head_id` with one you trust."""
         return call(self._nodes, Manifest, "/v1/manifest")
 
     def balance(self, address: str, *, asset: int = 0, sub_accounts: bool = False) -> Balance:

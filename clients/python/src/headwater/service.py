@@ -96,7 +96,9 @@ class Incoming(Unit):
     kind: Literal["received", "deposit", "sweep", "gap", "offered", "offer_ended"]
     amount: Amount
     offer: Terms | None = None
-    outcome: Literal["accepted", "declined", "captured", "released", "retracted", "lapsed"] | None = None
+    outcome: (
+        Literal["accepted", "declined", "captured", "released", "retracted", "lapsed"] | None
+    ) = None
     returned: Amount | None = None
     payers: tuple[AddressField, ...] = Field(alias="from")
     reference: str | None
@@ -191,7 +193,9 @@ class WalletService(Connected):
         """Gives the reservation back to its maker."""
         return self._settle("/v1/reservations/release", order.model_dump_json(), timeout_s)
 
-    def offers(self, *, account: str | None = None, sub: int | Literal["all"] | None = None) -> Iterator[Terms]:
+    def offers(
+        self, *, account: str | None = None, sub: int | Literal["all"] | None = None
+    ) -> Iterator[Terms]:
         """The open offers and reservations that the address has made or can take."""
         query: dict[str, str | int | None] = {"account": account, "sub": sub, "limit": _PAGE_ITEMS}
         while True:
@@ -252,11 +256,17 @@ class WalletService(Connected):
         self._repeat(send_open, timeout_s)
         return [results[order.id] for order in orders]
 
-    def payments(self, from_snapshot: int = 0, *, all_assets: bool = False, offers: bool = False) -> Iterator[Report]:
+    def payments(
+        self, from_snapshot: int = 0, *, all_assets: bool = False, offers: bool = False
+    ) -> Iterator[Report]:
         """The ids that have ended, oldest first."""
         cursor = str(from_snapshot)
         while True:
-            query: dict[str, str | int] = {"from": cursor, "limit": _PAGE_ITEMS, **_lens(all_assets, offers)}
+            query: dict[str, str | int] = {
+                "from": cursor,
+                "limit": _PAGE_ITEMS,
+                **_lens(all_assets, offers),
+            }
             page = call(self._nodes, _Reports, "/v1/payments", query, head=self._head)
             yield from page.payments
             if page.caught_up:
@@ -293,7 +303,12 @@ class WalletService(Connected):
         return page
 
     def statement(
-        self, cursor: str | None = None, *, account: str | None = None, sub: int | None = None, asset: str | None = None
+        self,
+        cursor: str | None = None,
+        *,
+        account: str | None = None,
+        sub: int | None = None,
+        asset: str | None = None,
     ) -> StatementPage:
         """One page of all that came in and went out. Go on from `next` until it is caught up."""
         query: dict[str, str | int | None] = {
@@ -402,7 +417,9 @@ def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Inco
 
 
 def _lens(all_assets: bool, offers: bool) -> dict[str, str]:
-    return {name: "true" for name, is_on in [("all_assets", all_assets), ("offers", offers)] if is_on}
+    return {
+        name: "true" for name, is_on in [("all_assets", all_assets), ("offers", offers)] if is_on
+    }
 
 
 def _encoded(**fields: object) -> bytes:

@@ -108,7 +108,7 @@ fn members(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Bre
     if case.head.settled_number().is_none() {
         return;
     }
-    for (member, card) in case.head.manifest.members.iter().enumerate() {
+    for (member, card) in case.head.manifest.first().members.iter().enumerate() {
         let got = paid.take(PaidFor::Member { member });
         let (amount, due) =
             (got.map_or(0, |entry| entry.amount), model.totals.member(member, Asset::COIN));

@@ -81,7 +81,7 @@ fn audit_head(case: Case) -> Findings {
     let model = model::Model::replay(case, breaches);
     answers::check(case, &model, breaches, &mut findings);
     funds::check(case, &model, breaches, &mut findings);
-    let mut summary = HeadSummary::new(case.head.head, case.head.manifest.members.len());
+    let mut summary = HeadSummary::new(case.head.head, case.head.manifest.first().members.len());
     waits::measure(case, &mut summary, &mut findings);
     deadlines::check(case, &model, &mut summary, &mut findings);
     summary.history_bytes_per_transfer = history_bytes_per_transfer(case.head);
@@ -105,7 +105,7 @@ fn history_bytes_per_transfer(head: &HeadHistory) -> Option<f64> {
         let snapshots = head.snapshots.get(first as usize..last as usize)?;
         Some((after.checked_sub(before)?, snapshots.iter().map(|it| it.ids.len()).sum::<usize>()))
     };
-    let all = (0..head.manifest.members.len()).filter_map(growth);
+    let all = (0..head.manifest.first().members.len()).filter_map(growth);
     let (bytes, transfers) = all.fold((0, 0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
     (transfers > 0).then(|| bytes as f64 / transfers as f64)
 }

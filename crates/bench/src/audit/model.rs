@@ -28,7 +28,7 @@ impl Model {
         let mut model = Self {
             applied_in: vec![0; plan.steps.len()],
             balances: vec![0; plan.keys.len()],
-            totals: Totals::new(head.manifest.members.len()),
+            totals: Totals::new(head.manifest.first().members.len()),
             withdrawals: Vec::new(),
             credited_count: 0,
             unspent: vec![false; plan.coins.len()],
@@ -54,7 +54,12 @@ impl Model {
                     None => breaches.add(4, format_args!("snapshot {number} has {id}, never sent")),
                 }
             }
-            if !model.totals.are_those_of(header) {
+            // A workload pays no firm that joins during it.
+            let (mut founders, count) = (header.clone(), head.manifest.first().members.len());
+            while founders.member_totals.len() > count
+                && founders.member_totals.pop_if(|total| *total == 0).is_some()
+            {}
+            if !model.totals.are_those_of(&founders) {
                 breaches.add(6, format_args!("snapshot {number}'s totals are not the model's"));
             }
             while let Some(read) = reads.next_if(|read| read.snapshot <= number) {

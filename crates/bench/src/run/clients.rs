@@ -219,9 +219,11 @@ impl Clients {
         let mut signed = Arc::into_inner(senders.board).context("a line is left")?.signed;
         deposits.iter().for_each(|(id, record)| signed.ids[record.step] = *id);
         let deposits = deposits.into_iter().map(|(_, record)| record).collect();
+        let amended =
+            stage.devnet.ledger_client().head(self.id).await?.map(|it| it.newest_manifest());
         Ok(HeadHistory {
             head,
-            manifest: stage.devnet.plan().manifests[head].clone(),
+            manifest: amended.unwrap_or_else(|| stage.devnet.plan().manifests[head].clone()),
             plan: signed.plan,
             addresses: signed.addresses,
             ids: signed.ids,

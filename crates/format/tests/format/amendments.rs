@@ -4,6 +4,8 @@ use headwater_format::*;
 
 use crate::fixture::*;
 
+const ID: TransferId = TransferId([5; 32]);
+
 fn keys(edition: u32) -> [SecretKey; 3] {
     let [first, second, third] = head_keys();
     [first, second, if edition == 0 { third } else { key(90) }]
@@ -35,7 +37,7 @@ pub fn certificates() -> Vec<Certificate> {
         if let HeaderVersion::V3 { changing, .. } = &mut header.version {
             *changing = step.map(Box::new);
         }
-        header.set_applied(vec![Hash(body().id().0)], Hash::default);
+        header.set_applied(vec![Hash(ID.0)], Hash::default);
         let signatures = keys(edition).map(|key| header.signed_by(&key)).into();
         Certificate { header, signatures, unpaid: unpaid() }
     };
@@ -49,7 +51,7 @@ fn receipt(step: usize, held_under: u32) -> Receipt {
     let mut salt = Hash::default();
     blake3::Hasher::new_keyed(&header.inputs.0).finalize_xof().fill(&mut salt.0);
     Receipt {
-        id: body().id(),
+        id: ID,
         transfer: None,
         index: 0,
         salt: Some(salt),

@@ -114,7 +114,7 @@ impl Story {
     fn live(&mut self) -> Verdict {
         self.open()?;
         let dice = &mut self.world.dice;
-        let betrayal = dice.percent(50).then(|| dice.index(RETIRED + 1));
+        let betrayal = dice.percent(50).then(|| dice.one_of(&[0, 1, 2, 3, 4, 4, 4, RETIRED]));
         let fault_percent = dice.one_of(&[0, 30, 60]);
         if dice.percent(fault_percent) {
             (self.world.stranded, self.has_had_faults) = (Some(dice.index(STAYER + 1)), true);
@@ -124,8 +124,12 @@ impl Story {
             if step == 0 {
                 self.await_fuel()?;
             }
-            let longest_us =
-                if matches!(step, 1 | 3) { BLOCK_US } else { FINALITY_BLOCKS * BLOCK_US };
+            let longest_us = if matches!(step, 1 | 3) || (step == 4 && self.liars.honest == JOINER)
+            {
+                BLOCK_US
+            } else {
+                FINALITY_BLOCKS * BLOCK_US
+            };
             let pause_us = self.world.dice.within(0..=longest_us);
             self.run_us(pause_us)?;
             if betrayal == Some(step) {
