@@ -67,14 +67,15 @@ class Operators:
         api = ["--api", f"127.0.0.1:{api_port}"]
         made = self.run(new, "configure", "card.json", *cards, *self.ledger, *api)
         token = next(self.folder.glob("**/ledger/admin.token"))
-        grant = ["ledger", "faucet", made["fuel_address"], made["fuel"], *self.ledger]
-        # With two entries, one is a reserve at once.
-        for _ in range(2):
-            self.run(new, *grant, "--admin-token-file", token)
+        # Of two large entries, one is a reserve at once.
+        grant = ["ledger", "faucet", made["fuel_address"], made["fuel"], made["fuel"]]
+        self.run(new, *grant, "--url", self.ledger[1], "--admin-token-file", token)
         log = self.processes.enter_context((new / "node.log").open("w"))
         node = subprocess.Popen([self.binary, "node", "node.toml"], cwd=new, stderr=log)
         self.processes.enter_context(node)
         self.processes.callback(node.kill)
+        while "listening" not in (new / "node.log").read_text() and node.poll() is None:
+            time.sleep(0.1)
 
     def follow(self, seconds: float) -> None:
         began, shown = time.monotonic(), ""

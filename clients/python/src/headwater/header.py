@@ -131,7 +131,7 @@ class Header(SparseModel):
         fields = self.model_dump()
         if self.version == 1:
             return wire.hash_of("header", wire.HEADER_V1, fields)
-        absent = {"time_fall": None, "assets": () if self.version == 3 else None}
+        absent = {"time_fall": None, "amended": None, "assets": () if self.version == 3 else None}
         if self.edition or self.changing:
             fields["amended"] = [self.edition or 0, fields.get("changing")]
         hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
