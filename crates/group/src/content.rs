@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Certificate, CheckpointRef, Hash, Round, encoded_len};
 use headwater_head::{GroupLog, Logged, Target};
 use headwater_mutants::mutant;
-use headwater_store::{Database, Record, Summary};
+use headwater_store::{Chosen, Database, Record, Summary, Verdicts};
 
 use crate::pair::Pair;
 
@@ -22,10 +22,24 @@ const KEPT_BYTES: usize = 32 << 20;
 const PORTION_ROUNDS: usize = KEPT_ROUNDS / 32;
 pub(crate) const PORTION_BYTES: usize = KEPT_BYTES / 32;
 
+/// A record as an entry carries it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Carried {
+    Whole(Record),
+    /// A round whose inputs have gone ahead.
+    Verdicts(Box<Verdicts>),
+}
+
+impl From<Record> for Carried {
+    fn from(record: Record) -> Self {
+        Self::Whole(record)
+    }
+}
+
 /// One entry of the group's log, or an image of all that a follower lacks.
-#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Batch {
-    pub records: Vec<Record>,
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Batch<R = Record> {
+    pub records: Vec<R>,
     /// A leader wants to close. A `Closing` record cannot be taken back, so it follows only once
     /// this is committed.
     pub proposes_close: bool,
@@ -76,6 +90,8 @@ impl Content {
             content.push(round);
             Ok(())
         });
+        let next = content.last_round() + 1;
+        content.facts.chosen.take_if(|chosen| chosen.number() != next);
         (content, read)
     }
 
@@ -97,6 +113,35 @@ impl Content {
 
     pub fn last_round(&self) -> u64 {
         self.base + self.rounds.len() as u64
+    }
+
+    /// The last round that this log decides, whether or not it has run.
+    pub fn last_chosen(&self) -> u64 {
+        self.last_round() + u64::from(self.facts.chosen.is_some())
+    }
+
+    /// Call it before the record is admitted.
+    pub fn shorten(&self, record: &Record) -> Carried {
+        match (record, &self.facts.chosen) {
+            (Record::Round(round), Some(chosen)) if chosen.leads_to(round) => {
+                Carried::Verdicts(Box::new(Verdicts::of(round)))
+            }
+            _ => Carried::Whole(record.clone()),
+        }
+    }
+
+    /// None if this log lacks the round's inputs.
+    pub fn restore(&self, verdicts: Verdicts) -> Option<Round> {
+        match self.round(verdicts.header.number) {
+            Some(round) => (round.header == verdicts.header).then(|| round.clone()),
+            None => verdicts.into_round(self.facts.chosen.as_ref()?).ok(),
+        }
+    }
+
+    /// Whether this log must go back before it can take that in.
+    pub fn has_rival_of(&self, chosen: &Chosen) -> bool {
+        chosen.number() > self.certified
+            && self.round(chosen.number()).is_some_and(|round| !chosen.decides(round))
     }
 
     /// Where a node that is far behind must get to, and from which of this node's `checkpoints`.
@@ -139,15 +184,17 @@ impl Content {
     /// Whether an image or a portion starts at or before the end of this log.
     pub fn is_followed_by(&self, image: &[Record]) -> bool {
         let mut last = self.last_round();
-        image.iter().all(|record| match record {
-            Record::Round(round) => {
-                let follows = round.header.number <= last + 1;
-                last = last.max(round.header.number);
-                follows
-            }
-            Record::Certified(certificate) => certificate.number() <= last,
-            Record::Rewind(number) => *number <= last,
-            _ => true,
+        image.iter().all(|record| {
+            let number = match record {
+                Record::Round(round) => round.header.number,
+                Record::Chosen(chosen) => chosen.number(),
+                Record::Certified(certificate) => return certificate.number() <= last,
+                Record::Rewind(number) => return *number <= last,
+                _ => return true,
+            };
+            let follows = number <= last + 1;
+            last = last.max(number);
+            follows
         })
     }
 
@@ -178,7 +225,9 @@ impl Content {
     /// The records that make a log which reaches so far equal to this one, if memory has them.
     pub fn image(&self, reach: Reach) -> Option<Vec<Record>> {
         let mut records = self.lacking_rounds(reach, u64::MAX)?;
-        records.push(Record::Rewind(self.last_round()));
+        // In this order, a write that is cut short drops no round that the leader has chosen.
+        records.extend(self.facts.chosen.clone().map(Record::Chosen));
+        records.push(Record::Rewind(self.last_chosen()));
         // Named in full, so that no new fact is left out. The last three are each node's own.
         let Summary {
             best,
@@ -234,11 +283,16 @@ impl Content {
         let new_if = |is_new| if is_new { Admitted::New } else { Admitted::Known };
         let admitted = match record {
             Record::Round(round) => self.admit_round(round),
+            Record::Chosen(chosen) if chosen.number() > self.last_round() + 1 => Admitted::Stray,
+            Record::Chosen(chosen) => new_if(
+                chosen.number() > self.last_round() && Some(&*chosen) != facts.chosen.as_ref(),
+            ),
             Record::Certified(first) if first.number() == 0 => new_if(facts.first.is_none()),
             Record::Certified(certificate) => self.admit_certificate(certificate),
             Record::Rewind(number) => {
                 *number = self.certified.max(*number);
-                self.drop_above(*number).unwrap_or(Admitted::Known)
+                let drops_chosen = *number < self.last_chosen();
+                self.drop_above(*number).unwrap_or(new_if(drops_chosen))
             }
             Record::Rebase(base) => {
                 let goes_back = *base < self.last_round();
@@ -357,7 +411,10 @@ impl GroupLog for Content {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Header, LedgerId, Manifest, RoundInputs, RoundResults, Terms};
+    use headwater_format::{
+        HeadId, Header, LedgerId, Manifest, Parcel, RoundInputs, RoundResults, Seal, SealVersion,
+        SecretKey, Terms,
+    };
 
     use super::*;
 
@@ -386,6 +443,30 @@ mod tests {
         assert_eq!(reached, [4, 8, 12]);
         leader.image(follower.reach()).unwrap().iter_mut().for_each(|it| _ = follower.admit(it));
         assert_eq!((follower.reach(), follower.facts()), (leader.reach(), leader.facts()));
+    }
+
+    fn chosen_at(clock_ms: u64) -> Record {
+        let (chunks, final_height, proposals) = Default::default();
+        let version = SealVersion::V1;
+        let seal = Seal { round: 1, version, chunks, clock_ms, final_height, proposals };
+        let signature = seal.signed_by(HeadId([1; 32]), &SecretKey::from_seed([1; 32]));
+        let parcels = vec![Parcel { seal, signature, chunks: Vec::new() }];
+        Record::Chosen(Arc::new(Chosen { previous: Hash::default(), parcels, events: Vec::new() }))
+    }
+
+    #[test]
+    fn an_image_leaves_a_follower_with_what_its_leader_has_chosen_and_nothing_else() {
+        for (leaders, followers) in [(None, Some(1)), (Some(1), None), (Some(1), Some(2))] {
+            let [leader, mut follower] = [leaders, followers].map(|clock_ms| {
+                let mut log = Content::new(Summary::default(), 0);
+                clock_ms.into_iter().for_each(|it| _ = log.admit(&mut chosen_at(it)));
+                log
+            });
+            let mut image = leader.image(follower.reach()).unwrap();
+            assert!(follower.is_followed_by(&image));
+            image.iter_mut().for_each(|it| _ = follower.admit(it));
+            assert_eq!(follower.facts(), leader.facts());
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use headwater_mutants::mutant;
 use headwater_store::Record;
 
 use crate::consensus::Consensus;
-use crate::content::{Admitted, Batch, Content};
+use crate::content::{Admitted, Batch, Carried, Content};
 use crate::dispatch::Dispatch;
 use crate::pair::Pair;
 use crate::roster::Roster;
@@ -31,7 +31,7 @@ pub(crate) struct Log {
     written: Trailer,
     is_trailer_due: bool,
     /// Logged here, and not yet sent to followers.
-    unproposed: Option<Batch>,
+    unproposed: Option<Vec<Carried>>,
     /// The entry that first proposed a close in this term.
     close_at: Option<u64>,
     member_records: u64,
@@ -84,6 +84,13 @@ impl Log {
     }
 
     pub fn add(&mut self, mut record: Record, out: &mut Dispatch) -> Admitted {
+        if let Record::Chosen(chosen) = &record
+            && self.content.has_rival_of(chosen)
+        {
+            let gone_back = self.add(Record::Rewind(chosen.number() - 1), out);
+            self.add(record, out);
+            return gone_back;
+        }
         let admitted = self.content.admit(&mut record);
         match admitted {
             Admitted::Known | Admitted::Stray => return admitted,
@@ -104,11 +111,25 @@ impl Log {
         admitted
     }
 
+    pub fn add_carried(&mut self, carried: Carried, out: &mut Dispatch) -> Admitted {
+        match carried {
+            Carried::Whole(record) => self.add(record, out),
+            Carried::Verdicts(it) if it.header.number <= self.content.certified() => {
+                Admitted::Known
+            }
+            Carried::Verdicts(it) => match self.content.restore(*it) {
+                Some(round) => self.add(Record::Round(round.into()), out),
+                None => Admitted::Stray,
+            },
+        }
+    }
+
     /// Logs it, and has the followers log it.
     pub fn share(&mut self, record: Record, out: &mut Dispatch) -> Admitted {
-        let admitted = self.add(record.clone(), out);
+        let carried = self.content.shorten(&record);
+        let admitted = self.add(record, out);
         if !matches!(admitted, Admitted::Known | Admitted::Stray) {
-            self.unproposed.get_or_insert_default().records.push(record);
+            self.unproposed.get_or_insert_default().push(carried);
         }
         admitted
     }
@@ -164,11 +185,11 @@ impl Log {
         if !consensus.is_leader() {
             self.unproposed = None;
         }
-        let Some(mut batch) = self.unproposed.take_if(|_| consensus.may_propose()) else {
+        let Some(records) = self.unproposed.take_if(|_| consensus.may_propose()) else {
             return;
         };
-        (batch.proposes_close, batch.pair) =
-            (self.trailer.proposes_close, self.trailer.standing.pair);
+        let (proposes_close, pair) = (self.trailer.proposes_close, self.trailer.standing.pair);
+        let batch = Batch { records, proposes_close, pair };
         let index = consensus.propose(encode(&batch));
         if batch.proposes_close && !self.content.facts().closing {
             self.close_at.get_or_insert(index);

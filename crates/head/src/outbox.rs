@@ -116,7 +116,7 @@ impl Outbox {
         self.held = Some((record, self.now_us() + HELD_US));
     }
 
-    fn release_held(&mut self) {
+    pub fn release_held(&mut self) {
         self.effects.extend(self.held.take().map(|(record, _)| Effect::Append(record)));
     }
 

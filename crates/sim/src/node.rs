@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use headwater_format::{BlockRef, Chunk, Hash, HeadView, Round, ViewQuery};
+use headwater_format::{BlockRef, Chunk, Hash, HeadView, ViewQuery};
 use headwater_group::{self as group, Core, Replica};
 use headwater_head::{Config, Event, Incarnation, Job, JobKind, LinkId, Member, Now};
 use headwater_marks::Contact;
@@ -119,8 +119,6 @@ pub struct Node {
     pub(crate) signed: BTreeMap<u64, Hash>,
     pub(crate) logged: BTreeMap<u64, Hash>,
     pub(crate) executed: u64,
-    /// The rounds that it has run, until they are on its disk.
-    pub(crate) unlogged: BTreeMap<u64, Arc<Round>>,
     pub(crate) promised: Vec<Chunk>,
     pub(crate) durable_best: u64,
     pub facts: Summary,
@@ -172,7 +170,6 @@ impl Node {
             signed: BTreeMap::new(),
             logged: BTreeMap::new(),
             executed: 0,
-            unlogged: BTreeMap::new(),
             promised: Vec::new(),
             durable_best: 0,
             facts: Summary::default(),
@@ -222,7 +219,6 @@ impl Node {
         match record {
             Record::Round(round) => {
                 self.logged.insert(round.header.number, round.header.hash());
-                self.unlogged.remove(&round.header.number);
             }
             Record::Certified(certificate) | Record::Best(certificate) => {
                 self.durable_best = self.durable_best.max(certificate.number());

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use headwater_format::{Header, HeaderRef, HeaderSignature, Hold, Round, Transfer};
+use headwater_format::{Hash, Header, HeaderRef, HeaderSignature, Hold, Parcel, Round, Transfer};
 use headwater_head::{LinkId, Message, Request, Ticket};
 use headwater_store::Record;
 
 use crate::Verdict;
+use crate::node::Node;
 use crate::world::World;
 
 /// The lease, a slow answer, and a block to spare.
@@ -56,7 +57,7 @@ impl World {
             this.signed.retain(|signed, _| *signed < round.header.number);
         }
         head.check_events(round)?;
-        this.unlogged.insert(round.header.number, round.clone());
+        head.rounds.insert(round.header.hash(), round.clone());
         head.model.execute(round)
     }
 
@@ -104,10 +105,9 @@ impl World {
         if earlier.is_some() || number == 0 {
             return Ok(());
         }
+        let this = &self.nodes[node];
         let db = this.process.as_ref().map(|process| &process.db);
-        let chosen = this.facts.chosen.as_ref().zip(this.unlogged.get(&number));
-        let is_logged = chosen
-            .is_some_and(|(it, round)| round.header.hash() == hash && it.leads_to(round))
+        let is_logged = self.has_chosen(this, hash)
             || this.logged.get(&number) == Some(&hash)
             || db.and_then(|db| db.header(number).ok()?).is_some_and(|it| it.hash() == hash);
         require!(
@@ -120,6 +120,14 @@ impl World {
             self.overhear(node, number, hash, signature);
         }
         Ok(())
+    }
+
+    /// Whether that node's disk has all that decides this header.
+    pub(crate) fn has_chosen(&self, node: &Node, header: Hash) -> bool {
+        let chosen = node.facts.chosen.as_ref().zip(self.heads[node.head].rounds.get(&header));
+        chosen.is_some_and(|(it, round)| {
+            it.decides(round) && it.parcels.iter().all(Parcel::matches_seal)
+        })
     }
 
     fn on_hold(&mut self, node: usize, hold: Hold) -> Verdict {

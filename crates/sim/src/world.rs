@@ -1,8 +1,11 @@
 //! Everything that exists in one run, and the loop that moves it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use headwater_format::{DepositId, Entry, Hash, HeadAsset, HeadId, Operation, SecretKey, Transfer};
+use headwater_format::{
+    DepositId, Entry, Hash, HeadAsset, HeadId, Operation, Round, SecretKey, Transfer,
+};
 use headwater_guard::fuel_plan;
 use headwater_head::{LinkId, Message, Ticket};
 use headwater_ledger::Ledger;
@@ -66,6 +69,8 @@ pub struct Head {
     pub(crate) data_losses: u32,
     /// The headers that any member, honest or not, has executed.
     pub(crate) versions: BTreeMap<u64, BTreeSet<Hash>>,
+    /// Those that honest members have, by their hashes.
+    pub(crate) rounds: BTreeMap<Hash, Arc<Round>>,
     /// By each member's key, in any process.
     pub highest_signed: Vec<u64>,
 }
@@ -186,6 +191,7 @@ impl World {
             closed_since_us: None,
             data_losses: 0,
             versions: BTreeMap::new(),
+            rounds: BTreeMap::new(),
             highest_signed: vec![0; members],
             owed_a_header: BTreeSet::new(),
             may_close: false,

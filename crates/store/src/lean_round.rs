@@ -91,25 +91,34 @@ impl<'a, T: Iterator<Item = &'a [u8]>> Context<T> {
 }
 
 pub fn write(round: &Arc<Round>, writer: &mut impl Write) -> io::Result<()> {
-    let Round { header, inputs, results: RoundResults { ids, skipped, debits } } = &**round;
+    (&round.header, &round.inputs).serialize(writer)?;
+    write_results(round, writer)
+}
+
+pub fn write_results(
+    Round { inputs, results, .. }: &Round,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    let RoundResults { ids, skipped, debits } = results;
     if ids.len() != inputs.chunks().map(Chunk::count).sum::<usize>() {
-        return round.serialize(writer);
+        return results.serialize(writer);
     }
-    (header, inputs, LEAN, skipped, debits.len() as u32).serialize(writer)?;
+    (LEAN, skipped, debits.len() as u32).serialize(writer)?;
     let mut context = Context::new(inputs.transfers());
     debits.iter().try_for_each(|debit| context.shorten(debit).serialize(writer))
 }
 
 pub fn read(reader: &mut impl Read) -> io::Result<Arc<Round>> {
-    let (header, inputs, count) = <(_, RoundInputs, u32)>::deserialize_reader(reader)?;
-    let results = match count {
-        LEAN => read_results(&inputs, reader)?,
-        _ => RoundResults::deserialize_reader(&mut count.to_le_bytes().chain(reader))?,
-    };
+    let (header, inputs) = BorshDeserialize::deserialize_reader(reader)?;
+    let results = read_results(&inputs, reader)?;
     Ok(Arc::new(Round { header, inputs, results }))
 }
 
-fn read_results(inputs: &RoundInputs, reader: &mut impl Read) -> io::Result<RoundResults> {
+pub fn read_results(inputs: &RoundInputs, reader: &mut impl Read) -> io::Result<RoundResults> {
+    let count = u32::deserialize_reader(reader)?;
+    if count != LEAN {
+        return RoundResults::deserialize_reader(&mut count.to_le_bytes().chain(reader));
+    }
     let (skipped, count) = <(Vec<_>, u32)>::deserialize_reader(reader)?;
     let ids = ids_of(inputs, &skipped);
     let (mut context, mut debits) =

@@ -38,7 +38,7 @@ mod verdict;
 
 pub use cache::old_reads_of_this_thread;
 pub use checkpoint::{checkpoint_digest, piece_hash};
-pub use chosen::Chosen;
+pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{

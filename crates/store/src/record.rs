@@ -171,7 +171,7 @@ pub struct Summary {
     /// The final height and the time at which release 0.7 logged chunks while it was catching up.
     #[borsh(skip)]
     pub pending_at: Vec<(Hash, [u64; 2])>,
-    /// The newest `Chosen` record, unless a round has followed it.
+    /// The newest `Chosen` record, unless the log's rounds have changed since.
     #[borsh(skip)]
     pub chosen: Option<Arc<Chosen>>,
     /// This start found that records which had been synced are gone.
@@ -193,7 +193,7 @@ impl Summary {
         match record {
             Record::Group(trailer) => self.group = Some(trailer.clone()),
             Record::Chosen(chosen) => self.chosen = Some(chosen.clone()),
-            Record::Round(_) => self.chosen = None,
+            Record::Round(_) | Record::Rewind(_) | Record::Rebase(_) => self.chosen = None,
             Record::Holds(holds) => self.holds.clone_from(holds),
             Record::Refusable(chunks) => self.refusable.clone_from(chunks),
             Record::PendingAt { chunks, .. } => self.pending_at.extend(chunks),

@@ -303,7 +303,9 @@ impl Recovery {
             } else {
                 record.iter().for_each(|record| self.facts.apply(record));
                 // Rounds are not decoded here.
-                self.facts.chosen.take_if(|_| frame.kind == Kind::Round);
+                self.facts
+                    .chosen
+                    .take_if(|_| matches!(frame.kind, Kind::Round | Kind::Rewind | Kind::Rebase));
                 self.extend_run(*id, frame);
             }
         }

@@ -18,7 +18,7 @@ use headwater_store::Record;
 
 use super::Replica;
 use crate::consensus::{Consensus, Position, Seat};
-use crate::content::{Admitted, Batch, Reach};
+use crate::content::{Admitted, Batch, Carried, Reach};
 use crate::health::Health;
 use crate::image::{Backlog, Image, Piece, Pieces};
 use crate::interface::Body;
@@ -36,9 +36,18 @@ pub(super) struct Copying {
     backlogs: [Option<Backlog>; 2],
     /// While this node joins. They outlast an election, as any leader's image may name them.
     pieces: Option<Pieces>,
+    has_new_entry: bool,
+    was_hurried: bool,
 }
 
 impl Copying {
+    /// Whether this poll should only write, as the leader waits for that. The member then works
+    /// while the disk does. It is never put off twice in a row.
+    pub fn take_hurry(&mut self) -> bool {
+        self.was_hurried = std::mem::take(&mut self.has_new_entry) && !self.was_hurried;
+        self.was_hurried
+    }
+
     pub fn on_link_lost(&mut self, seat: Seat) {
         (self.joining, self.portioned_at[seat.index()]) = (None, None);
         self.backlogs[seat.index()] = None;
@@ -206,10 +215,13 @@ impl Replica {
         if self.consensus.is_none() {
             return;
         }
-        self.log_batch(decode(entry).expect("nodes of one version encode entries alike"));
+        self.copying.has_new_entry = true;
+        self.log_batch::<Carried>(
+            decode(entry).expect("nodes of one version encode entries alike"),
+        );
     }
 
-    fn log_batch(&mut self, batch: Batch) {
+    fn log_batch<R: Into<Carried>>(&mut self, batch: Batch<R>) {
         if self.log_records(batch.records) {
             self.log.set_proposes_close(batch.proposes_close);
             self.log.set_pair(batch.pair);
@@ -218,9 +230,9 @@ impl Replica {
     }
 
     /// False if this node has had to start again.
-    fn log_records(&mut self, records: Vec<Record>) -> bool {
+    fn log_records(&mut self, records: Vec<impl Into<Carried>>) -> bool {
         for record in records {
-            match self.log.add(record, &mut self.out) {
+            match self.log.add_carried(record.into(), &mut self.out) {
                 Admitted::GoesBackTo(last) => self.tell(GroupNews::Rewound { last }),
                 // It has fetched certified rounds that its leader lacks, so both have lost data.
                 Admitted::Stray => {

@@ -139,6 +139,11 @@ impl Replica {
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.set_time(now);
         self.out.begin_poll();
+        if self.copying.take_hurry() {
+            self.write_and_send();
+            self.out.wake_by(0);
+            return self.out.take();
+        }
         self.start_if_heard();
         self.tell_beats();
         self.tell_durable();

@@ -148,7 +148,7 @@ impl Replica {
         };
         self.out.notify(Notice::Leads { term });
         self.out.push(Effect::Speak(incarnation));
-        let rules = Rules::new(self.log.content().last_round());
+        let rules = Rules::new(self.log.content().last_chosen());
         let (gate, outranked, proposed_close) = Default::default();
         self.stage = Stage::Leading { term, gate, rules, outranked, proposed_close };
         self.callers.forget_all();

@@ -30,7 +30,7 @@ impl Replica {
         let leader = self.consensus.as_ref().filter(|it| it.is_leader() && it.term() == *term);
         assert_rule(leader.is_some(), "a member votes only while its node leads");
         let Some(leader) = leader else { return };
-        let last_round = self.log.content().last_round();
+        let last_round = self.log.content().last_chosen();
         if last_round > rules.proposed.back().map_or(rules.committed_round, |it| it.1) {
             rules.proposed.push_back((leader.position().index, last_round));
         }

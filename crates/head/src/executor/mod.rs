@@ -27,7 +27,7 @@ pub(crate) use self::turns::DiskTurns;
 pub(crate) use self::upkeep::StoreUpkeep;
 use crate::config::Identity;
 use crate::interface::Effect;
-use crate::jobs::state::{FullRound, Ran, SharedState, View};
+use crate::jobs::state::{FullRound, Ran, SharedState, View, run_chosen};
 use crate::jobs::{Task, replay};
 use crate::message::FetchedRound;
 use crate::outbox::Outbox;
@@ -188,6 +188,26 @@ impl Executor {
 
     pub fn log_chosen(&mut self, chosen: Arc<Chosen>, out: &mut Outbox) {
         self.chosen = Some((chosen.clone(), out.append(Record::Chosen(chosen))));
+    }
+
+    /// For a change of role. A new leader's is committed, and a follower has none.
+    pub fn set_chosen(&mut self, chosen: Option<Arc<Chosen>>, out: &mut Outbox) {
+        chosen.iter().for_each(|it| out.rules.on_found_chosen(it.clone()));
+        self.chosen = chosen.map(|chosen| (chosen, LogPosition::default()));
+    }
+
+    /// Checks, runs and logs the round that its group has chosen, if that is the next. It is light.
+    pub fn run_chosen(
+        &mut self,
+        chosen: &Chosen,
+        out: &mut Outbox,
+    ) -> Option<(Executed, LogPosition)> {
+        let mut state = self.state().filter(|_| self.is_idle())?.write();
+        let round = run_chosen(&mut state, chosen)?;
+        let (executed, view) = (Executed::new(round, &state), View::of(&state));
+        drop(state);
+        let logged_at = self.on_ran(&executed, view, out);
+        Some((executed, logged_at))
     }
 
     /// Starts the next round. A small one runs at once, as the trip to another thread would take

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::{io, thread};
 
-use headwater_format::{CheckpointRef, Chunk, Manifest, Parcel, Round, lane_order};
-use headwater_state::{Pages, Recalled, State, check_transfers};
+use headwater_format::{CheckpointRef, Chunk, Manifest, Round};
+use headwater_state::{Pages, Recalled, State};
 use headwater_step::{Executed, LogEnd};
 use headwater_store::{Chosen, Database, FetchedRound, is_damage};
 
 use super::open_rounds::{Unmade, made_after};
+use super::state::run_chosen;
 use crate::message::MAX_LISTED_CERTIFICATES;
 use crate::notice::Notice;
 
@@ -49,16 +50,10 @@ impl Loaded {
         through: u64,
         settled: Option<u64>,
     ) -> Self {
-        let (number, previous) = (self.state.header().number + 1, self.state.header().hash());
-        let is_wanted = number <= through && settled.is_none() && !self.needs_rebase;
-        let is_next = |it: &Arc<Chosen>| {
-            is_wanted && it.previous == previous && it.parcels.iter().all(Parcel::matches_seal)
-        };
-        let Some(chosen) = chosen.filter(is_next) else { return self };
-        let Chosen { parcels, events, .. } = Arc::unwrap_or_clone(chosen);
-        let chunks = lane_order(number, parcels.len()).flat_map(|member| &parcels[member].chunks);
-        let checked = check_transfers(chunks.flat_map(Chunk::transfers));
-        let round = Arc::new(self.state.execute(parcels, events, &Vec::from_iter(&checked)));
+        let is_wanted =
+            self.state.header().number < through && settled.is_none() && !self.needs_rebase;
+        let round = chosen.filter(|_| is_wanted).and_then(|it| run_chosen(&mut self.state, &it));
+        let Some(round) = round else { return self };
         self.log_end.uncertified.push(Executed::new(round.clone(), &self.state));
         Self { unlogged: Some(round), ..self }
     }

@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
-use headwater_format::{Account, CheckpointRef, HeadEvent, Header, Parcel};
-use headwater_state::{Checked, Image, Room, State};
+use headwater_format::{
+    Account, CheckpointRef, Chunk, HeadEvent, Header, Parcel, Round, lane_order,
+};
+use headwater_state::{Checked, Image, Room, State, check_transfers};
 use headwater_step::{CheckedChunk, Executed};
-use headwater_store::{Database, Party};
+use headwater_store::{Chosen, Database, Party};
 use parking_lot::RwLock;
 
 use super::checkpoint::Pieces;
@@ -89,6 +91,19 @@ impl FullRound {
         });
         Ran { executed: Executed::new(round, state), view: View::of(state), checked }
     }
+}
+
+/// Checks and runs a round of which a log has only the inputs. None unless it is the next, and has
+/// the chunks that were sealed.
+pub(crate) fn run_chosen(state: &mut State, chosen: &Chosen) -> Option<Arc<Round>> {
+    let Chosen { previous, parcels, events } = chosen;
+    if *previous != state.header().hash() || !parcels.iter().all(Parcel::matches_seal) {
+        return None;
+    }
+    let lanes = lane_order(chosen.number(), parcels.len());
+    let checked =
+        check_transfers(lanes.flat_map(|it| &parcels[it].chunks).flat_map(Chunk::transfers));
+    Some(Arc::new(state.execute(parcels.clone(), events.clone(), &Vec::from_iter(&checked))))
 }
 
 /// An order to take the next steps of listing an image, and to store the pieces that they give.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use headwater_format::{Certificate, Chunk, Round};
 use headwater_mutants::mutant;
 use headwater_state::recall_checks;
-use headwater_store::Summary;
+use headwater_store::{Chosen, Summary};
 
 use super::keeper::Keeper;
 use super::{Member, Role};
@@ -113,7 +113,7 @@ impl Member {
         if let Some(reached) = reached {
             let last = log.certified().min(log.next_certified(reached + ROUNDS_PER_POLL));
             match log.rounds(reached + 1..=last) {
-                Some(rounds) if rounds.is_empty() => {}
+                Some(rounds) if rounds.is_empty() => self.run_chosen_if_certified(reached, log),
                 Some(rounds) => {
                     self.start_logged(rounds);
                     if last < log.certified() && !self.outlook().is_busy {
@@ -138,6 +138,20 @@ impl Member {
         }
         self.keeper.take_best(log.facts());
         false
+    }
+
+    /// Its leader may have signed that round and died, and a peer have closed on it. This log may
+    /// then be all that owners can be paid from.
+    fn run_chosen_if_certified(&mut self, reached: u64, log: &impl GroupLog) {
+        let best = self.keeper.votes.certificates().best();
+        if let Some((chosen, best)) = log.facts().chosen.as_ref().zip(best)
+            && best.header.previous == chosen.previous
+            && let Some(rounds) = log.rounds(reached + 1..=u64::MAX)
+            && !mutant("follow-without-the-chosen-round")
+        {
+            self.start_logged(rounds);
+            self.keeper.run_chosen(chosen);
+        }
     }
 
     /// If it is not busy afterwards, it has done what it can.
@@ -213,6 +227,14 @@ impl Member {
 }
 
 impl Keeper {
+    pub(super) fn run_chosen(&mut self, chosen: &Chosen) {
+        if chosen.number() <= self.ledger.last_snapshot()
+            && let Some((executed, logged_at)) = self.executor.run_chosen(chosen, &mut self.out)
+        {
+            self.votes.tally.on_executed(executed, logged_at, &mut self.out);
+        }
+    }
+
     /// Takes in what its node's log says besides rounds.
     pub(super) fn take_facts(&mut self, facts: &Summary) {
         if let Some(first) =

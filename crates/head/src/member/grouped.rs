@@ -117,7 +117,7 @@ pub struct Outlook<'a> {
 impl Member {
     /// As [`Self::new`]. A group's watchtower is off the path of its votes.
     pub fn follower(config: Config, summary: Summary, now: Now) -> Self {
-        let summary = Summary { pending: Vec::new(), ..summary };
+        let summary = Summary { pending: Vec::new(), chosen: None, ..summary };
         let keeper = Keeper::new(Config { has_tower: false, ..config }, summary, now);
         Self { keeper, role: Role::Follower(Follower::default()) }
     }
@@ -140,6 +140,10 @@ impl Member {
 
     /// It then recovers as after any start. Calls that it has not answered are dropped.
     pub(super) fn begin_term(&mut self, number: u64, facts: &Summary) -> Incarnation {
+        // An earlier leader may have signed it, and no entry has its verdicts.
+        let chosen = facts.chosen.clone().filter(|_| !mutant("lead-without-the-chosen-round"));
+        self.keeper.executor.set_chosen(chosen.clone(), &mut self.keeper.out);
+        chosen.into_iter().for_each(|it| self.keeper.run_chosen(&it));
         if self.keeper.executor.unlogged().is_some() {
             // Its peers may have had another version of that round from a leader in between.
             self.load_again();
@@ -161,6 +165,7 @@ impl Member {
         self.keeper.out.set_now(now);
         self.change_role(Role::Follower(Follower::default()), &Summary::default());
         let keeper = &mut self.keeper;
+        keeper.executor.set_chosen(None, &mut keeper.out);
         let is_closed = keeper.ledger.view().is_some_and(|view| view.shows_close());
         if keeper.life.is_closing() && !is_closed && !is_binding {
             keeper.life.take_back_close(keeper.executor.is_loaded());
@@ -173,6 +178,8 @@ impl Member {
         if let Role::Voter(mut voter) = std::mem::replace(&mut self.role, role) {
             voter.disconnect_all("this node no longer leads its group", keeper);
         }
+        // A round that came to the log late could replace the next leader's.
+        keeper.out.release_held();
         keeper.out.outdate_jobs();
         keeper.out.rules.on_role(keeper.life.is_closing());
         keeper.out.poll_again();

@@ -85,6 +85,10 @@ impl Member {
         if !self.keeper.executor.on_load_ended() {
             return;
         }
+        // It was deposed meanwhile, and its group may have logged another version of that round.
+        if loaded.unlogged.is_some() && self.role.voter().is_none() {
+            return self.load_again();
+        }
         if !loaded.troubles.is_empty() {
             self.on_data_lost();
         }

@@ -41,7 +41,7 @@ impl Voter {
         let is_plain = |it: &Vec<_>| {
             previous.changing().is_none() && self.old_rounds.pattern(previous, it).is_none()
         };
-        let Some(parcels) = parcels.filter(|it| self.term.is_none() && is_plain(it)) else {
+        let Some(parcels) = parcels.filter(is_plain) else {
             return self.execute(keeper);
         };
         let chosen = Arc::new(Chosen { previous: previous.hash(), parcels, events });

@@ -45,7 +45,11 @@ impl World {
         };
         let is_only = group.signed.insert(number, hash).is_none_or(|it| it == hash);
         require!(P1, is_only, "the group of node {node} signed two headers numbered {number}");
-        let has_it = |it: &Node| it.logged.get(&number) == Some(&hash) || it.durable_best >= number;
+        let has_it = |it: &Node| {
+            it.logged.get(&number) == Some(&hash)
+                || it.durable_best >= number
+                || self.has_chosen(it, hash)
+        };
         require!(P1, self.is_kept(node, has_it), "node {node} signed {number} with no majority");
         Ok(())
     }

@@ -18,6 +18,7 @@ mod group_closes;
 mod group_history;
 mod group_paths;
 mod group_reads;
+mod group_steps;
 mod groups;
 mod hearing;
 mod history;
