@@ -334,3 +334,22 @@ pub struct Round {
     pub inputs: RoundInputs,
     pub results: RoundResults,
 }
+
+impl Round {
+    /// What a watchtower keeps of it. Earlier releases marked the header itself.
+    pub fn mark(&self) -> Hash {
+        let Self { header, inputs, .. } = self;
+        match header.is_signed_in_beats() {
+            true => {
+                mark_of(header.version_number(), header.previous, &inputs.parcels, &inputs.events)
+            }
+            false => header.hash(),
+        }
+    }
+}
+
+/// Names a header by all that decides it, and so is known before its round is checked or run.
+pub fn mark_of(version: u8, previous: Hash, parcels: &[Parcel], events: &[HeadEvent]) -> Hash {
+    let seals: Vec<&Seal> = parcels.iter().map(|parcel| &parcel.seal).collect();
+    hash_of("mark", &(version, previous, seals, events))
+}

@@ -147,11 +147,12 @@ impl World {
         let head = &mut self.heads[this.head];
         let is_new = number > 0 && this.signed.get(&number) != Some(&hash);
         let needs_mark = is_new && this.listed.is_none();
+        let mark = head.rounds.get(&hash).map_or(hash, |round| round.mark());
         let Some(tower) = head.towers.get_mut(member).filter(|it| needs_mark && !it.has_lost_data)
         else {
             return Ok(());
         };
-        let is_marked = tower.memory.has_mark(number, hash);
+        let is_marked = tower.memory.has_mark(number, mark);
         tower.headers.insert((number, Some(hash)));
         // A second process may have replaced the mark, or certified the round, since the reply.
         let is_covered = tower.number() >= number || tower.memory.doubt().is_some();

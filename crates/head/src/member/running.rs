@@ -45,6 +45,7 @@ impl Voter {
             return self.execute(keeper);
         };
         let chosen = Arc::new(Chosen { previous: previous.hash(), parcels, events });
+        keeper.votes.on_chosen(&previous.clone(), &chosen);
         keeper.executor.log_chosen(chosen, &mut keeper.out);
         // The write must be on its way before the round runs.
         keeper.out.poll_again();

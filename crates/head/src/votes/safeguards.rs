@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{Certificate, Hash, HeadView};
+use headwater_format::{Certificate, Hash, HeadView, Header, Parcel, mark_of};
 use headwater_marks::Reply as TowerReply;
-use headwater_store::Summary;
+use headwater_mutants::mutant;
+use headwater_store::{Chosen, Summary};
 
 use super::{Tower, Votes};
 use crate::ledger::LedgerView;
@@ -54,13 +55,28 @@ impl Votes {
         self.tower.on_lost();
     }
 
-    /// A mark goes out as soon as its round has run, so that both disks sync at the same time.
+    /// Has the round after `previous` marked while it is checked and run. One with false chunks
+    /// may be sealed anew, and a second mark would then cost a doubt.
+    pub fn on_chosen(&mut self, previous: &Header, chosen: &Chosen) {
+        let Chosen { parcels, events, .. } = chosen;
+        if self.tower.is_listed()
+            && previous.is_signed_in_beats()
+            && (parcels.iter().all(Parcel::matches_seal) || mutant("mark-false-chunks"))
+            && !mutant("mark-only-what-has-run")
+        {
+            let mark = mark_of(previous.version_number(), chosen.previous, parcels, events);
+            self.chosen_mark = Some((chosen.number(), mark));
+        }
+    }
+
+    /// A mark goes out as soon as its round is logged, so that both disks sync at the same time. A
+    /// step's certificate and mark share one contact.
     pub fn feed_tower(&mut self, life: &Lifecycle, ledger: &LedgerView, out: &mut Outbox) {
         let certificates = &self.tally.certificates;
         let is_level = certificates.is_certified(certificates.best_number());
         let may_mark = is_level && life.may_vote() && ledger.view().is_some();
-        let headers = self.tally.signing.headers().filter(|_| may_mark);
-        self.tower.feed(certificates.own(life.is_closing()), headers, ledger.final_number(), out);
+        let marks = self.tally.signing.marks().chain(self.chosen_mark.take()).filter(|_| may_mark);
+        self.tower.feed(certificates.own(life.is_closing()), marks, ledger.final_number(), out);
     }
 
     /// This member has signed, or may have signed, what its log lacks.

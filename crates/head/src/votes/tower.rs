@@ -53,6 +53,10 @@ impl Tower {
         }
     }
 
+    pub(super) fn is_listed(&self) -> bool {
+        self.is_listed
+    }
+
     pub fn is_unheard(&self) -> bool {
         self.is_listed && self.heard.is_none()
     }
@@ -104,11 +108,11 @@ impl Tower {
         }
     }
 
-    /// Tells it what is new. The `headers` are about to be signed, and follow on from `best`.
+    /// Tells it what is new. The rounds of `marks` are about to be signed, and follow on from `best`.
     pub(super) fn feed(
         &mut self,
         best: Option<&Arc<Certificate>>,
-        headers: impl Iterator<Item = (u64, Hash)>,
+        marks: impl Iterator<Item = (u64, Hash)>,
         final_number: u64,
         out: &mut Outbox,
     ) {
@@ -117,7 +121,7 @@ impl Tower {
         self.has_news |= self.wanted.end_doubt(final_number);
         self.has_news |= best.is_some_and(|best| self.wanted.raise(best));
         let last = self.last_to_mark();
-        for (number, hash) in headers.take_while(|(number, _)| Some(*number) <= last) {
+        for (number, hash) in marks.take_while(|(number, _)| Some(*number) <= last) {
             let is_new = self.wanted.mark(number, hash);
             self.has_news |= is_new;
             // No reply will come, to have it signed.

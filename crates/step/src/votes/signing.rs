@@ -35,6 +35,7 @@ struct Uncertified {
     round: Option<Arc<Round>>,
     header: Header,
     hash: Hash,
+    mark: Hash,
     unpaid: Vec<Entry>,
     approved: Vec<DepositId>,
     logged_at: LogPosition,
@@ -52,9 +53,11 @@ struct Received {
 
 impl Uncertified {
     fn new(header: Header) -> Self {
+        let hash = header.hash();
         Self {
             round: None,
-            hash: header.hash(),
+            hash,
+            mark: hash,
             own_signature: None,
             header,
             unpaid: Vec::new(),
@@ -130,9 +133,10 @@ impl Signing {
         let header = round.header.clone();
         let follows = self.rounds.back().is_none_or(|it| it.header.number + 1 == header.number);
         assert!(follows, "rounds run in order");
-        let round = Some(round);
+        let (mark, round) = (round.mark(), Some(round));
         self.rounds.push_back(Uncertified {
             round,
+            mark,
             unpaid,
             approved,
             logged_at,
@@ -183,9 +187,9 @@ impl Signing {
         self.received.values_mut().for_each(|all| all[peer] = None);
     }
 
-    /// Each one's number and hash, rising.
-    pub fn headers(&self) -> impl Iterator<Item = (u64, Hash)> {
-        self.rounds.iter().map(|it| (it.header.number, it.hash))
+    /// Each one's number and mark, rising.
+    pub fn marks(&self) -> impl Iterator<Item = (u64, Hash)> {
+        self.rounds.iter().map(|it| (it.header.number, it.mark))
     }
 
     /// Returns those that are to be signed in beats. Header 0, and the rounds that an earlier
@@ -201,7 +205,7 @@ impl Signing {
             if !out.is_durable(round.logged_at) && !mutant("sign-before-sync") {
                 break;
             }
-            if !is_marked(round.header.number, round.hash, out) {
+            if !is_marked(round.header.number, round.mark, out) {
                 break;
             }
             if round.header.is_signed_in_beats() {
