@@ -16,6 +16,7 @@ use crate::health::Health;
 use crate::image::{Image, Piece};
 use crate::notice::Notice;
 use crate::pulse::{Beat, Lead};
+use crate::relay::Relayed;
 use crate::roster::Roster;
 use crate::start::Standing;
 
@@ -108,6 +109,7 @@ pub(crate) enum Body {
     /// A peer may be waiting for the leader in vain.
     Knocked,
     Raft(RaftMessage),
+    Relayed(Relayed),
     /// A long message is arriving, and the answers to all that is behind it will be late.
     Receiving,
     /// A follower asks for an image, and the entries after it.

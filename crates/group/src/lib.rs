@@ -23,6 +23,7 @@ mod notice;
 mod pair;
 mod pulse;
 mod recalls;
+mod relay;
 mod replica;
 mod roster;
 mod start;

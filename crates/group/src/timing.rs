@@ -79,6 +79,14 @@ pub const TRAILING_US: u64 = 1_500_000;
 /// The shell asks a watchtower each second.
 pub const TOWER_SILENCE_US: u64 = 5_000_000;
 
+// Relaying entries
+
+/// A follower waits at least this long for the other to pass an entry on, and at most that long.
+pub const LATE_RELAY_US: u64 = 30_000;
+pub const LONGEST_RELAY_US: u64 = 1_000_000;
+/// After that its leader sends to both for this long, and each further time for twice as long.
+pub const RELAY_AGAIN_US: u64 = 250_000;
+
 // Clients' calls
 
 /// A leader that has answered this recently is working through this node's transfers.

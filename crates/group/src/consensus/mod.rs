@@ -43,6 +43,10 @@ impl Seat {
         self.0
     }
 
+    pub fn other(self) -> Self {
+        Self(1 - self.0)
+    }
+
     fn id(self) -> u64 {
         VOTERS[self.0 + 1]
     }

@@ -1,5 +1,7 @@
 //! The few of Raft's messages that nodes exchange, in the encoding that all else has.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
@@ -52,6 +54,25 @@ impl RaftMessage {
 
     pub fn is_from_leader(&self) -> bool {
         matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::TakeOver)
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        self.entries.iter().map(Bytes::len).sum()
+    }
+
+    /// Where a log ends before its entries, and after them.
+    pub fn entry_span(&self) -> Range<Position> {
+        let index = self.position.index + self.entries.len() as u64;
+        self.position..Position { term: self.term, index }
+    }
+
+    /// With where they end.
+    pub fn take_entries(&mut self) -> (Position, Vec<Bytes>) {
+        (self.entry_span().end, std::mem::take(&mut self.entries))
+    }
+
+    pub fn put_entries(&mut self, entries: Vec<Bytes>) {
+        self.entries = entries;
     }
 
     pub(super) fn from_raft(message: Message) -> Option<(Seat, Self)> {

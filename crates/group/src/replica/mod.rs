@@ -7,6 +7,7 @@ mod exiting;
 mod hearing;
 mod pairing;
 mod probes;
+mod relaying;
 mod report;
 mod retiring;
 mod roles;
@@ -30,6 +31,7 @@ use crate::log::Log;
 use crate::mates::Mates;
 use crate::notice::Notice;
 use crate::pair::NodeId;
+use crate::relay;
 use crate::start::Standing;
 use crate::trailer::Trailer;
 
@@ -50,6 +52,8 @@ pub struct Replica {
     calls: Calls,
     callers: Callers,
     copying: copying::Copying,
+    sender: relay::Sender,
+    receiver: relay::Receiver,
     pairing: pairing::Pairing,
     probes: probes::Probes,
     reports: report::Reports,
@@ -90,6 +94,8 @@ impl Replica {
             leaderless: Leaderless::new(limit_blocks),
             mates: Mates::new(config, member.incarnation.nonce, trailer.roster.clone(), &mut out),
             log: Log::new(content, trailer),
+            sender: relay::Sender::new(&member.tuning),
+            receiver: Default::default(),
             calls: Calls::new(member.tuning),
             reports: report::Reports::new(member.has_tower, now.mono_us),
             member: Member::follower(member, summary, now),
@@ -257,6 +263,9 @@ impl Replica {
     }
 
     fn on_message(&mut self, seat: Seat, link: LinkId, body: Body) {
+        if matches!(body, Body::Image { .. } | Body::Portion { .. } | Body::Behind { .. }) {
+            self.receiver.forget(seat);
+        }
         match body {
             Body::Hello { run, roster, standing, is_synced } => {
                 if is_synced {
@@ -274,14 +283,8 @@ impl Replica {
             Body::Status(status) => self.leader_status = Some((seat, status)),
             Body::Knocked => self.tell(GroupNews::Knocked),
             Body::Certificate(own) => self.tell(GroupNews::OwnCertificate(own)),
-            // If it leads in a later term, then the pair never formed, or has ended.
-            Body::Raft(message) if !message.is_from_leader() && self.shuts_out(seat) => {}
-            Body::Raft(message) => {
-                let Some(consensus) = &mut self.consensus else { return };
-                let entries = consensus.step(seat, message, self.now.mono_us);
-                self.note_deposed();
-                entries.into_iter().for_each(|entry| self.on_entry(&entry));
-            }
+            Body::Raft(message) => self.on_raft(seat, message, None),
+            Body::Relayed(relayed) => self.on_relayed(seat, relayed),
             Body::Receiving => self.on_sign_of_life(seat),
             Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
             Body::Image { position, image } => self.on_image(seat, position, image),
@@ -397,12 +400,14 @@ impl Replica {
         }
         let progress = consensus.poll(self.now.mono_us);
         self.out.wake_by(consensus.wake_at_us());
+        self.receiver.chase(consensus, &self.mates, &mut self.out);
+        let messages = self.sender.route(progress.messages, consensus, &self.mates, &mut self.out);
         let standing = self.standing();
         self.log.finish_write(progress.write.map(|write| (write, standing)), &mut self.out);
-        for (seat, message, waits_for_disk) in progress.messages {
+        for (seat, body, waits_for_disk) in messages {
             match self.mates.link(seat) {
-                Some(link) if waits_for_disk => self.out.send_after_sync(link, Body::Raft(message)),
-                Some(link) => self.out.send(link, Body::Raft(message)),
+                Some(link) if waits_for_disk => self.out.send_after_sync(link, body),
+                Some(link) => self.out.send(link, body),
                 None => {}
             }
         }

@@ -107,6 +107,7 @@ impl Replica {
         for seat in self.mates.take_lost() {
             self.leader_status.take_if(|(from, _)| *from == seat);
             self.copying.on_link_lost(seat);
+            self.receiver.forget(seat);
             self.out.wake_by(0);
             if let Some(consensus) = &mut self.consensus {
                 consensus.on_link_lost(seat, self.now.mono_us);
