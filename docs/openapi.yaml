@@ -1205,6 +1205,17 @@ components:
               owed: { type: array, items: { $ref: "#/components/schemas/Debt" } }
               closes_in_blocks: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
         unreachable: { type: array, items: { $ref: "#/components/schemas/Count" } }
+        lateness:
+          description: The members that were the last to sign some round in the last 5 to 10 s, the costliest first. Empty with under 20 rounds.
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [member, last_percent, by_us]
+            properties:
+              member: { $ref: "#/components/schemas/Count" }
+              last_percent: { $ref: "#/components/schemas/Count" }
+              by_us: { $ref: "#/components/schemas/Count", description: "How long after all other signatures its own came in those rounds, on average." }
         stall_ms: { $ref: "#/components/schemas/Count" }
         signed: { $ref: "#/components/schemas/Count" }
         certified: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }

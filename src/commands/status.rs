@@ -67,6 +67,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     }
     rows.push(("history", extent(*history_from, history)));
     rows.push(("traffic", format!("{}; {open_transfers} open", traffic(recent))));
+    rows.extend(node.who_is_last().map(|sentence| ("slowest", sentence)));
     rows.extend(room_rows(node));
     rows.extend(status.ledger.iter().flat_map(|ledger| money_rows(status, ledger)));
     rows.extend(disk.map(|disk| {

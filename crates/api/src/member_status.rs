@@ -47,6 +47,9 @@ pub struct Status {
     pub peer_reports: Vec<PeerReport>,
     /// Peers with no link.
     pub unreachable: Vec<usize>,
+    /// The members that were the last to sign some round in the last 5 to 10 s, the costliest first.
+    #[serde(default)]
+    pub lateness: Vec<Lateness>,
     /// The age of the oldest work.
     pub stall_ms: u64,
     pub signed: u64,
@@ -105,6 +108,24 @@ pub struct AssetStatus {
     pub withdrawals_in_transit: u128,
     #[serde_as(as = "DisplayFromStr")]
     pub deposits_waiting: u128,
+}
+
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Lateness {
+    pub member: usize,
+    /// Of all rounds.
+    pub last_percent: u64,
+    /// How long after all other signatures its own came in those, on average.
+    pub by_us: u64,
+}
+
+impl Lateness {
+    /// What it adds to the average round.
+    pub fn cost_us(&self) -> u64 {
+        self.by_us.saturating_mul(self.last_percent) / 100
+    }
 }
 
 impl Status {

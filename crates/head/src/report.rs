@@ -340,6 +340,10 @@ impl Report<'_> {
             owed: self.owed(STALL_US).into_iter().filter(is_shown).collect(),
             peer_reports: self.peer_reports(),
             unreachable: self.links.unreachable().collect(),
+            lateness: self
+                .stalls
+                .map(|it| it.laggards.lateness(self.out.now_us()))
+                .unwrap_or_default(),
             stall_ms: self.stall_us() / 1000,
             signed: signed.map_or(certificates.best_number(), |(header, _)| header.number),
             certified: header.map(|header| header.number),

@@ -109,7 +109,7 @@ pub fn hide_figures(status: &mut NodeStatus) {
     }
     (member.entries, member.open_transfers, member.fanout_pages) = (0, 0, 0);
     member.amendment.iter_mut().for_each(|it| it.obstacle = None);
-    (member.group, member.lanes) = (None, Vec::new());
+    (member.group, member.lanes, member.lateness) = Default::default();
     if let Some(ledger) = &mut member.ledger {
         (ledger.fuel, ledger.deposits_waiting, ledger.deposits_uncredited) = (0, 0, 0);
     }

@@ -13,6 +13,8 @@ use crate::{CloseReason, Closer, Condition, Debt, NodeRole, NodeStatus};
 
 /// A headline that would name more members gives their number.
 const MOST_NAMED: usize = 3;
+/// Some member is always last. One that adds this much to the average round is worth a sentence.
+const SLOW_MEMBER_US: u64 = 5_000;
 
 /// The worst first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -193,10 +195,18 @@ impl NodeStatus {
         owing(owed, Self::subject).into_iter().chain(said).map(|it| it + ".").collect()
     }
 
+    pub fn who_is_last(&self) -> Option<String> {
+        let last = self.member.lateness.first()?;
+        let (name, by_ms) = (self.subject(&[last.member]), last.by_us as f64 / 1000.0);
+        Some(format!("{name} signs last in {}% of rounds, by {by_ms:.1} ms.", last.last_percent))
+    }
+
     fn asides(&self) -> impl Iterator<Item = String> {
         let (status, missing) = (&self.member, self.history.missing_snapshots);
         let obstacle = status.obstacle.as_ref().filter(|_| !self.has_lost_ledger());
+        let is_slowed = status.lateness.iter().any(|it| it.cost_us() >= SLOW_MEMBER_US);
         let asides = [
+            self.who_is_last().filter(|_| is_slowed && status.condition == Condition::Saving),
             obstacle.map(|obstacle| format!("This member is held up: {obstacle}.")),
             (status.close_held_by.filter(|hold| *hold != crate::CloseHold::Loading))
                 .map(|hold| format!("This member starts no close by itself: {hold}.")),

@@ -205,6 +205,7 @@ impl Replica {
             peer_reports: said.peer_reports.clone(),
             closed_by: said.closed_by.clone(),
             close_held_by: said.close_held_by,
+            lateness: said.lateness.clone(),
             stall_ms: said.stall_ms,
             signed: said.signed.max(own.signed),
             ledger: own.ledger.clone().map(|ledger| LedgerStatus { closes_in_blocks, ..ledger }),

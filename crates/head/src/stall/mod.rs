@@ -4,6 +4,7 @@
 mod clocks;
 mod closers;
 mod debts;
+mod lateness;
 mod proposals;
 mod reminders;
 mod silence;
@@ -17,6 +18,7 @@ use clocks::Clocks;
 pub(crate) use clocks::OwnWord;
 pub(crate) use closers::Closers;
 pub(crate) use debts::Debts;
+use lateness::Laggards;
 pub(crate) use proposals::OwedProposals;
 use reminders::Reminders;
 pub(crate) use silence::Silence;
@@ -33,6 +35,7 @@ use crate::votes::Votes;
 
 pub(crate) struct Stalls {
     pub clocks: Clocks,
+    pub laggards: Laggards,
     reminders: Reminders,
     pub silence: Silence,
     pub standings: Standings,
@@ -42,9 +45,17 @@ pub(crate) struct Stalls {
 
 impl Stalls {
     pub fn new(members: usize) -> Self {
-        let (reminders, steps, versions) = Default::default();
+        let (laggards, reminders, steps, versions) = Default::default();
         let (silence, standings) = (Silence::new(members), Standings::new(members));
-        Self { clocks: Clocks::new(members), reminders, silence, standings, steps, versions }
+        Self {
+            clocks: Clocks::new(members),
+            laggards,
+            reminders,
+            silence,
+            standings,
+            steps,
+            versions,
+        }
     }
 
     /// Notes what has begun to wait. `executed` is None until this member has caught up.

@@ -1,5 +1,7 @@
 //! `/metrics`: the status as gauges, and the server's own counts.
 
+use std::sync::atomic::AtomicU64;
+
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -81,6 +83,7 @@ impl Gauges {
         }
         let needs_order = status.close_held_by == Some(headwater_api::CloseHold::Unvouched);
         self.add("close_needs_order", "1 until it has heard every peer", needs_order);
+        self.of_lateness(status);
         self.seconds("stall", "Age of the oldest work", status.stall_ms);
         self.add("signed_snapshot", "The newest snapshot that it signed", status.signed);
         self.add("saved_snapshot", "The newest saved snapshot", status.saved);
@@ -102,6 +105,23 @@ impl Gauges {
         self.add("fanout_pages", "Transactions that pay other owners", status.fanout_pages);
         let in_transit = status.withdrawals_in_transit;
         self.add("withdrawals_in_transit", "Amount withdrawn and not yet final", in_transit);
+    }
+
+    fn of_lateness(&mut self, status: &Status) {
+        let [share, by] = [(); 2].map(|()| Family::<_, Gauge<f64, AtomicU64>>::default());
+        for member in 0..status.members {
+            let own = status.lateness.iter().find(|it| it.member == member);
+            let (percent, by_us) = own.map_or((0, 0), |it| (it.last_percent, it.by_us));
+            let label = [("member", member.to_string())];
+            share.get_or_create(&label).set(percent as f64 / 100.0);
+            by.get_or_create(&label).set(by_us as f64 / 1e6);
+        }
+        self.0.register(
+            "signs_last_ratio",
+            "The share of recent rounds that it signed last",
+            share,
+        );
+        self.0.register("signs_last_by_seconds", "Its mean lag behind all others in those", by);
     }
 
     fn of_names(&mut self, names: Vec<String>) {

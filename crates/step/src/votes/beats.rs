@@ -24,6 +24,11 @@ pub struct Ready {
 }
 
 impl Ready {
+    /// Those that it signs.
+    pub fn rounds(&self) -> impl Iterator<Item = u64> {
+        self.headers.iter().map(|header| header.number)
+    }
+
     /// Whether it has a header's signature.
     pub fn signs(&self) -> bool {
         !self.headers.is_empty()
