@@ -1326,7 +1326,7 @@ components:
         name: { type: string }
         role: { $ref: "#/components/schemas/NodeRole" }
         lag_rounds: { oneOf: [{ $ref: "#/components/schemas/Count" }, { type: "null" }] }
-        trouble: { enum: [stopping, halted, slow_disk, catching_up, no_ledger, twin, no_link, no_peer, filling_in, null] }
+        trouble: { enum: [stopping, halted, slow_disk, catching_up, no_ledger, twin, no_link, no_peer, filling_in, slow, null] }
     NodeRole: { type: string, enum: [starting, joining, follower, leader, retired, unreachable] }
     Retirement:
       type: object

@@ -103,9 +103,15 @@ pub enum NodeTrouble {
     NoPeer,
     #[error("it is filling in history that only one other node has")]
     FillingIn,
+    #[error("its link or its processor is slow")]
+    Slow,
 }
 
 impl NodeTrouble {
+    pub fn is_slowness(self) -> bool {
+        matches!(self, Self::SlowDisk | Self::Slow)
+    }
+
     /// Whether it would do as the leader for want of a better one.
     pub fn can_lead(self) -> bool {
         !matches!(self, Self::Stopping | Self::Halted)

@@ -4,19 +4,21 @@ use headwater_format::Manifest;
 use headwater_head::{NodeRole, NodeTrouble, Outlook, backed_off_us};
 use headwater_mutants::mutant;
 
+use crate::audition::Lag;
 use crate::consensus::{Consensus, Seat};
 use crate::dispatch::Dispatch;
 use crate::health::Health;
 use crate::mates::Mates;
 use crate::pair::NodeId;
 use crate::timing::{
-    IDLE_TURN_US, LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_MEMORY_US,
-    SLOW_DISK_US, SLOW_WRITE_US, TURN_LENGTH_US,
+    IDLE_TURN_US, LATE_PONG_US, LONGEST_PROBE_US, PASSING_TROUBLE_US, SLOW_DISK_US, SLOW_MEMORY_US,
+    SLOW_WRITE_US, SLUGGISH_DISK_US, SLUGGISH_WRITE_US, TURN_LENGTH_US,
 };
 
 /// On starved machines any thread can seem to have failed, and each hand-over adds to the load. So
-/// those three waits grow by these multiples of the time that a follower takes to acknowledge.
+/// those waits grow by these multiples of the time that a follower takes to acknowledge.
 const SLOW_WRITE_PACES: u64 = 4;
+const SLUGGISH_WRITE_PACES: u64 = 2;
 const SLOW_DISK_PACES: u64 = 8;
 const LATE_PONG_PACES: u64 = 16;
 /// A peer that was slow to answer the follower is in trouble itself. The leader gets this many times
@@ -69,7 +71,11 @@ pub(crate) struct Handover {
     /// Since when a follower has had an entry that this disk has yet to sync, and how far it had got.
     trailing: Option<(u64, u64)>,
     lost_us: u64,
-    slow_until_us: u64,
+    /// The shorter of such waits that have not been forgiven, as of that time.
+    sluggish: (u64, u64),
+    pub lag: Lag,
+    /// How it was found slow, and until when that counts.
+    slow: Option<(NodeTrouble, u64)>,
     /// By bit: the peers that it may have no path to, since when, and since when a follower has
     /// reached them all.
     silent: u16,
@@ -105,21 +111,20 @@ impl Handover {
 
     /// For a new term.
     pub fn reset(&mut self, leads_since_us: u64) {
-        let Self { slow_until_us, idle_turns, limit_blocks, peers, .. } = *self;
+        let Self { slow, idle_turns, limit_blocks, peers, .. } = *self;
         let pace = Pace { timed: None, ..self.pace };
-        *self = Self {
-            pace,
-            slow_until_us,
-            idle_turns,
-            limit_blocks,
-            peers,
-            leads_since_us,
-            ..Self::default()
-        };
+        *self =
+            Self { pace, slow, idle_turns, limit_blocks, peers, leads_since_us, ..Self::default() };
     }
 
-    pub fn is_disk_slow(&self, now_us: u64) -> bool {
-        now_us < self.slow_until_us
+    pub fn slowness(&self, now_us: u64) -> Option<NodeTrouble> {
+        self.slow.filter(|(_, until_us)| now_us < *until_us).map(|(trouble, _)| trouble)
+    }
+
+    pub fn on_audition(&mut self, wait_us: u64, now_us: u64) {
+        if self.lag.is_beaten_by(wait_us) || mutant("any-audition-wins") {
+            self.slow = Some((NodeTrouble::Slow, now_us + SLOW_MEMORY_US));
+        }
     }
 
     pub fn silent_peers(&self) -> u16 {
@@ -161,7 +166,7 @@ impl Handover {
             silent => it.peers & silent == silent,
         };
         let may_try = |seat, trouble: Option<NodeTrouble>| {
-            trouble.is_none_or(|it| it == NodeTrouble::SlowDisk)
+            trouble.is_none_or(NodeTrouble::is_slowness)
                 && mates.id(seat).is_some_and(|it| !had_turn(it))
                 && mates.health(seat).is_some_and(reaches_all)
         };
@@ -216,14 +221,21 @@ impl Handover {
         if let Some((since_us, _)) = self.trailing.take_if(|(_, from)| persisted > *from) {
             let waited_us = now_us - since_us;
             self.lost_us = if waited_us < slow_write_us { 0 } else { self.lost_us + waited_us };
+            if waited_us >= SLUGGISH_WRITE_US + SLUGGISH_WRITE_PACES * self.pace.usual_us {
+                let (sum_us, at_us) = self.sluggish;
+                let left_us = sum_us.saturating_sub((now_us - at_us) / 3);
+                self.sluggish = (left_us + waited_us.min(slow_write_us), now_us);
+            }
         }
         if acknowledged > Some(persisted) {
             self.trailing.get_or_insert((now_us, persisted));
         }
-        if let Some((since_us, _)) = self.trailing
-            && out.is_due(since_us + slow_disk_us.saturating_sub(self.lost_us).max(slow_write_us))
+        let left_us = slow_disk_us.saturating_sub(self.lost_us).max(slow_write_us);
+        if self.trailing.is_some_and(|(since_us, _)| out.is_due(since_us + left_us))
+            || self.sluggish.0 >= SLUGGISH_DISK_US
         {
-            self.slow_until_us = now_us + SLOW_DISK_MEMORY_US;
+            self.sluggish.0 = 0;
+            self.slow = Some((NodeTrouble::SlowDisk, now_us + SLOW_MEMORY_US));
         }
     }
 
@@ -252,7 +264,7 @@ impl Handover {
         let has_paths = |seat| mates.health(seat).is_some_and(|it| it.paths & paths == paths);
         let will_do = |seat, theirs: Option<NodeTrouble>| {
             theirs.is_none_or(|it| cannot_go_on && it.can_lead())
-                && (trouble != NodeTrouble::SlowDisk || has_paths(seat))
+                && (!trouble.is_slowness() || has_paths(seat))
         };
         Some((best(consensus, mates, will_do)?, trouble.to_string()))
     }

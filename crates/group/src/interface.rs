@@ -9,6 +9,7 @@ use headwater_format::{Answer, Certificate, Hash};
 use headwater_head::{self as head, Incarnation, LinkId, Reply, Request, Status, Target, Ticket};
 use headwater_store::Record;
 
+use crate::audition::{Probe, Usage};
 use crate::calls::Calling;
 use crate::consensus::{Position, RaftMessage};
 use crate::content::Reach;
@@ -56,6 +57,10 @@ pub enum Event {
     },
     /// Someone has called at the peer port, which this node does not serve.
     Knocked,
+    /// Answers [`Effect::Measure`].
+    Used(Usage),
+    /// An [`Effect::Work`] got done in time.
+    Worked,
     /// The node is about to stop, and should lead no more.
     Stopping,
 }
@@ -78,6 +83,12 @@ pub enum Effect {
     /// What each [`Pulse`](crate::Pulse) is to be given from now on.
     Beat(Option<Lead>),
     Notice(Notice),
+    Measure,
+    /// Try to use this much processor time, on any number of other threads.
+    Work {
+        processor_us: u64,
+        within_us: u64,
+    },
     /// Shake hands with this peer as this incarnation, and read its welcome. Then send the message,
     /// if there is one, read the reply, and hang up.
     Call {
@@ -110,6 +121,7 @@ pub(crate) enum Body {
     Knocked,
     Raft(RaftMessage),
     Relayed(Relayed),
+    Probe(Probe),
     /// A long message is arriving, and the answers to all that is behind it will be late.
     Receiving,
     /// A follower asks for an image, and the entries after it.

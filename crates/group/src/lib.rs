@@ -4,6 +4,7 @@
 //! once a majority has it. The others' members only replay certified rounds, and guard.
 //! `docs/groups.md` has the rules.
 
+mod audition;
 mod callers;
 mod calls;
 mod consensus;
@@ -31,6 +32,7 @@ mod timing;
 mod trailer;
 
 pub use self::core::Core;
+pub use audition::Usage;
 pub use consensus::Position;
 pub use interface::{Config, Effect, Event, Message};
 pub use notice::Notice;

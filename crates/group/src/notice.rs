@@ -25,6 +25,8 @@ pub enum Notice {
     LogUnreadable(String),
     #[error("has lost part of its log, and joins its group afresh")]
     LogLost,
+    #[error("its pings are late, so node {0} tries whether it would lead better")]
+    Lags(String),
     #[error("node {0} is retired for good")]
     Retired(String),
     #[error("node {0} is retired: list a node with a new name in its place")]

@@ -39,8 +39,12 @@ pub const HAND_OVER_US: u64 = 500_000;
 pub const SLOW_WRITE_US: u64 = 50_000;
 /// Slow writes in a row may hold the head up for this long in all.
 pub const SLOW_DISK_US: u64 = 250_000;
-/// Only a leader can compare its disk with another, so the finding lapses.
-pub const SLOW_DISK_MEMORY_US: u64 = 30_000_000;
+/// Shorter waits count from this length on. They are forgiven at a third of the rate at which time
+/// passes, and may add up to this much.
+pub const SLUGGISH_WRITE_US: u64 = 4_000;
+pub const SLUGGISH_DISK_US: u64 = 700_000;
+/// Only a leader can compare itself with another node, so the finding lapses.
+pub const SLOW_MEMORY_US: u64 = 30_000_000;
 /// Some troubles reach all three nodes at nearly the same time, or pass by themselves.
 pub const PASSING_TROUBLE_US: u64 = 500_000;
 /// A peer that was only held up answers its follower and its leader at about the same time.
@@ -56,6 +60,17 @@ pub const PATH_US: u64 = 15_000_000;
 pub const IDLE_TURN_US: u64 = 1_000_000;
 /// In a stall, a new leader gets this long to find out whether it does better.
 pub const TURN_LENGTH_US: u64 = 3_000_000;
+
+// Auditions
+
+/// Under traffic, a leader pings its followers this often, and takes the mean over each period.
+pub const LAG_PING_US: u64 = 20_000;
+pub const LAG_PERIOD_US: u64 = 300_000;
+/// A mean this far above the best round trip is late.
+pub const LAGGING_US: u64 = 10_000;
+/// Four of the periods in which Linux enforces a limit on processor time.
+pub const AUDITION_US: u64 = 400_000;
+pub const AUDITION_AGAIN_US: u64 = 10_000_000;
 
 // Mates
 

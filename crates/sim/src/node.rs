@@ -100,6 +100,10 @@ pub struct Node {
     /// The bytes of the longest message that it has sent within its group.
     pub longest_to_mate: usize,
     pub longest_to_peer: usize,
+    /// Only what it has sent its mates counts, and only the time in which it was stuck.
+    pub usage: group::Usage,
+    /// Takes the place of its group's, if a script sets it.
+    pub bandwidth: Option<u64>,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -159,6 +163,8 @@ impl Node {
             sync_us: None,
             longest_to_mate: 0,
             longest_to_peer: 0,
+            usage: group::Usage::default(),
+            bandwidth: None,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

@@ -1,5 +1,6 @@
 //! Joins a member to its group: routes events to the modules, and runs their stages in order.
 
+mod auditioning;
 mod beating;
 mod clients;
 mod copying;
@@ -19,6 +20,7 @@ use headwater_mutants::mutant;
 use headwater_store::{Database, Record, Summary};
 
 use self::roles::Stage;
+use crate::audition::Audition;
 use crate::callers::Callers;
 use crate::calls::{Calls, Route};
 use crate::consensus::{Consensus, Seat};
@@ -47,6 +49,7 @@ pub struct Replica {
     voucher: Option<NodeId>,
     stage: Stage,
     handover: Handover,
+    audition: Option<Audition>,
     leaderless: Leaderless,
     beating: beating::Beating,
     calls: Calls,
@@ -103,6 +106,7 @@ impl Replica {
             out,
             consensus: None,
             voucher: None,
+            audition: None,
             stage: Stage::Following,
             beating: Default::default(),
             callers: Callers::default(),
@@ -136,6 +140,8 @@ impl Replica {
             Event::Listed(nodes) => self.mates.set_listed(nodes, &mut self.out),
             Event::Called { peer, message } => self.on_called(peer, message),
             Event::Knocked => self.pass_on_knock(),
+            Event::Used(usage) => self.on_used(usage),
+            Event::Worked => self.audition.iter_mut().for_each(Audition::on_worked),
             Event::Stopping => self.is_stopping = true,
         }
         self.note_lost_links();
@@ -170,6 +176,7 @@ impl Replica {
         self.write_and_send();
         self.answer_retirements();
         self.renew_lead();
+        self.watch_lag();
         self.join_if_due();
         self.probe_peers();
         self.report();
@@ -285,6 +292,7 @@ impl Replica {
             Body::Certificate(own) => self.tell(GroupNews::OwnCertificate(own)),
             Body::Raft(message) => self.on_raft(seat, message, None),
             Body::Relayed(relayed) => self.on_relayed(seat, relayed),
+            Body::Probe(probe) => self.on_probe(seat, probe),
             Body::Receiving => self.on_sign_of_life(seat),
             Body::Join { term, reach, best, has } => self.on_join(seat, term, reach, best, has),
             Body::Image { position, image } => self.on_image(seat, position, image),

@@ -218,14 +218,13 @@ impl Replica {
     }
 
     pub(super) fn trouble(&self) -> Option<NodeTrouble> {
-        let is_slow = self.handover.is_disk_slow(self.now.mono_us);
         let outlook = self.member.outlook();
         let is_behind = outlook.certified.is_some_and(|reached| {
             !outlook.is_over && self.log.content().rounds(reached + 1..=reached).is_none()
         });
         (self.is_stopping.then_some(NodeTrouble::Stopping))
             .or(outlook.trouble)
-            .or(is_slow.then_some(NodeTrouble::SlowDisk))
+            .or(self.handover.slowness(self.now.mono_us))
             .or(is_behind.then_some(NodeTrouble::CatchingUp))
     }
 

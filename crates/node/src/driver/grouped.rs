@@ -2,7 +2,8 @@
 
 use headwater_group as group;
 
-use super::{Driver, escaped};
+use super::{Driver, Input, escaped};
+use crate::group::work;
 use crate::link::frame;
 
 impl Driver {
@@ -34,6 +35,15 @@ impl Driver {
             }
             group::Effect::Call { peer, incarnation, message } => {
                 peers.call(peer, incarnation, message, inputs)
+            }
+            group::Effect::Measure => self.handle_in_group(group::Event::Used(work::usage())),
+            group::Effect::Work { processor_us, within_us } => {
+                let inputs = inputs.clone();
+                self.outlets.pools.peer_disk.spawn_blocking(move || {
+                    if work::can_get(processor_us, within_us) {
+                        _ = inputs.blocking_send(Input::Group(group::Event::Worked));
+                    }
+                });
             }
             group::Effect::Notice(it) if it.is_serious() => tracing::warn!("{}", escaped(&it)),
             group::Effect::Notice(notice) => tracing::info!("{}", escaped(&notice)),

@@ -4,6 +4,7 @@ mod beats;
 mod config;
 mod handshake;
 mod mesh;
+pub mod work;
 
 pub use beats::Beats;
 pub use config::{GroupConfig, Nodes, check_node_name};

@@ -59,7 +59,10 @@ impl World {
     pub(crate) fn stick(&mut self, node: usize, task: Task) -> Option<Task> {
         let has = |fault| self.faults.contains(&Fault::Group(fault));
         match &task {
-            Task::Beat if has(GroupFault::Stuck { node }) => self.beat(node),
+            Task::Beat if has(GroupFault::Stuck { node }) => {
+                self.nodes[node].usage.voting_thread_us += 2 * LOOK_US;
+                self.beat(node);
+            }
             Task::Run(job)
                 if job.kind() == JobKind::Execute && has(GroupFault::StuckExecution { node }) =>
             {

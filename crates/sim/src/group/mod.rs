@@ -110,6 +110,12 @@ impl World {
             Effect::Call { peer, incarnation, message } => {
                 self.call(node, peer, incarnation, message)
             }
+            Effect::Measure => {
+                self.schedule(node, 0, Task::Group(Event::Used(self.nodes[node].usage)));
+            }
+            Effect::Work { within_us, .. } => {
+                self.schedule(node, within_us, Task::Group(Event::Worked));
+            }
             Effect::Notice(notice) => {
                 trace!(self, "node {node}: says: {notice}");
                 path_of(&notice).into_iter().for_each(|path| self.paths.reach(path));
@@ -156,6 +162,7 @@ fn path_of(notice: &Notice) -> Option<&'static str> {
         }
         Notice::HandsOver { .. } => "group: a leader handed over",
         Notice::Outranked { .. } => "group: stood above a term that a peer remembered",
+        Notice::Lags(_) => "group: a follower auditioned",
         Notice::LogLost => "group: a running node found its log damaged",
         Notice::Out(_) => "group: two nodes went on as a pair",
         Notice::In(_) => "group: a pair took the third node back",

@@ -10,8 +10,10 @@ const SIGN_OF_LIFE_US: u64 = 250_000;
 
 impl World {
     pub(super) fn send_to_mate(&mut self, node: usize, link: LinkId, bytes: Vec<u8>) {
+        self.nodes[node].usage.sent_bytes += bytes.len() as u64;
+        let own = self.nodes[node].bandwidth;
         let (now_us, group) = (self.now_us(), self.group_mut(node).expect("it has a mate"));
-        let Some(bandwidth) = group.bandwidth else { return self.send_bytes(link, bytes) };
+        let Some(bandwidth) = own.or(group.bandwidth) else { return self.send_bytes(link, bytes) };
         let until_us = group.sending_until_us.entry(node).or_default();
         let begins_us = until_us.saturating_sub(now_us);
         let ends_us = begins_us + bytes.len() as u64 * 1_000_000 / bandwidth;

@@ -43,6 +43,7 @@ mod schemes;
 mod script;
 mod seeds;
 mod slack;
+mod slow_members;
 mod sole_honest;
 mod sources;
 mod stalls;

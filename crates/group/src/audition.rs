@@ -1,0 +1,213 @@
+//! Finds out whether a follower would lead better than a leader with a thin link or little
+//! processor time. Nothing here affects safety.
+//!
+//! Under traffic a leader pings its followers. Late answers show that it is short of something, but
+//! so would any leader under too great a load. So it has one follower *audition*: that one uses twice
+//! the processor time that the leader has been getting, and sends the other follower twice as many
+//! bytes a second. Only if its own pings stay prompt meanwhile is the leader slow.
+//! `journal/a-slow-leader.md` has the measurements.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Effect;
+use crate::consensus::Seat;
+use crate::dispatch::Dispatch;
+use crate::interface::Body;
+use crate::mates::Mates;
+use crate::timing::{AUDITION_AGAIN_US, AUDITION_US, LAG_PERIOD_US, LAG_PING_US, LAGGING_US};
+
+/// One hiccup spoils two periods at most.
+const LAGGING_PERIODS: u32 = 3;
+/// A follower must manage this many times the leader's work, with this fraction of its wait.
+const WORK_FACTOR: u64 = 2;
+const WAIT_FRACTION: u64 = 4;
+const AUDITION_PINGS: u64 = AUDITION_US / LAG_PING_US;
+/// A leader that sends so much in the time of one ping has no thin link.
+const MOST_BALLAST_BYTES: u64 = 2 << 20;
+
+/// What a process has used since it started.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Usage {
+    pub processor_us: u64,
+    pub voting_thread_us: u64,
+    pub sent_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Probe {
+    /// With the time at which it should have left, so that a sender's own delay counts too.
+    Ping {
+        due_us: u64,
+        ballast: Vec<u8>,
+    },
+    Pong {
+        due_us: u64,
+    },
+    Audition(Work),
+    /// The work got done in time, and a ping took this long on average.
+    Managed {
+        wait_us: u64,
+    },
+}
+
+/// For the length of one audition.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Work {
+    processor_us: u64,
+    bytes: u64,
+}
+
+/// Periods in a row in which the leader's pings were late.
+struct Streak {
+    periods: u32,
+    /// The lowest of their means.
+    wait_us: u64,
+    /// At the end of the first, and when that was.
+    used: Option<(Usage, u64)>,
+}
+
+/// A leader's side.
+#[derive(Default)]
+pub(crate) struct Lag {
+    /// When the next ping is due, or the one that is under way was.
+    due_us: Option<u64>,
+    is_under_way: bool,
+    /// The records that had been logged at the last ping.
+    appended: u64,
+    /// The distance to the nearer follower.
+    least_us: Option<u64>,
+    period_ends_us: u64,
+    /// Of this period.
+    pings: u64,
+    waited_us: u64,
+    streak: Option<Streak>,
+    /// The last audition, when it began, and the wait that it has to beat.
+    asked: Option<(Work, u64, u64)>,
+}
+
+impl Lag {
+    pub fn watch(&mut self, mates: &Mates, out: &mut Dispatch) {
+        let now_us = out.now_us();
+        if self.period_ends_us <= now_us {
+            self.end_period(out);
+        }
+        if self.is_under_way {
+            return out.wake_by(self.period_ends_us);
+        }
+        if self.due_us.is_some_and(|due_us| !out.is_due(due_us)) {
+            return;
+        }
+        self.is_under_way = std::mem::replace(&mut self.appended, out.appended()) < out.appended();
+        self.due_us = self.due_us.or(Some(now_us)).filter(|_| self.is_under_way);
+        for (seat, due_us) in Seat::BOTH.into_iter().filter_map(|it| Some(it).zip(self.due_us)) {
+            mates.send(seat, Body::Probe(Probe::Ping { due_us, ballast: Vec::new() }), out);
+        }
+    }
+
+    /// The first answer counts, as it would for an entry.
+    pub fn on_pong(&mut self, due_us: u64, now_us: u64) {
+        if self.is_under_way && self.due_us == Some(due_us) {
+            let wait_us = now_us - due_us;
+            self.least_us = Some(self.least_us.unwrap_or(wait_us).min(wait_us));
+            (self.pings, self.waited_us) = (self.pings + 1, self.waited_us + wait_us);
+            (self.is_under_way, self.due_us) = (false, Some(now_us + LAG_PING_US));
+        }
+    }
+
+    fn end_period(&mut self, out: &mut Dispatch) {
+        let so_far_us = self.due_us.map_or(0, |due_us| out.now_us().saturating_sub(due_us));
+        let wait_us = self.waited_us.checked_div(self.pings).unwrap_or(so_far_us);
+        (self.pings, self.waited_us, self.period_ends_us) = (0, 0, out.now_us() + LAG_PERIOD_US);
+        if wait_us < self.least_us.unwrap_or(0) + LAGGING_US {
+            return self.streak = None;
+        }
+        let streak = self.streak.get_or_insert(Streak { periods: 0, wait_us, used: None });
+        (streak.periods, streak.wait_us) = (streak.periods + 1, streak.wait_us.min(wait_us));
+        out.push(Effect::Measure);
+        out.wake_by(0);
+    }
+
+    /// Returns what a follower should now try to do.
+    pub fn on_used(&mut self, now: Usage, now_us: u64) -> Option<Work> {
+        let (then, then_us) = *self.streak.as_mut()?.used.get_or_insert((now, now_us));
+        let streak = self.streak.take_if(|it| it.periods >= LAGGING_PERIODS && then_us < now_us)?;
+        let scaled = |of: fn(&Usage) -> u64| {
+            of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US / (now_us - then_us)
+        };
+        let work =
+            Work { processor_us: scaled(|it| it.processor_us), bytes: scaled(|it| it.sent_bytes) };
+        let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
+            && work.bytes <= AUDITION_PINGS * MOST_BALLAST_BYTES;
+        // Each audition adds to the load.
+        let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
+            now_us < at_us + AUDITION_AGAIN_US
+                && last.bytes <= WORK_FACTOR * work.bytes
+                && last.processor_us <= WORK_FACTOR * work.processor_us
+        });
+        (is_possible && !is_repeat).then(|| self.asked.insert((work, now_us, streak.wait_us)).0)
+    }
+
+    pub fn is_beaten_by(&self, wait_us: u64) -> bool {
+        self.asked.is_some_and(|(.., own_us)| wait_us <= own_us / WAIT_FRACTION)
+    }
+}
+
+/// A follower's side.
+pub(crate) struct Audition {
+    leader: Seat,
+    began_us: u64,
+    ballast_bytes: u64,
+    sent: u64,
+    answered: u64,
+    waited_us: u64,
+    has_worked: bool,
+}
+
+impl Audition {
+    pub fn begin(leader: Seat, work: Work, out: &mut Dispatch) -> Self {
+        out.push(Effect::Work { processor_us: work.processor_us, within_us: AUDITION_US });
+        let is_light = headwater_mutants::mutant("audition-without-the-load");
+        let ballast_bytes = if is_light { 0 } else { work.bytes / AUDITION_PINGS };
+        let (sent, answered, waited_us, has_worked) = Default::default();
+        Self {
+            leader,
+            began_us: out.now_us(),
+            ballast_bytes,
+            sent,
+            answered,
+            waited_us,
+            has_worked,
+        }
+    }
+
+    pub fn on_worked(&mut self) {
+        self.has_worked = true;
+    }
+
+    pub fn on_pong(&mut self, due_us: u64, now_us: u64) {
+        if due_us >= self.began_us {
+            (self.answered, self.waited_us) = (self.answered + 1, self.waited_us + now_us - due_us);
+        }
+    }
+
+    /// Returns whether it is over. The leader hears only of one that was managed.
+    pub fn advance(&mut self, mates: &Mates, out: &mut Dispatch) -> bool {
+        if out.is_due(self.began_us + AUDITION_US + AUDITION_US / 4) {
+            return true;
+        }
+        while self.sent < AUDITION_PINGS
+            && let due_us = self.began_us + self.sent * LAG_PING_US
+            && out.is_due(due_us)
+        {
+            let ping = Probe::Ping { due_us, ballast: vec![0; self.ballast_bytes as usize] };
+            mates.send(self.leader.other(), Body::Probe(ping), out);
+            self.sent += 1;
+        }
+        let is_managed = self.answered == AUDITION_PINGS && self.has_worked;
+        if is_managed {
+            let wait_us = self.waited_us / AUDITION_PINGS;
+            mates.send(self.leader, Body::Probe(Probe::Managed { wait_us }), out);
+        }
+        is_managed
+    }
+}
