@@ -299,9 +299,9 @@ impl World {
                     return vec![beat.into()];
                 }
             }
-            (Lie::TwoLanes, Some(seal), _) => {
+            (Lie::TwoLanes | Lie::FalseChunks, Some(seal), _) => {
                 let chunk = self.padding(head, seal.round);
-                seal.chunks.push(chunk.hash());
+                seal.chunks.push(if lie == Lie::TwoLanes { chunk.hash() } else { Hash([7; 32]) });
                 before.push(Message::Chunk(chunk));
             }
             (Lie::FutureTime, Some(seal), _) => {

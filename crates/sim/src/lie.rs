@@ -62,6 +62,8 @@ pub enum Lie {
     ForgedBeats,
     /// Signs new headers in the way of version 2.
     OldSignatures,
+    /// Seals other chunks than it has sent. Only scripts tell it.
+    FalseChunks,
     Slices(SliceLie),
 }
 
@@ -164,7 +166,7 @@ impl Lie {
             Self::SplitBeats => "lie: split beat",
             Self::ForgedBeats => "lie: forged beat",
             Self::OldSignatures => "lie: version 2 signature",
-            Self::Babble => "lie: garbled message",
+            Self::Babble | Self::FalseChunks => "lie: garbled message",
             Self::UnsealedTail => "lie: unsealed tail",
             Self::WithholdProposals => "lie: proposal withheld",
             Self::CheckFlood => "lie: chunks for an old round",

@@ -122,7 +122,7 @@ pub struct Node {
     /// What it is known to have signed, and to have on disk.
     pub(crate) signed: BTreeMap<u64, Hash>,
     pub(crate) logged: BTreeMap<u64, Hash>,
-    pub(crate) executed: u64,
+    pub executed: u64,
     pub(crate) promised: Vec<Chunk>,
     pub(crate) durable_best: u64,
     pub facts: Summary,

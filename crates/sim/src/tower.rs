@@ -68,6 +68,11 @@ impl World {
         self.heads[self.nodes[node].head].towers[self.nodes[node].member].number()
     }
 
+    /// The highest that the node's process has sent.
+    pub fn mark_for_tower(&self, node: usize) -> Option<u64> {
+        self.nodes[node].process.as_ref()?.for_tower.memory.highest_mark()
+    }
+
     pub(crate) fn set_tower_down(&mut self, node: usize, is_down: bool) {
         let seat = self.heads[self.nodes[node].head].seats[self.nodes[node].member];
         if let Some(tower) = self.tower_of(node) {

@@ -193,18 +193,21 @@ fn a_deposed_leader_answers_no_read() {
 
 #[test]
 fn a_new_leader_signs_what_its_log_holds_whatever_peers_offer_it() {
-    assert_script_catches("lead-without-the-logged-rounds", || {
+    fn script(lives_us: u64) -> Verdict {
         let (mut world, leader, _) = grouped(setup())?;
         // The round is signed, and then every copy of its seals but the group's is lost.
         world.inject(Fault::SlowDisk { node: 0 })?;
         world.inject(Fault::SlowDisk { node: 1 })?;
         let payment = world.payment();
         world.send_transfer(leader, &payment);
-        world.run_us(20 * MS)?;
+        world.run_us(lives_us)?;
         [leader, 0, 1].into_iter().for_each(|node| world.crash(node, true));
         [leader, 0, 1].into_iter().try_for_each(|node| world.start(node))?;
         world.heal_and_finish()
-    });
+    }
+    // Before and after its verdicts are committed.
+    assert_script_catches("lead-without-the-chosen-round", || script(20 * MS));
+    assert_script_catches("lead-without-the-logged-rounds", || script(70 * MS));
 }
 
 #[test]

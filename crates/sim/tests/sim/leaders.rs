@@ -148,11 +148,12 @@ fn a_round_that_a_deposed_leader_ran_gives_way_to_the_one_that_was_logged() {
         let (mut world, old, [one, other]) = grouped(with_jobs())?;
         world.inject(Fault::Group(GroupFault::StuckExecution { node: old }))?;
         (0..2).try_for_each(|node| world.inject(Fault::SlowDisk { node }))?;
+        cut_off(&mut world, old, &[one, other])?;
         let payment = world.payment();
         world.send_transfer(old, &payment);
         world.run_us(20 * MS)?;
-        // Both peers forget its seal, so the next leader makes another.
-        cut_off(&mut world, old, &[0, 1, one, other])?;
+        // No follower has its seal and both peers forget it, so the next leader makes another.
+        cut_off(&mut world, old, &[0, 1])?;
         [0, 1].into_iter().for_each(|peer| world.crash(peer, true));
         [0, 1].into_iter().try_for_each(|peer| world.start(peer))?;
         wait_us(&mut world, one)?;

@@ -79,6 +79,35 @@ fn no_signature_leaves_before_its_mark_is_at_the_watchtower() {
 }
 
 #[test]
+fn a_mark_leaves_before_its_round_has_run() {
+    assert_script_catches("mark-only-what-has-run", || {
+        let mut world = World::funded(with_tower(), 1)?;
+        world.run_blocks(2)?;
+        let (round, payment) = (world.saved() + 1, world.payment());
+        world.send_transfer(1, &payment);
+        while world.nodes[0].executed < round && world.mark_for_tower(0) < Some(round) {
+            world.run_us(1)?;
+        }
+        assert!(world.nodes[0].executed < round);
+        world.run_blocks(1)?;
+        assert_eq!(world.number_at_tower(0), round);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_liars_false_chunks_get_no_mark_and_so_cost_no_doubt() {
+    assert_script_catches("mark-false-chunks", || {
+        let mut world = World::funded(Setup { liars: 1, ..with_tower() }, 1)?;
+        world.run_blocks(2)?;
+        world.inject(Fault::Lie { head: 0, lie: Lie::FalseChunks, victims: u16::MAX })?;
+        // On its next link it sends a true parcel. A doubt would last until a header is final.
+        assert!(world.pay(0, 2)?.is_some());
+        Ok(())
+    });
+}
+
+#[test]
 fn a_doubt_outlasts_crashes_and_further_losses_whatever_the_timing() -> Verdict {
     for seed in 0..24 {
         let setup = Setup { members: 2 + seed as usize % 2, ..with_tower() };
