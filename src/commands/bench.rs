@@ -32,6 +32,9 @@ pub struct Args {
     /// Each member's `history_mib` setting.
     #[arg(long, value_name = "MIB")]
     member_history_mib: Option<u64>,
+    /// Give each member a watchtower, on this host.
+    #[arg(long, conflicts_with = "hosts")]
+    towers: bool,
     /// Run the members and the ledger with this build of `headwater`, to compare it with another.
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -81,6 +84,7 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         binary: binary.context("cannot find the program to run the members with")?,
         folder: args.dir,
         member_cores: args.member_cores,
+        towers: args.towers,
         member_history_mib: args.member_history_mib,
         cluster: host_index.zip(secret).map(cluster),
     };

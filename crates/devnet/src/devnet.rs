@@ -24,6 +24,7 @@ pub struct Devnet {
     plan: Plan,
     root: PathBuf,
     members: BTreeMap<MachineId, Process>,
+    towers: Vec<Process>,
     ledger: Option<Process>,
     ledger_client: LedgerClient,
 }
@@ -42,12 +43,17 @@ impl Devnet {
     /// Data that an earlier run of the same plan left there is kept.
     pub fn lay_out(binary: &Path, root: &Path, plan: Plan) -> Result<Self> {
         let root = std::path::absolute(root)?;
-        let mut members = BTreeMap::new();
+        let (mut members, mut towers) = (BTreeMap::new(), Vec::new());
         for member in plan.local_machines() {
             let folder = layout::machine_folder(&root, member.machine_id());
             let arguments = layout::member(&folder, &plan, member)?;
             let process = Process::new(binary, arguments, folder.join("node.log"));
             members.insert(member.machine_id(), process);
+            if member.machine == 0
+                && let Some(arguments) = layout::tower(&folder, &plan, member)?
+            {
+                towers.push(Process::new(binary, arguments, folder.join("tower.log")));
+            }
         }
         let mut ledger = None;
         if plan.ledger_is_local() {
@@ -63,7 +69,7 @@ impl Devnet {
             layout::write(&root, layout::LEDGER_CA, &tls.certificate_pem)?;
         }
         let ledger_client = LedgerClient::new(&plan.ledger_url(), ca_file.as_deref())?;
-        Ok(Self { plan, root, members, ledger, ledger_client })
+        Ok(Self { plan, root, members, towers, ledger, ledger_client })
     }
 
     /// Starts the ledger if it is this host's, and waits until it answers.
@@ -81,7 +87,7 @@ impl Devnet {
 
     /// Members open their heads on the ledger by themselves.
     pub fn start_members(&self) -> Result<()> {
-        self.members.values().try_for_each(Process::start)
+        self.towers.iter().chain(self.members.values()).try_for_each(Process::start)
     }
 
     pub async fn wait_until_all_saving(&self) -> Result<()> {

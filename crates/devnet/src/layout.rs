@@ -46,8 +46,12 @@ pub fn ledger(folder: &Path, plan: &Plan) -> Result<Vec<OsString>> {
         options.push(("--tls-certificate", folder.join(TLS_CERTIFICATE).into()));
         options.push(("--tls-key", folder.join(TLS_KEY).into()));
     }
+    Ok(arguments("ledger", options))
+}
+
+fn arguments(command: &str, options: Vec<(&str, OsString)>) -> Vec<OsString> {
     let options = options.into_iter().flat_map(|(name, value)| [name.into(), value]);
-    Ok(std::iter::once("ledger".into()).chain(options).collect())
+    std::iter::once(command.into()).chain(options).collect()
 }
 
 fn write_tls(folder: &Path, tls: &ApiTls) -> Result<()> {
@@ -70,6 +74,23 @@ pub fn member(folder: &Path, plan: &Plan, member: &MemberPlan) -> Result<Vec<OsS
     }
     write(folder, CONFIG, &config(plan, member).to_string())?;
     Ok(vec!["node".into(), folder.join(CONFIG).into()])
+}
+
+/// Adds a watchtower's fuel key to its member's files, and returns its arguments.
+pub fn tower(folder: &Path, plan: &Plan, member: &MemberPlan) -> Result<Option<Vec<OsString>>> {
+    let Some((key, (url, _))) = plan.tower_key(member).zip(member.tower.as_ref()) else {
+        return Ok(None);
+    };
+    write(folder, "tower.key", &key_text(&key))?;
+    let options = vec![
+        ("--manifest", folder.join("manifest.json").into()),
+        ("--fuel-key", folder.join("tower.key").into()),
+        ("--token-file", folder.join("tower.token").into()),
+        ("--data", folder.join("tower").into()),
+        ("--listen", url.trim_start_matches("http://").into()),
+        ("--ledger", plan.ledger_url().into()),
+    ];
+    Ok(Some(arguments("watch", options)))
 }
 
 fn config(plan: &Plan, member: &MemberPlan) -> Table {

@@ -45,6 +45,9 @@ impl Plan {
                 let id = MemberId { head, member };
                 let key = |purpose| SecretKey::from_seed(derive(purpose, head, member).0);
                 let is_group = spec.groups.contains(&id);
+                let tower = spec.towers.then(|| ports.take(0)).transpose()?.map(|(host, port)| {
+                    (format!("http://{host}:{port}"), derive("tower", head, member).to_string())
+                });
                 let mut plan = |machine| -> Result<MemberPlan> {
                     let (host_index, is_local) = place(spec.hosts.as_ref(), id.machine(machine))?;
                     let (host, peer_port) = ports.take(host_index)?;
@@ -61,7 +64,7 @@ impl Plan {
                         api_port: port()?,
                         group_port: is_group.then(port).transpose()?,
                         tls: None,
-                        tower: None,
+                        tower: tower.clone(),
                         token: derive("token", head, member).to_string(),
                         routes: BTreeMap::new(),
                         inner_ports: BTreeMap::new(),
@@ -171,6 +174,12 @@ impl Plan {
         Ok(format!("{loopback}:{inner}"))
     }
 
+    /// The fuel key of the member's watchtower, if the devnet runs one.
+    pub fn tower_key(&self, member: &MemberPlan) -> Option<SecretKey> {
+        let (_, token) = member.tower.as_ref().filter(|_| self.spec.towers)?;
+        Some(SecretKey::from_seed(hash_of("devnet", token).0))
+    }
+
     /// The money that the ledger starts with: `extra_genesis`, then each member's fuel and funds.
     /// Entry `i` has the id `EntryId::of_genesis(ledger_id, i)`.
     pub fn genesis(&self) -> Vec<Entry> {
@@ -178,7 +187,10 @@ impl Plan {
         let mut entries = self.spec.extra_genesis.clone();
         for member in self.members() {
             let funds = &self.spec.member_funds[..];
-            for (key, amounts) in [(&member.fuel_key, &fuel[..]), (&member.funds_key, funds)] {
+            let tower_key = self.tower_key(member);
+            let own = [(&member.fuel_key, &fuel[..]), (&member.funds_key, funds)];
+            for (key, amounts) in own.into_iter().chain(tower_key.iter().map(|it| (it, &fuel[..])))
+            {
                 let address = Address::owner_only(key.public());
                 entries.extend(amounts.iter().map(|&amount| Entry::new(amount, address)));
             }

@@ -14,6 +14,8 @@ pub struct Spec {
     pub heads: Vec<usize>,
     /// The members that are groups of three machines. The others are lone nodes.
     pub groups: BTreeSet<MemberId>,
+    /// Gives each member a watchtower. It works only with one host.
+    pub towers: bool,
     pub terms: Terms,
     /// Issued on the ledger, and named by every head. Their numbers must run from 1.
     pub assets: Vec<Unit>,
@@ -60,6 +62,7 @@ impl Spec {
             seed: None,
             heads,
             groups: BTreeSet::new(),
+            towers: false,
             terms: Terms::default(),
             assets: Vec::new(),
             ledger: LedgerSettings { block_ms: 1000, tx_per_block, background_tx: 0, max_tx_bytes },

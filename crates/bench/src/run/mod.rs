@@ -60,6 +60,7 @@ pub struct Options {
     pub folder: Option<PathBuf>,
     pub member_cores: Option<usize>,
     pub member_history_mib: Option<u64>,
+    pub towers: bool,
     pub cluster: Option<Cluster>,
 }
 

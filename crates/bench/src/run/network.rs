@@ -42,6 +42,7 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
         max_tx_bytes: workload.ledger.max_tx_bytes,
     };
     spec.member_funds.clear();
+    spec.towers = options.towers;
     (spec.cores, spec.history_mib) = (options.member_cores, options.member_history_mib);
     let needs_test_disk = |kind| matches!(kind, FaultKind::PowerLoss | FaultKind::SlowDisk);
     spec.disk_faults = workload.faults.iter().any(|fault| needs_test_disk(fault.kind));
