@@ -39,11 +39,12 @@ pub enum Notice {
 
 impl Notice {
     pub fn is_serious(&self) -> bool {
-        use Notice::{Deposed, Follows, HandsOver, In, Leads, Started};
+        use Notice::{Deposed, Follows, HandsOver, In, Lags, Leads, Started};
         !matches!(
             self,
             Started { .. }
                 | Follows { .. }
+                | Lags(_)
                 | Leads { .. }
                 | Deposed { .. }
                 | HandsOver { .. }
