@@ -612,6 +612,10 @@ components:
     Hex: { type: string, pattern: "^([0-9a-fA-F]{2})*$" }
     Bytes32: { description: "A hash, an id or a public key.", type: string, pattern: "^[0-9a-fA-F]{64}$" }
     Signature: { type: string, pattern: "^[0-9a-fA-F]{128}$" }
+    BeatSignature:
+      description: A signature, and from version 3 on the digests that stand for the other parts of its beat. See docs/format.md.
+      type: string
+      pattern: "^([0-9a-fA-F]{64}){2,4}$"
     Address:
       description: >-
         Bech32m, with a checksum. In a request it may name this head; one that names another is a
@@ -953,7 +957,7 @@ components:
       required: [header, signatures, unpaid]
       properties:
         header: { $ref: "#/components/schemas/Header" }
-        signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+        signatures: { type: array, items: { $ref: "#/components/schemas/BeatSignature" } }
         unpaid: { type: array, items: { $ref: "#/components/schemas/Entry" } }
     Header:
       type: object
@@ -1033,7 +1037,7 @@ components:
       required: [header, signatures]
       properties:
         header: { $ref: "#/components/schemas/HeaderLink" }
-        signatures: { type: array, items: { $ref: "#/components/schemas/Signature" } }
+        signatures: { type: array, items: { $ref: "#/components/schemas/BeatSignature" } }
     AccountReceipt:
       description: The fields after `account` are as in a receipt.
       type: object
@@ -1115,7 +1119,7 @@ components:
       properties:
         number: { $ref: "#/components/schemas/Count" }
         header: { $ref: "#/components/schemas/Bytes32" }
-        signature: { $ref: "#/components/schemas/Signature" }
+        signature: { $ref: "#/components/schemas/BeatSignature" }
     ExitKit:
       type: object
       required: [manifest, certificate]

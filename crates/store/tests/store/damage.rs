@@ -25,16 +25,16 @@ fn filled(config: StoreConfig) -> FakeDisk {
     disk
 }
 
-fn logs(disk: &FakeDisk) -> Vec<String> {
+pub fn logs(disk: &FakeDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with("log-")).collect()
 }
 
-fn contents(disk: &FakeDisk, name: &str) -> Vec<u8> {
+pub fn contents(disk: &FakeDisk, name: &str) -> Vec<u8> {
     let file = disk.open(name).unwrap();
     file.read_vec(0, file.size().unwrap() as usize).unwrap()
 }
 
-fn rot_transfer(disk: &FakeDisk, round: u64) {
+pub fn rot_transfer(disk: &FakeDisk, round: u64) {
     let bytes = encode(&transfer(3 * round));
     let mut places = logs(disk).into_iter().filter_map(|name| {
         Some((contents(disk, &name).windows(bytes.len()).position(|at| at == bytes)?, name))

@@ -4,6 +4,7 @@ mod answers;
 mod books;
 mod carried;
 mod checkpoints;
+mod chosen;
 mod damage;
 mod disks;
 mod ends;
