@@ -9,6 +9,7 @@ mod checked;
 mod excerpt;
 mod fifo_map;
 mod funding;
+mod helper;
 mod image;
 mod index;
 mod own_lane;
@@ -37,6 +38,7 @@ pub use crate::checked::{Checked, Forgeries, check_shared, check_transfers, reca
 pub use crate::excerpt::Excerpt;
 pub use crate::fifo_map::FifoMap;
 use crate::funding::Funding;
+pub use crate::helper::offer;
 pub use crate::image::Image;
 pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
