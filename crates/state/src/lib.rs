@@ -9,7 +9,6 @@ mod checked;
 mod excerpt;
 mod fifo_map;
 mod funding;
-mod helper;
 mod image;
 mod index;
 mod own_lane;
@@ -38,7 +37,6 @@ pub use crate::checked::{Checked, Forgeries, check_shared, check_transfers, reca
 pub use crate::excerpt::Excerpt;
 pub use crate::fifo_map::FifoMap;
 use crate::funding::Funding;
-pub use crate::helper::offer;
 pub use crate::image::Image;
 pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;

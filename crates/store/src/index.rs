@@ -145,13 +145,11 @@ impl Slots {
 
     /// The index file. Page 0 says how many pages the hashes are spread over, and which rounds the
     /// index has in full.
-    pub fn encode(&self, span: &Span, whole: Range<u64>, omits_applied: bool) -> Vec<u8> {
-        let unapplied = self.slots.iter().filter(|it| it.outcome[0] != Slot::APPLIED).copied();
-        let slots = if omits_applied { &unapplied.collect() } else { &self.slots };
-        let sorted = sorted_by_hash(slots, |slot| slot.hash, |slot| slot.hash);
-        let homes = slots.len().div_ceil(MEAN_PAGE_SLOTS).max(1) as u32;
+    pub fn encode(&self, span: &Span, whole: Range<u64>) -> Vec<u8> {
+        let sorted = sorted_by_hash(&self.slots, |slot| slot.hash, |slot| slot.hash);
+        let homes = self.slots.len().div_ceil(MEAN_PAGE_SLOTS).max(1) as u32;
         let (mut file, seed) = (Vec::with_capacity((homes as usize + 2) * PAGE_BYTES), seed(span));
-        put_page(&mut file, seed, &(homes, whole, omits_applied));
+        put_page(&mut file, seed, &(homes, whole));
         let mut rest = &sorted[..];
         for page in 1.. {
             let due = rest.iter().take_while(|slot| home_page(slot.hash, homes) <= page);
@@ -225,17 +223,14 @@ fn read_page(file: &dyn DiskFile, seed: u64, page: u64) -> io::Result<[u8; PAGE_
 pub struct IndexFile {
     seed: u64,
     homes: u32,
-    /// History's index has them.
-    pub omits_applied: bool,
 }
 
 impl IndexFile {
     /// Also returns the rounds that it has in full.
     pub fn open(file: &dyn DiskFile, span: &Span) -> io::Result<(Self, Range<u64>)> {
         let (seed, page) = (seed(span), read_page(file, seed(span), 0)?);
-        let (homes, whole, omits_applied) =
-            BorshDeserialize::deserialize(&mut &page[CHECK_BYTES..])?;
-        Ok((Self { seed, homes, omits_applied }, whole))
+        let (homes, whole) = BorshDeserialize::deserialize(&mut &page[CHECK_BYTES..])?;
+        Ok((Self { seed, homes }, whole))
     }
 
     pub fn bytes(self) -> u64 {

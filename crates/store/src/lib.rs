@@ -118,10 +118,3 @@ fn if_sound<T>(read: std::io::Result<T>) -> std::io::Result<Option<T>> {
 fn misuse(what: impl Into<String>) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidInput, what.into())
 }
-
-/// For measuring two other layouts against the usual one.
-pub fn is_layout(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("HEADWATER_LAYOUT").unwrap_or_default());
-    *CHOSEN == name
-}

@@ -111,9 +111,7 @@ impl Search<'_> {
         is_it: impl Fn(&Body) -> bool,
     ) -> io::Result<Vec<Sighting>> {
         let mut skipped = Vec::new();
-        let may_have =
-            |it: &&Reader| !matches!(in_log, index::Key::Spent(_)) || !it.segment.omits_applied();
-        for reader in self.readers.iter().filter(may_have) {
+        for reader in &self.readers {
             for slot in reader.find(in_log)?.iter().filter(|it| self.logged.contains(&it.number)) {
                 let decoded = Transfer::decode_with_id(&reader.transfer(slot)?).ok();
                 let Some((id, Transfer { body, .. })) = decoded.filter(|it| is_it(&it.1.body))
@@ -138,7 +136,7 @@ impl Search<'_> {
         is_it: impl Fn(&Body) -> bool,
     ) -> io::Result<Option<Sighting>> {
         let db = self.db;
-        let (places, mut seen) = db.history().places_of(key, &self.searched())?;
+        let (places, mut seen) = db.history().places_of(key, &self.logged)?;
         if let Some(found) = self.among(places, &is_it, &mut seen)? {
             return Ok(Some(found));
         }
@@ -147,7 +145,7 @@ impl Search<'_> {
         self.awaits_part.update(|awaits| awaits || !has_all);
         let found = self.among(places, &is_it, &mut seen)?;
         if found.is_none() {
-            self.note_unseen(history::with(seen, self.searched()));
+            self.note_unseen(history::with(seen, self.logged.clone()));
         }
         Ok(found)
     }
@@ -162,7 +160,7 @@ impl Search<'_> {
         let db = self.db;
         for place in places {
             let snapshot = place.round();
-            if snapshot >= self.end || self.searched().contains(&snapshot) {
+            if snapshot >= self.end || self.logged.contains(&snapshot) {
                 continue;
             }
             let read = db.outline(snapshot).and_then(|it| db.slice(&it, place.slice()));
@@ -179,13 +177,6 @@ impl Search<'_> {
             }
         }
         Ok(None)
-    }
-
-    /// The rounds whose applied transfers the log's own indexes have.
-    fn searched(&self) -> Range<u64> {
-        let newest = self.readers.iter().find(|it| it.segment.omits_applied());
-        newest.map_or(self.logged.start, |it| it.span.rounds.end.min(self.logged.end))
-            ..self.logged.end
     }
 
     fn note_unseen(&self, seen: RangeSet<u64>) {

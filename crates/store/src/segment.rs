@@ -71,10 +71,6 @@ impl Segment {
         !self.trimmed.swap(true, Ordering::Relaxed)
     }
 
-    pub fn omits_applied(&self) -> bool {
-        self.file.lock().is_some_and(|it| it.omits_applied)
-    }
-
     pub fn index_bytes(&self) -> Option<u64> {
         self.file.lock().map(IndexFile::bytes)
     }
@@ -299,17 +295,13 @@ impl Reader<'_> {
         if !self.catch_up(&mut building)? {
             return Ok(());
         }
-        let (rounds, omits_applied) = (&self.span.rounds, crate::is_layout("one-index"));
-        if omits_applied && self.db.history_covers_until(rounds.start) < rounds.end {
-            return Ok(());
-        }
         if let Some(frames) = self.segment.frames.lock().as_ref().filter(|_| !building.has_frames) {
             let all = frames.rounds.iter().chain(&frames.certificates);
             all.for_each(|frame| building.slots.add_frame(self.span.id.tag, frame));
         }
         building.has_frames = true;
         let whole = building.whole.clone();
-        let bytes = building.slots.encode(&self.span, whole, omits_applied);
+        let bytes = building.slots.encode(&self.span, whole);
         drop(building);
 
         let mut scratch = self.db.create_stepped(self.disk(), SCRATCH)?;

@@ -16,12 +16,12 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
-use headwater_state::{Checked, offer};
+use headwater_state::Checked;
 use headwater_step::{MAX_OPEN_WEIGHT, RoundSize};
 use headwater_store::Summary;
 
 use self::logged::Logged;
-use self::outcomes::{Outcomes, Waiting, pack};
+use self::outcomes::{Outcomes, Waiting};
 pub(crate) use self::promised::Promised;
 use self::queue::{CheckQueue, Submission};
 use self::resends::Resends;
@@ -38,8 +38,6 @@ use crate::request::{Sender, Ticket};
 const SHARE_HEADROOM: usize = 2;
 /// Judging so many takes longer than a load from memory.
 const PREFETCH_AHEAD: usize = 3;
-/// So many are worth a thread, which packs and hashes them while the next are judged.
-const PACKED_APART: usize = 1024;
 
 /// What a transfer is told if it is not taken.
 #[derive(Clone, Copy)]
@@ -183,9 +181,8 @@ impl Intake {
         }
         let excerpt =
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
-        let mut entered = self.outcomes.ended() + self.outcomes.transfers() as u64;
-        let (height, most) = (evidence.final_height, candidates.len().min(PACKED_APART));
-        let (mut passed, mut packing) = (Vec::with_capacity(most), Vec::new());
+        let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
+        let mut passed = Vec::with_capacity(candidates.len());
         let (mut candidates, mut places) = (candidates.into_iter(), 0..);
         while let Some((candidate, at)) = candidates.next().zip(places.next()) {
             if let Some(coming) = candidates.as_slice().get(PREFETCH_AHEAD) {
@@ -195,6 +192,7 @@ impl Intake {
             if self.join(&candidate, out) {
                 continue;
             }
+            let (entered, height) = (in_lane + passed.len() as u64, evidence.final_height);
             let screened = match &excerpt {
                 Some(it) if evidence.is_state_current => {
                     self.screen.judge(candidate, entered, (it, at), height, out.now_us())
@@ -212,11 +210,6 @@ impl Intake {
                 Screened::Passed(Candidate { ticket, checked, .. }) => {
                     self.resends.enter_lane(ticket, &checked);
                     passed.push((ticket, checked));
-                    entered += 1;
-                    if passed.len() == PACKED_APART {
-                        let full = std::mem::replace(&mut passed, Vec::with_capacity(most));
-                        packing.push(offer("packing", true, || pack(full)));
-                    }
                 }
                 Screened::Waiting => {}
                 Screened::Failed(it, Invalid::InputMissing) => {
@@ -234,10 +227,7 @@ impl Intake {
                 Screened::Undecided(it, why) => self.refuse(it.submission(), why, replies),
             }
         }
-        let last = pack(passed);
-        for packed in packing.into_iter().map(|it| it()).chain([last]) {
-            self.outcomes.add(packed, Waiting::Clients, out.now_us());
-        }
+        self.outcomes.add(passed, Waiting::Clients, out.now_us());
     }
 
     /// Returns false unless the lane or the log has a copy already, whose outcome will be this one's.

@@ -23,25 +23,6 @@ pub(super) enum Waiting {
     Logged(Vec<u64>),
 }
 
-#[derive(Clone)]
-pub(super) struct Packed {
-    chunk: Chunk,
-    checked: Arc<CheckedChunk>,
-    who: Vec<u64>,
-}
-
-/// Packs transfers that the screen has admitted. Each comes with a ticket, or with its number.
-pub(super) fn pack(admitted: Vec<(u64, Checked)>) -> Vec<Packed> {
-    let chunks = Chunk::pack_up_to(SLICE_BYTES, admitted.iter().map(|it| &it.1.bytes()[..]));
-    let mut admitted = admitted.into_iter();
-    let fill = |chunk: Chunk| {
-        let (who, mut transfers): (_, Vec<_>) = admitted.by_ref().take(chunk.count()).unzip();
-        transfers.iter_mut().zip(chunk.shared_transfers()).for_each(|(it, to)| it.move_to(to));
-        Packed { checked: Arc::new(CheckedChunk { hash: chunk.hash(), transfers }), chunk, who }
-    };
-    chunks.into_iter().map(fill).collect()
-}
-
 /// The transfers of one chunk.
 struct Open {
     chunk: Chunk,
@@ -102,8 +83,19 @@ impl Outcomes {
         std::mem::take(&mut self.for_lane)
     }
 
-    pub fn add(&mut self, packed: Vec<Packed>, waiting: fn(Vec<u64>) -> Waiting, since_us: u64) {
-        for Packed { chunk, checked, who } in packed {
+    /// Packs transfers that the screen has admitted. Each comes with a ticket, or with its number.
+    pub fn add(
+        &mut self,
+        admitted: Vec<(u64, Checked)>,
+        waiting: fn(Vec<u64>) -> Waiting,
+        since_us: u64,
+    ) {
+        let chunks = Chunk::pack_up_to(SLICE_BYTES, admitted.iter().map(|it| &it.1.bytes()[..]));
+        let mut admitted = admitted.into_iter();
+        for chunk in chunks {
+            let (who, mut transfers): (_, Vec<_>) = admitted.by_ref().take(chunk.count()).unzip();
+            transfers.iter_mut().zip(chunk.shared_transfers()).for_each(|(it, to)| it.move_to(to));
+            let checked = Arc::new(CheckedChunk { hash: chunk.hash(), transfers });
             self.for_lane.push((chunk.clone(), Some(checked)));
             let (waiting, placed) = (waiting(who), None);
             let open =

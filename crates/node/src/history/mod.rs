@@ -57,11 +57,7 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
         }
         db.tidy_history()
     })?;
-    repeat(db, "history", WRITE_PAUSE, |db| match headwater_store::is_layout("one-file") {
-        // The log is never cut ahead of history, so it stays, and answers every read.
-        true => Ok(Backlog::None),
-        false => db.write_history_on_threads(),
-    })
+    repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
 }
 
 /// Tries the files that could not be read again, ever more seldom, for as long as history has a hole.

@@ -10,7 +10,7 @@ use headwater_state::Objection;
 
 use super::Logged;
 use crate::evidence::Evidence;
-use crate::intake::outcomes::{Waiting, pack};
+use crate::intake::outcomes::Waiting;
 use crate::intake::{Intake, Progress};
 use crate::jobs::verdicts::{Asker, Question};
 use crate::outbox::Outbox;
@@ -102,7 +102,7 @@ impl Intake {
                 failed.push(number);
             }
         }
-        outcomes.add(pack(admitted), Waiting::Logged, out.now_us());
+        outcomes.add(admitted, Waiting::Logged, out.now_us());
         failed
     }
 }
