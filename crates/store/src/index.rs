@@ -7,6 +7,7 @@ use std::collections::HashSet;
 use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use fastbloom::BloomFilter;
 use headwater_format::{
     EntryId, Invalid, Outline, Round, TransferId, encode, encoded_len, lane_order,
 };
@@ -26,6 +27,9 @@ const PAGE_SLOTS: usize = (PAGE_BYTES - CHECK_BYTES - 4) / SLOT_BYTES;
 const MEAN_PAGE_SLOTS: usize = PAGE_SLOTS * 7 / 8;
 /// The most slots that a chain in memory has, on average.
 const CHAIN_SLOTS: usize = 8;
+/// About one look-up in a hundred then reads an index file in vain.
+const FILTER_BITS_PER_SLOT: usize = 12;
+const FILTER_HASHES: u32 = 3;
 /// Borsh's prefix on a list or a run of bytes.
 pub const LENGTH_BYTES: usize = 4;
 
@@ -143,6 +147,13 @@ impl Slots {
         found
     }
 
+    pub fn filter(&self) -> Filter {
+        let bits = FILTER_BITS_PER_SLOT * self.slots.len().max(1);
+        let mut filter = BloomFilter::with_num_bits(bits).seed(&0).hashes(FILTER_HASHES);
+        self.slots.iter().for_each(|slot| _ = filter.insert_hash(widen(slot.hash)));
+        Filter(filter)
+    }
+
     /// The index file. Page 0 says how many pages the hashes are spread over, and which rounds the
     /// index has in full.
     pub fn encode(&self, span: &Span, whole: Range<u64>) -> Vec<u8> {
@@ -163,6 +174,20 @@ impl Slots {
         }
         file
     }
+}
+
+/// Says from memory that an index file lacks a key. Proving that nobody has spent an entry would
+/// otherwise read a page of every one.
+pub struct Filter(BloomFilter);
+
+impl Filter {
+    pub fn lacks(&self, hash: u32) -> bool {
+        !self.0.contains_hash(widen(hash))
+    }
+}
+
+fn widen(hash: u32) -> u64 {
+    checksum(0, 0, &hash.to_le_bytes())
 }
 
 /// Each transfer in execution order, with the offset of its length prefix in the segment.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::files::{SCRATCH, SegmentId};
 use crate::frame::{self, Frame, Kind, Scan};
-use crate::index::{IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
+use crate::index::{Filter, IndexFile, Key, LENGTH_BYTES, Slot, Slots, transfer_check};
 use crate::spans::Span;
 use crate::{Database, Disk, DiskFile, Record, damaged, is_damage};
 
@@ -25,6 +25,8 @@ pub struct Segment {
     /// never locked for long.
     frames: Mutex<Option<Frames>>,
     file: Mutex<Option<IndexFile>>,
+    /// Of an index file that this process wrote.
+    filter: Mutex<Option<Filter>>,
     building: Mutex<Building>,
     trimmed: AtomicBool,
 }
@@ -194,7 +196,11 @@ impl Reader<'_> {
     /// None if there is no usable index file. One that fails a read is left for upkeep to replace.
     fn find_in_file(&self, key: Key) -> io::Result<Option<Vec<Slot>>> {
         let Some(index) = *self.segment.file.lock() else { return Ok(None) };
-        match self.index_file().and_then(|file| index.find(&*file, key.hash(self.span.id.tag))) {
+        let hash = key.hash(self.span.id.tag);
+        if self.segment.filter.lock().as_ref().is_some_and(|filter| filter.lacks(hash)) {
+            return Ok(Some(Vec::new()));
+        }
+        match self.index_file().and_then(|file| index.find(&*file, hash)) {
             Err(_) => {
                 let _building = self.segment.building.lock();
                 self.scan()?;
@@ -301,7 +307,7 @@ impl Reader<'_> {
         }
         building.has_frames = true;
         let whole = building.whole.clone();
-        let bytes = building.slots.encode(&self.span, whole);
+        let (bytes, filter) = (building.slots.encode(&self.span, whole), building.slots.filter());
         drop(building);
 
         let mut scratch = self.db.create_stepped(self.disk(), SCRATCH)?;
@@ -312,6 +318,7 @@ impl Reader<'_> {
 
         let mut building = self.segment.building.lock();
         self.db.shared.open_indexes.keep(|id| id != self.span.id);
+        *self.segment.filter.lock() = Some(filter);
         *self.segment.file.lock() = Some(index);
         *self.segment.frames.lock() = None;
         *building = Building::default();
