@@ -149,6 +149,15 @@ impl Verifier {
         positions
     }
 
+    /// About how many take a thread 20 to 40 ms. Larger batches are a little cheaper, but an overloaded
+    /// member admits only 400 ms of work, which must still make enough jobs for all its cores.
+    pub fn longest_job(self) -> usize {
+        match self {
+            Self::Commonware => 4096,
+            Self::Zebra | Self::CachedZebra => 2048,
+        }
+    }
+
     /// Below this many signatures, single checks are cheaper than a batch.
     fn smallest_batch(self) -> usize {
         match self {

@@ -282,3 +282,22 @@ impl IndexFile {
         Ok(found)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_has_every_key_of_its_index_and_few_others() {
+        let hash = |number| Key::Frame(Kind::Round, number).hash(7);
+        let slot =
+            |number| Slot { hash: hash(number), number, offset: 0, check: 0, outcome: [0; 2] };
+        for count in [0, 1, 10_000] {
+            let filter =
+                Slots { slots: (0..count).map(slot).collect(), ..Slots::default() }.filter();
+            assert!((0..count).all(|number| !filter.lacks(hash(number))));
+            let in_vain = (count..count + 10_000).filter(|&number| !filter.lacks(hash(number)));
+            assert!(in_vain.count() < 200);
+        }
+    }
+}

@@ -1,14 +1,11 @@
 //! Checks the transfers that peers have streamed.
 
-use headwater_format::Hash;
+use headwater_format::{Hash, Verifier};
 use headwater_mutants::mutant;
 use headwater_state::{Forgeries, check_shared};
 use headwater_step::{CheckedChunk, ChunkId, Unchecked};
 
 use super::{Job, Task};
-
-/// More would barely be cheaper, and would keep a round waiting.
-const MOST_MERGED: usize = 8192;
 
 impl Job {
     /// Whether [`Self::absorb`] may take another.
@@ -22,7 +19,8 @@ impl Job {
         let count = |chunks: &[Unchecked]| chunks.iter().map(|it| it.chunk.count()).sum::<usize>();
         match (&mut self.0, &mut other.0) {
             (Task::CheckChunks { chunks, .. }, Task::CheckChunks { chunks: more, .. })
-                if self.1 == other.1 && count(chunks) + count(more) <= MOST_MERGED =>
+                if self.1 == other.1
+                    && count(chunks) + count(more) <= Verifier::fastest().longest_job() =>
             {
                 chunks.append(more);
                 None
@@ -100,7 +98,7 @@ mod tests {
         let of = |count, role| job(0, &vec![Vec::new(); count], Forgeries::Unlikely, role);
         let mut first = of(1, 0);
         assert!(first.absorb(of(1, 1)).is_some());
-        assert!(first.absorb(of(MOST_MERGED, 0)).is_some());
-        assert!(first.absorb(of(MOST_MERGED - 1, 0)).is_none());
+        assert!(first.absorb(of(Verifier::fastest().longest_job(), 0)).is_some());
+        assert!(first.absorb(of(Verifier::fastest().longest_job() - 1, 0)).is_none());
     }
 }
