@@ -109,7 +109,9 @@ def main() -> None:
                 notes.append(f"new leader after {time.monotonic() - slow_at_s:.1f} s")
                 time.sleep(0.1)
                 uplinks.sort_sockets()
-        notes.append(f"{sum(log_of(pid).count('pings are late') for pid in nodes)} auditions")
+        logs = "".join(map(log_of, nodes))
+        notes.append(f"{logs.count('pings are late')} auditions")
+        notes.extend(re.findall(r"hands over .* because (.*)", logs))
 
     settings = ["members=3", "weights=[1, 1, 1]", "owners=[20000, 20000, 20000]"]
     settings += [f"machines={args.machines}", f"entries={args.entries}"]

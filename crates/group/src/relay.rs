@@ -19,18 +19,27 @@ use crate::timing::{LATE_RELAY_US, LONGEST_RELAY_US, RELAY_AGAIN_US};
 
 /// About what a transfer adds to an entry.
 const TRANSFER_BYTES: usize = 256;
-/// Bytes are late after this many times their usual wait.
+/// Entries are late after this many times the usual wait, and the time that they take at 50 Mbit/s.
 const LATE_WAITS: u64 = 4;
+const SLOWEST_BYTES_PER_US: u64 = 6;
+/// With so much on its disk that the far follower lacks, the near one cannot keep up.
+const MOST_UNPASSED_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Relayed {
     /// To the near follower.
     PassOn(RaftMessage),
-    /// To the far one, without the entries, which end at that position.
-    Announced(RaftMessage, Position),
+    /// To the far one, without the entries.
+    Announced(RaftMessage, Absent),
     Entries(Position, Vec<Bytes>),
     /// The far follower asks its leader for all that it awaits.
     Late,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Absent {
+    end: Position,
+    bytes: u64,
 }
 
 /// A leader's side.
@@ -77,9 +86,10 @@ impl Sender {
                 false => Body::Raft(message),
                 true if seat != self.far => Body::Relayed(Relayed::PassOn(message)),
                 true => {
+                    let bytes = message.entry_bytes() as u64;
                     let (end, entries) = message.take_entries();
                     self.owed.push_back((end, entries));
-                    Body::Relayed(Relayed::Announced(message, end))
+                    Body::Relayed(Relayed::Announced(message, Absent { end, bytes }))
                 }
             };
             (seat, body, waits)
@@ -95,7 +105,11 @@ impl Sender {
         };
         while self.owed.pop_front_if(|(end, _)| end.index <= acknowledged).is_some() {}
         let near = self.far.other();
-        let is_fit = consensus.acknowledged(near).is_some()
+        let keeps_up = |has| {
+            let unpassed = self.owed.iter().take_while(|(end, _)| end.index <= has);
+            unpassed.flat_map(|it| &it.1).map(Bytes::len).sum::<usize>() < MOST_UNPASSED_BYTES
+        };
+        let is_fit = consensus.acknowledged(near).is_some_and(keeps_up)
             && mates.health(near).is_some_and(|it| it.has_both_mates);
         if !is_fit {
             self.on_late(self.far, mates, out);
@@ -122,8 +136,7 @@ impl Sender {
 struct Waiting {
     from: Seat,
     append: RaftMessage,
-    /// Where the entries end that it lacks.
-    lacks: Option<Position>,
+    lacks: Option<Absent>,
     since_us: u64,
 }
 
@@ -133,7 +146,9 @@ pub(crate) struct Receiver {
     waiting: VecDeque<Waiting>,
     arrived: BTreeMap<Position, Vec<Bytes>>,
     usual_wait_us: u64,
-    asked_us: u64,
+    /// When it last got or asked for any. A leader's full upload makes a long queue, which sending
+    /// everything twice would only lengthen. So a wait counts only from the head of that queue.
+    moved_us: u64,
 }
 
 impl Receiver {
@@ -142,7 +157,7 @@ impl Receiver {
         &mut self,
         from: Seat,
         message: RaftMessage,
-        lacks: Option<Position>,
+        lacks: Option<Absent>,
         now_us: u64,
     ) -> Option<RaftMessage> {
         let is_behind = self.waiting.back().is_some_and(|it| it.from == from);
@@ -159,9 +174,11 @@ impl Receiver {
 
     pub fn take_whole(&mut self, now_us: u64) -> Option<(Seat, RaftMessage)> {
         let next = self.waiting.front_mut()?;
-        if let Some(end) = next.lacks {
+        if let Some(Absent { end, .. }) = next.lacks {
             next.append.put_entries(self.arrived.remove(&end)?);
-            self.usual_wait_us = (7 * self.usual_wait_us + now_us - next.since_us) / 8;
+            let waited_us = now_us - next.since_us.max(self.moved_us);
+            (self.usual_wait_us, self.moved_us) =
+                ((7 * self.usual_wait_us + waited_us) / 8, now_us);
         }
         self.waiting.pop_front().map(|it| (it.from, it.append))
     }
@@ -177,10 +194,11 @@ impl Receiver {
         self.arrived.retain(|end, _| *end > position && end.term >= term);
         self.waiting.retain(|it| it.append.entry_span().end.term >= term);
         let Some(oldest) = self.waiting.front() else { return };
-        let patience_us = LONGEST_RELAY_US.min(LATE_RELAY_US + LATE_WAITS * self.usual_wait_us);
-        if out.is_due(oldest.since_us.max(self.asked_us) + patience_us) {
+        let patience_us = LONGEST_RELAY_US.min(LATE_RELAY_US + LATE_WAITS * self.usual_wait_us)
+            + oldest.lacks.map_or(0, |it| it.bytes / SLOWEST_BYTES_PER_US);
+        if out.is_due(oldest.since_us.max(self.moved_us) + patience_us) {
             mates.send(oldest.from, Body::Relayed(Relayed::Late), out);
-            self.asked_us = out.now_us();
+            self.moved_us = out.now_us();
         }
     }
 }

@@ -96,7 +96,7 @@ pub const TOWER_SILENCE_US: u64 = 5_000_000;
 
 // Relaying entries
 
-/// A follower waits at least this long for the other to pass an entry on, and at most that long.
+/// A follower waits at least this long for the other to pass a small entry on, and at most that long.
 pub const LATE_RELAY_US: u64 = 30_000;
 pub const LONGEST_RELAY_US: u64 = 1_000_000;
 /// After that its leader sends to both for this long, and each further time for twice as long.

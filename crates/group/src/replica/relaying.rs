@@ -1,9 +1,9 @@
 //! Hands Raft its messages, each once the entries that were [relayed](crate::relay) are back in it.
 
 use super::Replica;
-use crate::consensus::{Position, RaftMessage, Seat};
+use crate::consensus::{RaftMessage, Seat};
 use crate::interface::Body;
-use crate::relay::Relayed;
+use crate::relay::{Absent, Relayed};
 
 impl Replica {
     pub(super) fn on_relayed(&mut self, seat: Seat, relayed: Relayed) {
@@ -14,7 +14,7 @@ impl Replica {
                 self.mates.send(seat.other(), passed_on, &mut self.out);
                 self.on_raft(seat, append, None);
             }
-            Relayed::Announced(append, end) => self.on_raft(seat, append, Some(end)),
+            Relayed::Announced(append, lacks) => self.on_raft(seat, append, Some(lacks)),
             Relayed::Entries(end, entries) => {
                 self.receiver.on_entries(end, entries);
                 self.step_whole();
@@ -23,7 +23,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_raft(&mut self, seat: Seat, message: RaftMessage, lacks: Option<Position>) {
+    pub(super) fn on_raft(&mut self, seat: Seat, message: RaftMessage, lacks: Option<Absent>) {
         match self.receiver.queue(seat, message, lacks, self.now.mono_us) {
             Some(message) => self.step(seat, message),
             None => self.step_whole(),
