@@ -74,10 +74,13 @@ impl Sender {
         out: &mut Dispatch,
     ) -> Vec<(Seat, Body, bool)> {
         let may_relay = self.tend(consensus, mates, out);
+        // What follows a heavy entry waits for it anyway.
+        let is_heavy = |it: &(_, Vec<Bytes>)| it.1.iter().any(|it| it.len() > self.heavy_bytes);
+        let light_bytes = if self.owed.iter().any(is_heavy) { 0 } else { self.heavy_bytes };
         let is_relayed = |message: &RaftMessage| {
             let is_same = |it: &&(_, RaftMessage, _)| it.1.entry_span() == message.entry_span();
             may_relay
-                && message.entry_bytes() > self.heavy_bytes
+                && message.entry_bytes() > light_bytes
                 && messages.iter().filter(is_same).count() == Seat::BOTH.len()
         };
         let are_relayed: Vec<_> = messages.iter().map(|it| is_relayed(&it.1)).collect();
