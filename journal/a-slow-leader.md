@@ -1,0 +1,37 @@
+# A slow leader, and a slow member
+
+## The problem
+
+A leader with 30 Mbit/s held its head to 11,000 transfers a second. With a fifth of a processor, the median wait went from 7 to 99 ms. Status showed slack in both cases,
+as the group watched only for silence, and for syncs that trailed by 50 ms. A slow lone member was named only if it owed something for a second.
+
+The hard part is the other half of the goal: no hand-over for a load or a distance that all three nodes share.
+
+## Options
+
+| Evidence | Why not, or why |
+|---|---|
+| Peers say who is last | They may lie, and the member with most traffic or distance is always last |
+| The leader's round trips against the followers' own | An overloaded leader looks the same, as followers do less |
+| Time in the run queue, or a socket's delivery rate | The same, and a paused virtual machine shows in neither |
+| Hand over, and see whether it helps | That is a hand-over for every overload |
+| **A follower tries twice the leader's work** | Kept. It compares what the machines can do, and need not know whether the link or the processor is short |
+
+Only the last was built. A failed audition costs one follower 400 ms of spinning and ballast, every 10 s. None is held if the leader's voting thread is over half busy, as no machine could double that.
+
+A leader that is frozen for 80 ms in every 100 sends its pings only while it runs, and gets prompt answers. So a ping's wait counts from when it was due.
+Periods are 300 ms, not the 500 of our first draft, because the order to audition and the hand-over each wait in the thin link's queue too.
+
+Disks need no audition, since all three write the same bytes. Syncs that trail a follower's by 4 ms now count too, against a sum that leaks.
+
+## Who is last
+
+Each member notes whose signature of a round reaches it last, and how long after the one before. That gap is what the round would gain if that member were faster.
+It costs one map look-up for each signature, and no message.
+
+## What is left
+
+- A link that is thin only toward other firms shows in `lateness`, but causes no hand-over.
+- A pair holds no audition, so its slow leader stays.
+- A slower processor that gets as much time is not noticed.
+- A slow leader hands over its queue too, so the longest wait is near the time to the hand-over.
