@@ -56,8 +56,12 @@ impl Database {
         limit: usize,
         at: Horizon,
     ) -> Result<LinkPage, HistoryError> {
-        let bounds =
-            Bounds { items: limit.clamp(1, MAX_LINKS), weight: PAGE_BYTES, work: WORK_TRANSFERS };
+        let bounds = Bounds {
+            items: limit.clamp(1, MAX_LINKS),
+            weight: PAGE_BYTES,
+            work: WORK_TRANSFERS,
+            old_reads: u64::MAX,
+        };
         let sieve = Book { book, awaited: from.tip };
         let (links, next) = self.scan(sieve, Cursor::start_of(from.snapshot), bounds, at)?;
         Ok(LinkPage { links, next: next.snapshot })

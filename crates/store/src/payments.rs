@@ -9,6 +9,8 @@ use crate::{Cursor, Database, HistoryError, Horizon, Movement, Party};
 
 const MAX_MOVEMENTS: usize = 10_000;
 const WORK_TRANSFERS: usize = 50_000;
+/// So few, that readers who are behind together take turns at the front, and share what it reads.
+const OLD_READS: u64 = 6;
 /// A movement weighs one, and one more for each item that it lists.
 const MAX_WEIGHT: usize = 100_000;
 
@@ -32,7 +34,8 @@ impl Database {
         at: Horizon,
     ) -> Result<Payments, HistoryError> {
         let items = limit.clamp(1, MAX_MOVEMENTS);
-        let bounds = Bounds { items, weight: MAX_WEIGHT, work: WORK_TRANSFERS };
+        let bounds =
+            Bounds { items, weight: MAX_WEIGHT, work: WORK_TRANSFERS, old_reads: OLD_READS };
         let (movements, next) = self.scan(party, from, bounds, at)?;
         Ok(Payments { movements, next, caught_up: next.snapshot > at.saved })
     }

@@ -7,7 +7,7 @@ use memchr::memmem::Finder;
 
 use crate::history::{Key, Outline, Place};
 use crate::movement::{Walk, count_withdrawals};
-use crate::{Cursor, Database, HistoryError, Horizon};
+use crate::{Cursor, Database, HistoryError, Horizon, old_reads_of_this_thread};
 
 /// What reading one slice costs, in transfers.
 const SLICE_WORK: usize = 25;
@@ -40,6 +40,8 @@ pub(crate) struct Bounds {
     pub weight: usize,
     /// In transfers looked at. It is checked between rounds.
     pub work: usize,
+    /// Likewise, in blocks and rounds that were not in memory.
+    pub old_reads: u64,
 }
 
 struct Page<'a, S: Sieve> {
@@ -52,6 +54,7 @@ struct Page<'a, S: Sieve> {
     next: Cursor,
     work: usize,
     weight: usize,
+    old_reads_before: u64,
     /// Of the round in hand.
     outline: Option<Outline>,
 }
@@ -71,8 +74,19 @@ impl Database {
         }
         let (found, work, weight, outline) = Default::default();
         let telltale = sieve.telltale().map(|key| Finder::new(&key.0).into_owned());
-        let mut page =
-            Page { db: self, sieve, telltale, bounds, found, next: from, work, weight, outline };
+        let old_reads_before = old_reads_of_this_thread();
+        let mut page = Page {
+            db: self,
+            sieve,
+            telltale,
+            bounds,
+            found,
+            next: from,
+            work,
+            weight,
+            old_reads_before,
+            outline,
+        };
         match page.fill(at.saved + 1) {
             Err(error) if page.next == from => Err(error),
             _ => Ok((page.found, page.next)),
@@ -119,7 +133,8 @@ impl<S: Sieve> Page<'_, S> {
     fn skip_to(&mut self, round: u64) -> bool {
         let is_new = round > self.next.snapshot;
         self.next = self.next.max(Cursor::start_of(round));
-        !is_new || self.work < self.bounds.work
+        let old_reads = old_reads_of_this_thread() - self.old_reads_before;
+        !is_new || (self.work < self.bounds.work && old_reads < self.bounds.old_reads)
     }
 
     /// False if the page is full.

@@ -3,7 +3,7 @@
 mod places;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
@@ -25,6 +25,8 @@ use crate::problem::{Problem, Result};
 
 /// A page stops growing once its items list this many addresses, inputs and outputs.
 const MAX_PAGE_PARTS: usize = 10_000;
+/// Or once it has taken this long.
+const PAGE_TIME: Duration = Duration::from_millis(500);
 
 pub fn routes() -> Routes {
     let of_address = async |State(app): Shared,
@@ -88,12 +90,7 @@ async fn feed(
     loop {
         let at = Horizon { saved: app.saved().max(barrier.unwrap_or(0)), settled: false };
         let counts = is_limited || from.count.is_some();
-        let found = app.read_history(move |db| match counts {
-            true => from.counted_page(db, party, limit, at),
-            false => db.payments(party, from.cursor, limit, at).map(Some),
-        });
-        let unknown = || Problem::bad_request("this feed never gave that cursor");
-        let mut found = found.await?.ok_or_else(unknown)?;
+        let mut found = read_page(app, party, from, counts, limit, at).await?;
         found.movements.retain_mut(|movement| lens.show(movement));
         if !query.sub_accounts {
             hide_sub_accounts(&mut found.movements);
@@ -117,6 +114,40 @@ async fn feed(
             from.cursor = from.cursor.max(Cursor::start_of(next));
         }
     }
+}
+
+/// In several short turns, between which other readers have theirs.
+async fn read_page(
+    app: &App,
+    party: Party,
+    from: Place,
+    counts: bool,
+    limit: usize,
+    at: Horizon,
+) -> Result<store::Payments> {
+    let read = |from: Place, limit| {
+        app.read_history(move |db| match counts {
+            true => from.counted_page(db, party, limit, at),
+            false => db.payments(party, from.cursor, limit, at).map(Some),
+        })
+    };
+    let unknown = || Problem::bad_request("this feed never gave that cursor");
+    let (deadline, mut page) =
+        (Instant::now() + PAGE_TIME, read(from, limit).await?.ok_or_else(unknown)?);
+    let parts =
+        |page: &store::Payments| page.movements.iter().map(|it| it.kind.listed()).sum::<usize>();
+    while !page.caught_up
+        && page.movements.len() < limit
+        && parts(&page) < MAX_PAGE_PARTS
+        && Instant::now() < deadline
+    {
+        let from = Place { cursor: page.next, count: counts.then(|| Count::of(party)), ..from };
+        // The next page meets any hole again, and reports it.
+        let Ok(Some(more)) = read(from, limit - page.movements.len()).await else { break };
+        page.movements.extend(more.movements);
+        (page.next, page.caught_up) = (more.next, more.caught_up);
+    }
+    Ok(page)
 }
 
 /// A reader that has not asked for them may be unable to parse their addresses, and anyone can pay

@@ -17,8 +17,8 @@ use crate::{Database, DiskFile, damaged, is_damage};
 
 const OPEN_PARTS: NonZero<usize> = NonZero::new(32).unwrap();
 const BORROWED_PARTS: NonZero<usize> = NonZero::new(256).unwrap();
-/// Whoever reads on from a place reads the same block again.
-const CACHED_BLOCKS: NonZero<usize> = NonZero::new(32).unwrap();
+/// Enough for the blocks that twenty readers of feeds take in one turn each.
+const CACHED_BLOCKS: NonZero<usize> = NonZero::new(128).unwrap();
 
 /// Under heavy traffic, the newest parts that the system is left to cache.
 const PARTS_IN_MEMORY: usize = 8;

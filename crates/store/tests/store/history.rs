@@ -393,3 +393,21 @@ fn two_members_with_different_damage_mend_each_other() {
     fill(&both[1].db, &both[0].db);
     both.iter().for_each(|own| past.assert_whole(&own.db));
 }
+
+#[test]
+fn readers_who_are_behind_together_read_each_block_once() {
+    let mut past = Past::new(Head::busy(), 2000);
+    past.head.db.flush_history().unwrap();
+    let mut old_reads = |readers| {
+        past.head.restart();
+        let (before, at) = (old_reads_of_this_thread(), saved(past.last()));
+        let mut turns = std::collections::VecDeque::from(vec![Cursor::default(); readers]);
+        while let Some(from) = turns.pop_front() {
+            let page =
+                past.head.db.payments(Party::Address(address(BOB)), from, 10_000, at).unwrap();
+            turns.extend((!page.caught_up).then_some(page.next));
+        }
+        old_reads_of_this_thread() - before
+    };
+    assert_eq!(old_reads(16), old_reads(1));
+}
