@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use headwater_client::api::PaymentsQuery;
+use headwater_devnet::{Spec, wait_for};
 use headwater_format::Output;
 
 use crate::support::*;
@@ -77,4 +79,21 @@ async fn a_late_statement_is_counted_back_from_a_saved_balance_while_the_peer_is
     assert_eq!(statement["basis"], "member");
     assert_eq!(statement["opening"]["balance"], (DEPOSIT - 300).to_string());
     assert_fails(&at, &format!("{command} --opening-balance 5"), "the opening balance is");
+}
+
+#[tokio::test]
+async fn each_node_of_a_group_gives_a_saved_balance_while_the_peer_is_down() {
+    let net = Net::funded(Spec { groups: [member(0)].into(), ..spec(2) }).await;
+    let snapshot = net.send(0, 1, 5).await;
+    let machines = net.plan().machines(member(0));
+    let clients: Vec<_> = machines.map(|it| net.machine_client(it.machine_id()).unwrap()).collect();
+    net.member(member(1)).kill();
+    for client in clients {
+        let has_heard = || async {
+            let balance = client.saved_balance(&net.address(member(0)), false).await.unwrap();
+            ensure!(balance.snapshot >= snapshot);
+            Ok(balance.amount)
+        };
+        assert_eq!(wait_for(None, has_heard).await.unwrap(), DEPOSIT - 5);
+    }
 }

@@ -110,6 +110,7 @@ fn records(number: u64, count: u64) -> [Record; 2] {
     let mut parcels =
         vec![Parcel { seal, signature: Default::default(), chunks: Vec::new() }; MEMBERS];
     parcels[0].chunks = Chunk::pack(bytes.iter().map(Vec::as_slice));
+    parcels[0].seal.chunks = vec![Hash::default(); parcels[0].chunks.len()];
     let mut header: Header = Header::deserialize(&mut &[&[1], &[0; 500][..]].concat()[..]).unwrap();
     let (manifest, record) = (Hash::default(), Hash(rng.random()));
     (header.version, header.number) =
@@ -130,6 +131,16 @@ fn records(number: u64, count: u64) -> [Record; 2] {
         Record::Round(Arc::new(Round { header, inputs, results })),
         Record::Certified(Arc::new(certificate)),
     ]
+}
+
+/// Chains the headers, of which the one before has the hash `last`.
+fn link(records: &mut [Record], last: &mut Hash) {
+    for pair in records.chunks_mut(2) {
+        let [Record::Round(round), Record::Certified(certificate)] = pair else { unreachable!() };
+        Arc::make_mut(round).header.previous = *last;
+        Arc::make_mut(certificate).header.previous = *last;
+        *last = round.header.hash();
+    }
 }
 
 /// The CPU seconds that this thread has had.
@@ -208,7 +219,9 @@ fn write(options: &Options, path: &Path) {
         };
         let (queues, makers): (Vec<_>, Vec<_>) = (0..MAKERS).map(maker).unzip();
         let (mut most_behind, mut appends) = (0, Vec::new());
-        for records in queues.iter().cycle().map_while(|batches| batches.recv().ok()) {
+        let mut last = Hash::default();
+        for mut records in queues.iter().cycle().map_while(|batches| batches.recv().ok()) {
+            link(&mut records, &mut last);
             let appending = Instant::now();
             log.append(&records).unwrap();
             appends.push(appending.elapsed());

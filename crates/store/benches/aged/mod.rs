@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 use std::{fs, io, ops::Range};
 
-use headwater_format::{Answer, Refusal, Transfer};
-use headwater_store::{Backlog, Database, Filled, Horizon, Objects, PartName, Record, VolumeName};
+use headwater_format::{Answer, Transfer};
+use headwater_store::{Backlog, Database, Filled, Horizon, Objects, PartName, Record};
 use rand::RngExt;
 
 use crate::measures::{percentiles, resources};
-use crate::{Options, random, records, start, transfer};
+use crate::{Options, link, random, records, start, transfer};
 
 const QUESTIONS: u64 = 300;
 
@@ -65,10 +65,15 @@ impl Folder {
     }
 
     fn look_up(self: &Arc<Self>, db: &Database, sent: &Transfer, saved: u64) -> Answer {
+        self.patiently(db, || {
+            db.verdict(sent.id(), None, None, Horizon { saved, settled: false }).unwrap()
+        })
+    }
+
+    fn patiently<T>(self: &Arc<Self>, db: &Database, ask: impl Fn() -> T) -> T {
         loop {
-            let answer =
-                db.verdict(sent.id(), None, None, Horizon { saved, settled: false }).unwrap();
-            if answer != Answer::Refused(Refusal::NotHereYet) || !db.is_downloading() {
+            let answer = ask();
+            if !db.is_downloading() {
                 return answer;
             }
             for errand in db.take_errands() {
@@ -106,20 +111,17 @@ pub fn read(options: &Options, path: &Path) {
         );
     }
     println!("peak memory {} MiB", resources().1);
-    fill_new_disk(options, &path.join("new"), &folder, &volumes);
-}
-
-/// From where the newest volume ends.
-fn fill_new_disk(options: &Options, path: &Path, folder: &Arc<Folder>, volumes: &[VolumeName]) {
-    let ((mut log, db), count) = (start(options, path), options.round_transfers);
     let Some(first) = volumes.last().map(|newest| newest.rounds().end) else { return };
-    log.append(&[Record::Rebase(first - 1)])
-        .and_then(|_| log.append(&records(first, count)))
-        .unwrap();
+    let mut next = records(first, count);
+    link(&mut next, &mut folder.patiently(&db, || db.saved_header(first - 1)).unwrap().hash());
+
+    // A new disk, from where the newest volume ends.
+    let (mut log, db) = start(options, &path.join("new"));
+    log.append(&[Record::Rebase(first - 1)]).and_then(|_| log.append(&next)).unwrap();
     Folder::under(path, &db);
     let began = Instant::now();
     for volume in volumes.iter().rev() {
-        assert_eq!(db.adopt_volume(*volume, &**folder).unwrap(), Filled::Some);
+        assert_eq!(db.adopt_volume(*volume, &*folder).unwrap(), Filled::Some);
     }
     assert_eq!(folder.look_up(&db, &transfer(count).0, first), Answer::Saved { snapshot: 1 });
     let reads = folder.reads.load(Relaxed);
