@@ -1,0 +1,59 @@
+# Volumes: history's index and catalog in the object store
+
+## The problem
+
+At 20,000 transfers a second a year makes 8 million parts and 15 TB of index. With an object store the parts left the disk, but each left a file and a name in memory, and all the index stayed.
+Default ext4 refused names from 5.2 million on. A new disk checked and indexed every part again, which takes 4 to 23 days for a month of history.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Larger parts | Not built. The log can be cut only behind a finished part, and a part is read whole to be adopted. It would also leave the index. |
+| A local catalog in an embedded store | Not built. It still grows, by 320 MB of names a year, and does nothing for a new disk. |
+| Upload each index file as it is | Not built. The disk bounds a file's size, so a year has 30,000, and a miss must ask each. |
+| Merge them in the store, with the catalog inside | Chosen. A year has about 40 volumes. |
+
+The volume reuses [our own runs](history-index.md), as their pages can be fetched by range and checked one by one. Part names are ten postings each under hashes that no key has, so one merge and one look-up serve both.
+
+A part that a reader needs is *borrowed*: its table is fetched, and it is held like any stored part for a while. So all the existing handling of lost and damaged objects applies unchanged.
+
+Readers must not block, and a resend is judged only once each time that it is sent. A look-up that fetched one page at each try would need eight resends. So a reader leaves an errand, which goes on to ask for the block.
+
+A store that dropped a posting would make a member deny a saved transfer, and a checksum does not prevent that. So each page bears a hash under a key from the member's head key. A label also has the header hashes at both ends, which tie it to the member's chain.
+
+## What it costs
+
+- An id that is not in the local index needs the store. Until now only a hit did. A verdict therefore asks the store only if the disk's answer is `not_here_yet` or `input_missing`.
+- Peers cannot stand in for shelved rounds while the store is merely away, because no table is at hand to tie their offers to. They can once it has lost them.
+- One damaged page condemns its whole volume, whose rounds are then `not_here_yet` until their parts are indexed again.
+- Each node of a group has its own volumes, so that none deletes what a mate relies on.
+
+A node with no object store does none of this. **The main job's p99 and peak with a store have not been measured.**
+
+## Measurements
+
+`cargo bench -p headwater-store --bench history -- --object-store --history-mib 16 --rate 100000 --transfers N`, one run each on three cores of a busy Zen 5 machine.
+That limit makes parts of 1 MB and volumes from 4 MiB, so a short history has several tiers. A folder stands for the store.
+
+TABLE
+
+**A year is extrapolated.** With the default limit the disk keeps 8,192 tables and about 40 labels, and a miss reads two to five pages of each volume, 64 volumes at once.
+A new disk must first check the parts above the newest volume, up to 256 MiB. At the 26,000 to 170,000 transfers a second that were measured before, that is 7 to 45 s.
+
+A run of three members at 1,500 transfers a second had folders as stores, `history_mib = 128`, a limit on age at two of them, and six kills, power cuts and old or empty disks.
+The member with volumes kept 96 to 133 MiB on its disk while its store grew to 610 MiB, and used 56 to 126 MiB of memory. Its files still rose, to 105, as it keeps 512 tables.
+The run was stopped after 33 minutes, **before its audit**, because the machine was needed.
+
+## What failed
+
+- We first gave volumes a floor of 64 MiB, which kept them out of every test of real members. Without it, those tests showed that a new disk did not compare an adopted volume with the store's listing, and named no snapshots for a lost part.
+- All of a local run is read for any of its rounds. Cutting volumes of one size from the huge run that an upgrade finds would have taken quadratic time, so such a run becomes one volume.
+
+## What is left
+
+1. An audited run of an hour, and the cost to the main job.
+2. Filling in from peers is unchanged, at one offer at a time. Asking for the next offer while one is checked should fill a thin link, but rounds share that link, and would wait behind it. It needs a link of its own.
+3. A node with `keep_days` makes no volumes, and one with no store still has all its parts in one folder.
+4. Parts that 0.7.0 put in the store stay in its top folder, which each daily audit lists whole.
+5. Errands share one queue of 1,024, so a client that sends many unknown inputs can delay others' old look-ups.
