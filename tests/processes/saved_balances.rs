@@ -11,8 +11,15 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_saved_balance_counts_no_round_that_a_stall_has_left_open() {
-    let net = Net::funded(spec(2)).await;
+    for spec in [spec(2), Spec { groups: [member(0)].into(), ..spec(2) }] {
+        ask_in_stalls(Net::funded(spec).await).await;
+    }
+}
+
+async fn ask_in_stalls(net: Net) {
     let (client, own) = (net.client(member(0)).unwrap(), net.address(member(0)));
+    let machines = net.plan().machines(member(0));
+    let nodes: Vec<_> = machines.map(|it| net.machine_client(it.machine_id()).unwrap()).collect();
     let paying = async {
         loop {
             net.send(0, 1, 1).await;
@@ -20,7 +27,7 @@ async fn a_saved_balance_counts_no_round_that_a_stall_has_left_open() {
     };
     let asking = async {
         let mut answers = Vec::new();
-        for _ in 0..30 {
+        for client in nodes.iter().cycle().take(30) {
             tokio::time::sleep(Duration::from_millis(23)).await;
             net.member(member(1)).pause();
             answers.push(client.saved_balance(&own, false).await.unwrap());

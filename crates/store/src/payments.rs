@@ -33,9 +33,30 @@ impl Database {
         limit: usize,
         at: Horizon,
     ) -> Result<Payments, HistoryError> {
+        self.payments_within(u64::MAX, party, from, limit, at)
+    }
+
+    /// Likewise, but it ends soon if it has to read the disk.
+    pub fn turn_of_payments(
+        &self,
+        party: Party,
+        from: Cursor,
+        limit: usize,
+        at: Horizon,
+    ) -> Result<Payments, HistoryError> {
+        self.payments_within(OLD_READS, party, from, limit, at)
+    }
+
+    fn payments_within(
+        &self,
+        old_reads: u64,
+        party: Party,
+        from: Cursor,
+        limit: usize,
+        at: Horizon,
+    ) -> Result<Payments, HistoryError> {
         let items = limit.clamp(1, MAX_MOVEMENTS);
-        let bounds =
-            Bounds { items, weight: MAX_WEIGHT, work: WORK_TRANSFERS, old_reads: OLD_READS };
+        let bounds = Bounds { items, weight: MAX_WEIGHT, work: WORK_TRANSFERS, old_reads };
         let (movements, next) = self.scan(party, from, bounds, at)?;
         Ok(Payments { movements, next, caught_up: next.snapshot > at.saved })
     }

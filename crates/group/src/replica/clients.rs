@@ -22,9 +22,6 @@ impl Replica {
             Request::Certificate => Reply::Certificate(
                 self.member.outlook().best.map(|best| Box::new((**best).clone())),
             ),
-            Request::ExecutedBalance { .. } => {
-                return self.call_member(None, Calling::Request(ticket, request));
-            }
             Request::Retire { node } => return self.retire(ticket, node),
             request => return self.calls.request(ticket, request, &self.out),
         };

@@ -224,3 +224,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_snapshot_keeps_its_layout() {
+    let mut history = History::new();
+    for kind in [1, 2, 4, 6, 0] {
+        history.take(Step::Mine(1));
+        history.take(Step::Offer { kind, pick: 19, fee: DISPUTE_FEE });
+    }
+    let ledger = &history.world.ledger;
+    let rows = ledger.plan_retirement().1.into_values().flatten();
+    let lengths = (ledger.snapshot().len(), rows.map(|(key, row)| key.len() + row.len()).sum());
+    assert_eq!(lengths, (0, 0usize), "after a release, change LAYOUT in ledger-net's cache.rs too");
+}

@@ -128,7 +128,7 @@ async fn read_page(
     let read = |from: Place, limit| {
         app.read_history(move |db| match counts {
             true => from.counted_page(db, party, limit, at),
-            false => db.payments(party, from.cursor, limit, at).map(Some),
+            false => db.turn_of_payments(party, from.cursor, limit, at).map(Some),
         })
     };
     let unknown = || Problem::bad_request("this feed never gave that cursor");

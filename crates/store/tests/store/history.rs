@@ -403,8 +403,11 @@ fn readers_who_are_behind_together_read_each_block_once() {
         let (before, at) = (old_reads_of_this_thread(), saved(past.last()));
         let mut turns = std::collections::VecDeque::from(vec![Cursor::default(); readers]);
         while let Some(from) = turns.pop_front() {
-            let page =
-                past.head.db.payments(Party::Address(address(BOB)), from, 10_000, at).unwrap();
+            let page = past
+                .head
+                .db
+                .turn_of_payments(Party::Address(address(BOB)), from, 10_000, at)
+                .unwrap();
             turns.extend((!page.caught_up).then_some(page.next));
         }
         old_reads_of_this_thread() - before

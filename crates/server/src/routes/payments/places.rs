@@ -86,7 +86,7 @@ impl Place {
             from = items.get(before).copied().unwrap_or(Cursor::start_of(snapshot + 1));
             counted.position = before as u64;
         }
-        let mut page = db.payments(party, from, limit, at)?;
+        let mut page = db.turn_of_payments(party, from, limit, at)?;
         let mut count = |cursor: &mut Cursor| {
             counted = counted.max(Cursor::start_of(cursor.snapshot));
             *cursor = counted;
