@@ -36,7 +36,17 @@ A node with no object store does none of this. **The main job's p99 and peak wit
 `cargo bench -p headwater-store --bench history -- --object-store --history-mib 16 --rate 100000 --transfers N`, one run each on three cores of a busy Zen 5 machine.
 That limit makes parts of 1 MB and volumes from 4 MiB, so a short history has several tiers. A folder stands for the store.
 
-TABLE
+| Transfers | 100,000 | 1 million | 10 million |
+|---|---|---|---|
+| Files in `history/`, and their MiB | 36, 3 | 81, 4 | 85, 4 |
+| Volumes | 4 | 10 | 10 |
+| Opening the store, ms | 28 | 26 | 24 |
+| Memory after 600 look-ups, MiB | 33 | 84 | 95 |
+| Reads of the store for a hit, and for a miss, with warm caches | 0, 0 | 5, 3 | 11, 7 |
+| A new disk takes the volumes and answers for snapshot 1: ms, and reads | 28, 13 | 85, 31 | 70, 34 |
+| Making and merging volumes, µs of CPU a transfer | 0.33 | 0.64 | 0.97 |
+
+Each tier costs about 0.3 µs a transfer, so the six tiers of a year come to 0.04 core at 20,000 a second.
 
 **A year is extrapolated.** With the default limit the disk keeps 8,192 tables and about 40 labels, and a miss reads two to five pages of each volume, 64 volumes at once.
 A new disk must first check the parts above the newest volume, up to 256 MiB. At the 26,000 to 170,000 transfers a second that were measured before, that is 7 to 45 s.

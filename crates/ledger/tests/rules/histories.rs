@@ -235,5 +235,9 @@ fn a_snapshot_keeps_its_layout() {
     let ledger = &history.world.ledger;
     let rows = ledger.plan_retirement().1.into_values().flatten();
     let lengths = (ledger.snapshot().len(), rows.map(|(key, row)| key.len() + row.len()).sum());
-    assert_eq!(lengths, (0, 0usize), "after a release, change LAYOUT in ledger-net's cache.rs too");
+    assert_eq!(
+        lengths,
+        (20_561, 4_765usize),
+        "after a release, change LAYOUT in ledger-net's cache.rs too"
+    );
 }

@@ -1,7 +1,7 @@
 //! Old history's index and catalog move to the object store, and every answer stays right.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::{io, ops::Range};
 
@@ -23,6 +23,7 @@ struct Bucket {
     objects: Mutex<BTreeMap<String, Vec<u8>>>,
     /// All later calls fail.
     calls_left: AtomicU64,
+    keeps_all: AtomicBool,
 }
 
 impl Bucket {
@@ -51,6 +52,9 @@ impl Objects for Bucket {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
+        if self.keeps_all.load(Relaxed) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         self.call(|objects| _ = objects.remove(name))
     }
 }
@@ -66,7 +70,11 @@ impl Rig {
     fn uploaded(rounds: u64) -> Self {
         let peer = Past::new(Head::busy(), rounds);
         peer.head.db.flush_history().unwrap();
-        let bucket = Arc::new(Bucket { objects: Mutex::default(), calls_left: u64::MAX.into() });
+        let bucket = Arc::new(Bucket {
+            objects: Mutex::default(),
+            calls_left: u64::MAX.into(),
+            keeps_all: false.into(),
+        });
         let mut rig = Self { own: peer.head.copy(), peer, bucket };
         rig.restart();
         rig.upload();
@@ -325,4 +333,13 @@ fn volumes_expire_under_a_limit_that_is_set_later() {
     rig.tend().unwrap();
     assert_eq!(rig.patiently(|db| rig.peer.answer(db, &rig.peer.paid[0].0)), Answer::Forgotten);
     assert_eq!((rig.labels(), files(&rig.own, ".volume")), (vec![], vec![]));
+}
+
+#[test]
+fn a_store_that_deletes_nothing_still_takes_the_index() {
+    let rig = Rig::uploaded(ROUNDS);
+    rig.bucket.keeps_all.store(true, Relaxed);
+    assert_eq!(rig.tend().unwrap_err().kind(), io::ErrorKind::PermissionDenied);
+    assert!(rig.db().volumes().last().unwrap().rounds().end > ROUNDS - 20);
+    rig.assert_whole();
 }

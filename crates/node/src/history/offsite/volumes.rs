@@ -77,10 +77,15 @@ impl Objects for Blocking {
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        self.call(async || {
+        // Never patiently: the access key may not allow it.
+        let deleted = self.runtime.block_on(async {
             self.require_marker().await?;
-            self.bucket.delete_from_index(name).await
-        })
+            self.bucket
+                .delete_from_index(name)
+                .await
+                .context("the object store keeps a merged index")
+        });
+        deleted.map_err(|error| io::Error::other(in_words(&error)))
     }
 }
 

@@ -116,8 +116,9 @@ impl Database {
         self.drop_shelved_runs();
         let has_worked = self.give_up_needless()?
             || self.drop_shelved_table(objects)?
-            || self.clear_waste(&**objects)?
-            || self.make_step(objects)?;
+            || self.make_step(objects)?
+            // Last, as a store may refuse every deletion.
+            || self.clear_waste(&**objects)?;
         Ok(if has_worked { Backlog::Some } else { Backlog::None })
     }
 
