@@ -145,7 +145,11 @@ impl SteppedFile {
             (now, bytes) = bytes.split_at(bytes.len().min(self.step_bytes - self.step.len()));
             self.step.extend_from_slice(now);
             if self.step.len() == self.step_bytes {
-                self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?;
+                match headwater_mutants::knob!("STEPS", 1) {
+                    0 => self.sync()?,
+                    1 => self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?,
+                    _ => self.file.write_at(self.offset, &self.step)?,
+                }
                 self.offset += self.step_bytes as u64;
                 self.step.clear();
             }
