@@ -16,3 +16,6 @@ It shows as `may_have_lost_records`, also across restarts, until a later round i
 **Cost.** One more write of 41 bytes into the page cache for each append that leaves the queue empty, and one more sync when traffic pauses.
 
 **Test.** `broken_disks::a_broken_last_record_is_damage_or_else_a_possible_loss`, in `tests/processes`.
+
+**Since the log's writes are direct,** a frame in the page cache would have to be written out before the next append. So the frame is now a direct write too, made
+after 8 ms with no append. A process that is killed within those 8 ms leaves none, as a power cut always could.
