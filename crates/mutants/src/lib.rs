@@ -56,14 +56,3 @@ fn run_with<T>(name: &'static str, test: impl FnOnce() -> T) -> std::thread::Res
     CHOSEN.set(before);
     result
 }
-
-/// For trials only: the number in the environment variable `HW_<name>`.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("HW_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
-}

@@ -21,7 +21,7 @@ pub struct Checks {
 
 impl Checks {
     pub fn new(cores: usize) -> Self {
-        Self { queue: Arc::default(), helpers: cores + headwater_mutants::knob!("HELPERS", 1) - 2 }
+        Self { queue: Arc::default(), helpers: cores - 1 }
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {

@@ -219,7 +219,7 @@ impl Database {
             Err(error) if is_damage(&error) => reuse_or_create(disk, &name)?,
             other => other?,
         };
-        let file = SteppedFile::new(file, self.step_bytes());
+        let file = SteppedFile::new(file, self.step_bytes()).direct();
         let mut partial = Partial { file, pieces: Pieces::default(), end: 0, unsynced_bytes: 0 };
         for hash in keep {
             match read_piece(&*partial.file.file, partial.end, hash) {

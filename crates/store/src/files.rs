@@ -123,7 +123,7 @@ pub fn write_in_steps(file: &dyn DiskFile, offset: u64, bytes: &[u8]) -> io::Res
     })
 }
 
-/// Appends to a new file in direct writes of one step, so the log's next write waits behind no more.
+/// Appends to a new file one step at a time, so the log's next write waits behind no more.
 /// What was appended can be read only after [`Self::sync`].
 pub struct SteppedFile {
     pub file: Arc<dyn DiskFile>,
@@ -131,12 +131,18 @@ pub struct SteppedFile {
     /// Where the step begins that is being filled.
     offset: u64,
     step: Vec<u8>,
+    is_direct: bool,
 }
 
 impl SteppedFile {
     /// A step is a number of whole blocks.
     pub fn new(file: Arc<dyn DiskFile>, step_bytes: usize) -> Self {
-        Self { file, step_bytes, offset: 0, step: Vec::new() }
+        Self { file, step_bytes, offset: 0, step: Vec::new(), is_direct: false }
+    }
+
+    /// For a file that is not read soon, unlike an index. Its steps pass the cache, and need no sync.
+    pub fn direct(self) -> Self {
+        Self { is_direct: true, ..self }
     }
 
     pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
@@ -145,10 +151,9 @@ impl SteppedFile {
             (now, bytes) = bytes.split_at(bytes.len().min(self.step_bytes - self.step.len()));
             self.step.extend_from_slice(now);
             if self.step.len() == self.step_bytes {
-                match headwater_mutants::knob!("STEPS", 1) {
-                    0 => self.sync()?,
-                    1 => self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?,
-                    _ => self.file.write_at(self.offset, &self.step)?,
+                match self.is_direct {
+                    true => self.file.write_blocks(self.offset, &Aligned::padded(&self.step))?,
+                    false => self.sync()?,
                 }
                 self.offset += self.step_bytes as u64;
                 self.step.clear();

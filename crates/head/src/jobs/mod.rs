@@ -248,9 +248,6 @@ fn are_few<T>(items: &[T], bytes: impl Fn(&T) -> usize) -> bool {
 impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
-            Task::CheckSubmissions { .. } if headwater_mutants::knob!("SUB", 0) == 1 => {
-                JobKind::Compute
-            }
             Task::CheckVotes(_)
             | Task::Fill(FillJob { step: FillStep::Look, .. })
             | Task::CheckSubmissions { is_light: true, .. }

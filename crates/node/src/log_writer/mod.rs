@@ -84,7 +84,7 @@ impl LogWriter {
             records: 0,
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
-            tray: Some(tray).filter(|_| headwater_mutants::knob!("RING", 1) == 1),
+            tray: Some(tray),
             loans,
             returns,
             history,

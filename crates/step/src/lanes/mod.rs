@@ -241,8 +241,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &impl Peers, out: &mut impl Out) {
-        let batch =
-            self.round_size.share(STREAMS_PER_ROUND).min(headwater_mutants::knob!("STREAM", 9999));
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parcels.unstreamed_transfers(self.seat.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
@@ -384,10 +383,9 @@ impl Lanes {
     pub fn check_chunks(&mut self, executed: u64, out: &mut impl Out) {
         let waiting = self.parcels.chunks.unchecked_transfers();
         let usual = self.round_size.share(BATCHES_PER_ROUND);
-        let urgent = self.parcels.seals(executed + 1).is_some()
+        let is_urgent = self.parcels.seals(executed + 1).is_some()
             || self.lanes.iter().any(|it| it.is_reading_paused);
-        let is_urgent = || urgent;
-        if waiting == 0 || (waiting < usual && !is_urgent()) {
+        if waiting == 0 || (waiting < usual && !is_urgent) {
             return;
         }
         let unchecked = self.parcels.chunks.take_unchecked();
@@ -395,12 +393,9 @@ impl Lanes {
         let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
         let is_light =
             self.round_size.is_light(waiting, unchecked.iter().map(|it| it.chunk.byte_len()).sum());
-        let batch = waiting
-            / ((waiting + enough / 2) / enough).max(if is_urgent() && !is_light {
-                headwater_mutants::knob!("SPLIT", 1)
-            } else {
-                1
-            });
+        // The round waits for these, so two threads share them.
+        let least_jobs = if is_urgent && !is_light { 2 } else { 1 };
+        let batch = waiting / ((waiting + enough / 2) / enough).max(least_jobs);
         let (mut chunks, mut transfers) = (Vec::new(), 0);
         let mut unchecked = unchecked.into_iter().peekable();
         while let Some(next) = unchecked.next() {

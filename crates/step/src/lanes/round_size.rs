@@ -1,7 +1,7 @@
 //! Sizes batches of signature checks to suit the rounds.
 
 /// Fewer transfers than this are not worth a batch while more may come.
-const SMALLEST_BATCH: usize = 24;
+const SMALLEST_BATCH: usize = 12;
 /// Larger batches are barely cheaper, and keep a round waiting.
 const LARGEST_BATCH: usize = 4096;
 /// A longer check on the member's own thread would hold up the votes of other rounds.
@@ -27,9 +27,7 @@ impl RoundSize {
 
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
-        transfers <= headwater_mutants::knob!("LIGHT", LIGHT_TRANSFERS)
-            && bytes <= LIGHT_BYTES
-            && self.0 <= HEAVY_ROUND_TRANSFERS
+        transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
@@ -39,5 +37,5 @@ impl RoundSize {
 }
 
 pub(super) fn good_batch(transfers: usize) -> usize {
-    transfers.clamp(headwater_mutants::knob!("BATCH", SMALLEST_BATCH), LARGEST_BATCH)
+    transfers.clamp(SMALLEST_BATCH, LARGEST_BATCH)
 }

@@ -106,7 +106,7 @@ impl Database {
 
     pub(super) fn create_part(&self, draft: &'static str) -> io::Result<PartFile> {
         self.shared.config.require_room(&*self.history().disk)?;
-        PartFile::new(self.create_stepped(&*self.history().disk, draft)?, draft)
+        PartFile::new(self.create_stepped(&*self.history().disk, draft)?.direct(), draft)
     }
 
     /// From memory, unless history is far behind. None if the log has lost it meanwhile.
