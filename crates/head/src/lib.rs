@@ -62,6 +62,6 @@ pub use message::*;
 pub use notice::*;
 pub use request::*;
 pub use sync::call_link;
-pub use sync::{Held, Mate, Target, called_on};
+pub use sync::{FIRST_JOINER, Held, Mate, Target, called_on};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};
 pub use wire::{BadMessage, encode_slice};

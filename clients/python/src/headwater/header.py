@@ -133,7 +133,7 @@ class Header(SparseModel):
             return wire.hash_of("header", wire.HEADER_V1, fields)
         absent = {"time_fall": None, "amended": None, "assets": () if self.version == 3 else None}
         if self.edition or self.changing:
-            fields["amended"] = [self.edition or 0, fields.get("changing")]
+            fields["amended"] = [self.edition or 0, self.changing and dict(self.changing)]
         hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
         fields |= {"accounts": self.accounts_digest, "changing": self.changing is not None}
         return PublicHeader(**fields, totals_root=self._totals_root(), hidden=hidden).hash

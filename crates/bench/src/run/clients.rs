@@ -219,8 +219,7 @@ impl Clients {
         let mut signed = Arc::into_inner(senders.board).context("a line is left")?.signed;
         deposits.iter().for_each(|(id, record)| signed.ids[record.step] = *id);
         let deposits = deposits.into_iter().map(|(_, record)| record).collect();
-        let amended =
-            stage.devnet.ledger_client().head(self.id).await?.map(|it| it.newest_manifest());
+        let amended = on_ledger.amended.as_ref().map(|it| it.manifest.clone());
         Ok(HeadHistory {
             head,
             manifest: amended.unwrap_or_else(|| stage.devnet.plan().manifests[head].clone()),

@@ -80,6 +80,7 @@ impl Member {
             **voter = Voter::new(&identity, voter.term.take());
         }
         keeper.out.outdate_places();
+        keeper.serving.joiners = Default::default();
         keeper.links.reseat(identity.clone());
         keeper.votes.reseat(identity.clone());
         keeper.reads.reseat(identity.clone());

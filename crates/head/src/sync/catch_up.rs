@@ -262,6 +262,8 @@ impl CatchUp {
         // Before a peer's greeting, the best certificate may be an old one from the ledger. A blank
         // member would then replay the whole log, and not start from the checkpoint.
         // Any other does not wait, as a peer greets nobody while it cannot load.
+        // Nor does one that joins, as it is greeted only after the turn.
+        let is_blank = is_blank && candidates.identity.manifest.edition() == 0;
         let may_ask = |source| match (source, candidates.links) {
             (Source::Peer(peer), Some(links)) if is_blank => links.has_synced(peer),
             _ => true,

@@ -5,6 +5,7 @@ mod copies;
 mod filling;
 mod greeting;
 mod guests;
+mod joiners;
 mod mending;
 mod relaying;
 mod replay;
@@ -12,6 +13,7 @@ mod serving;
 mod skipped;
 mod sources;
 
+pub use self::joiners::FIRST_JOINER;
 pub use catch_up::Target;
 pub(crate) use catch_up::{CatchUp, Verified};
 pub(crate) use filling::Filling;

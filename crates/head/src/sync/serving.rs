@@ -8,8 +8,10 @@ use std::io;
 use headwater_store::Offer;
 
 use super::guests::Guests;
+use super::joiners::Joiners;
 use super::relaying::{Asker, Relaying};
 use crate::config::LinkId;
+use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::links::Links;
 use crate::message::{Fetch, Found, Message, Offence};
@@ -21,9 +23,10 @@ const MAX_RUNNING_FETCHES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Serving {
-    /// By peer. Mates have none, and count as one.
+    /// By peer. Mates and joiners have none, and count as one.
     running: BTreeMap<Option<usize>, usize>,
     pub guests: Guests,
+    pub joiners: Joiners,
     pub relaying: Relaying,
 }
 
@@ -50,6 +53,17 @@ impl Serving {
             (Some(peer), Message::Fetch(asked))
                 if self.on_fetch(Some(peer), link, asked, out).is_ok() => {}
             _ => self.guests.send_away(link, out),
+        }
+    }
+
+    /// It takes the link for a peer's, and so sends much that is of no use yet.
+    pub fn on_joiners_message(&mut self, link: LinkId, message: Message, out: &mut Outbox) {
+        match message {
+            Message::Fetch(asked) => _ = self.on_fetch(None, link, asked, out),
+            Message::Ping(sent_us) => {
+                out.push(Effect::Send { links: vec![link], message: Message::Pong(sent_us) })
+            }
+            _ => {}
         }
     }
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Claim, Domain, Hash, Manifest, SecretKey, Signature, hash_of};
-use headwater_head::Incarnation;
+use headwater_head::{FIRST_JOINER, Incarnation};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 
 use super::secure::{Binding, LINK_VERSION, Securer, Stream, in_time};
 
@@ -31,6 +32,8 @@ pub struct Identity {
     key: SecretKey,
     incarnation: Incarnation,
     securer: Securer,
+    /// The newest that the head is known to have, which may bring in others.
+    newest: watch::Receiver<Arc<Manifest>>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,7 +67,23 @@ impl Identity {
         incarnation: Incarnation,
     ) -> Result<Self> {
         let (manifest_hash, securer) = (manifest.hash(), Securer::new()?);
-        Ok(Self { manifest, manifest_hash, member, key, incarnation, securer })
+        let newest = watch::channel(manifest.clone()).1;
+        Ok(Self { manifest, manifest_hash, member, key, incarnation, securer, newest })
+    }
+
+    pub fn following(self, newest: watch::Receiver<Arc<Manifest>>) -> Self {
+        Self { newest, ..self }
+    }
+
+    /// Who this process will be under the announced manifest, if that brings in the caller.
+    fn for_joiner(&self, Introduction { manifest, from, .. }: &Introduction) -> Option<Self> {
+        let next = self.newest.borrow().clone();
+        let funds = next.members.get(usize::from(*from))?.keys.funds;
+        let is_joiner = next.edition() > self.manifest.edition()
+            && self.manifest.member_funded_by(&funds).is_none()
+            && next.hash() == *manifest;
+        next.member_of(&self.key.public()).filter(|_| is_joiner)?;
+        Some(self.under(next, self.key.clone()))
     }
 
     pub fn as_incarnation(&self, incarnation: Incarnation) -> Self {
@@ -110,13 +129,16 @@ impl Identity {
     pub async fn accept(&self, socket: TcpStream) -> Result<Session> {
         in_time(async {
             let mut secured = self.securer.accept(socket).await?;
-            let checked = self.check(secured.receive().await?, &secured.binding);
-            let reply = checked.as_ref().map(|(peer, _)| self.hello(*peer, &secured.binding, None));
+            let hello: Hello = secured.receive().await?;
+            let coming = self.for_joiner(&hello.introduction);
+            let (own, first) = coming.as_ref().map_or((self, 0), |coming| (coming, FIRST_JOINER));
+            let checked = own.check(hello, &secured.binding);
+            let reply = checked.as_ref().map(|(peer, _)| own.hello(*peer, &secured.binding, None));
             secured.send(&reply.map_err(ToString::to_string)).await?;
             let (peer, Introduction { incarnation, joins, .. }) = checked?;
             Ok(Session {
                 stream: secured.stream,
-                peer,
+                peer: first + peer,
                 incarnation,
                 binding: secured.binding,
                 joins,

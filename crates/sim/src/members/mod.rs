@@ -353,6 +353,12 @@ impl Story {
         }
         self.is_paying = false;
         self.run_until("the last answers", |it| it.clients.are_done())?;
+        let is_late = self.world.firms.len() > JOINER && !self.world.has_joiner_followed;
+        require!(
+            Progress,
+            self.has_had_faults || !is_late,
+            "the joiner caught up only at the turn"
+        );
         let is_smooth = self.has_had_faults || !self.clients.unhelpful.contains(&STAYER);
         require!(Progress, is_smooth, "the firm that stays refused a transfer, or kept it waiting");
 

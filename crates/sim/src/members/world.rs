@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use headwater_format::{Answer, Certificate, Manifest, Rank, Transfer, ViewQuery};
 use headwater_head::{
-    Config, Effect, Event, Incarnation, Job, LinkId, Member, NodeKeys, Notice, Now, Reply, Ticket,
-    Tuning,
+    Config, Effect, Event, FIRST_JOINER, Incarnation, Job, LinkId, Member, NodeKeys, Notice, Now,
+    Reply, Ticket, Tuning,
 };
 use headwater_ledger::Ledger;
 use headwater_ledger::testkit::TestMember;
@@ -36,6 +36,7 @@ pub struct Process {
     log: Log,
     db: Database,
     seat: Arc<Manifest>,
+    known: Arc<Manifest>,
     incarnation: Incarnation,
     /// With the firm at the far end.
     pub links: BTreeMap<LinkId, usize>,
@@ -67,6 +68,8 @@ pub struct World {
     pub notices: Vec<(usize, Notice)>,
     /// Only this firm's guard reaches the ledger.
     pub sole_guard: Option<usize>,
+    /// It has run rounds before the turn.
+    pub has_joiner_followed: bool,
     agenda: Agenda<(usize, u64, Task)>,
     offers: Vec<Transfer>,
     tip_made_us: u64,
@@ -96,6 +99,7 @@ impl World {
             replies,
             notices,
             sole_guard,
+            has_joiner_followed: false,
             agenda,
             offers,
             tip_made_us,
@@ -133,6 +137,7 @@ impl World {
             member,
             log,
             db,
+            known: seat.clone(),
             seat,
             incarnation,
             links,
@@ -172,19 +177,24 @@ impl World {
         }
     }
 
-    /// As in a handshake, both must be under the same manifest.
+    /// As in a handshake, both must be under the same manifest, unless the first is about to join.
     fn make_links(&mut self) {
         for (a, b) in (0..self.firms.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
             let (Some(one), Some(other)) = (&self.firms[a].process, &self.firms[b].process) else {
                 continue;
             };
-            if one.seat.edition() != other.seat.edition() || one.links.values().any(|&it| it == b) {
+            let is_early = one.seat.edition() != other.seat.edition();
+            let may_join = a == super::JOINER
+                && other.known.edition() == one.seat.edition()
+                && one.seat.member_of(&self.firms[b].keys.head.public()).is_some();
+            if (is_early && !may_join) || one.links.values().any(|&it| it == b) {
                 continue;
             }
             self.links_made += 1;
             let (link, seat) = (self.links_made, one.seat.clone());
             for (near, far, incarnation) in [(a, b, other.incarnation), (b, a, one.incarnation)] {
                 let peer = seat.member_funded_by(&self.firms[far].keys.funds.public());
+                let peer = peer.map(|it| if is_early && far == a { FIRST_JOINER + it } else { it });
                 self.firms[near].process.iter_mut().for_each(|it| _ = it.links.insert(link, far));
                 self.tell(
                     near,
@@ -299,6 +309,11 @@ impl World {
                     self.after(delay_us, firm, Task::Sync);
                 }
                 let Record::Certified(certificate) = record else { return };
+                self.has_joiner_followed |= firm == super::JOINER
+                    && self.certificates.values().next_back().is_some_and(|it| {
+                        it.header.next().is_some() && it.header.turns_to().is_none()
+                    })
+                    && certificate.number() > 0;
                 let is_last = certificate.header.turns_to().is_some();
                 self.certificates.insert(certificate.rank(), certificate);
                 self.stranded
@@ -307,7 +322,9 @@ impl World {
             }
             Effect::Reseated { manifest, incarnation, .. } => {
                 (process.seat, process.incarnation) = (manifest, incarnation);
+                process.links.clone().into_keys().for_each(|link| self.close(firm, link));
             }
+            Effect::Manifest { known, .. } => process.known = known,
             Effect::Disconnect { link, .. } => self.close(firm, link),
             Effect::Run(job) => self.after(delay_us / 4, firm, Task::Run(job)),
             Effect::Answers(all) => {
