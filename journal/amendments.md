@@ -1,0 +1,64 @@
+# Amending an open head
+
+## The problem
+
+A new firm, a departure, a stolen head key or one more asset meant closing the head. That is a window with no money, and a new address for every customer.
+`docs/protocol.md` has the steps. This file has what was chosen in building them. Each alternative below was rejected by reading the code, and none was built.
+
+## How history is checked after an amendment
+
+About 60 places check a certificate, a receipt or a round against one `&Manifest`.
+
+| Option | Cost |
+|---|---|
+| A new type for all of a head's manifests | Every one of those signatures changes, in nine crates and three clients. |
+| Each manifest has the one before in its bytes | An `Amend` of 16 members passes the ledger's 16 KB at the third amendment. |
+| **A manifest carries the earlier ones outside its bytes** | `amends.previous` pins them. No signature changed, and an operator has one file. |
+
+The price is that `verify` now accepts old keys, so whoever keeps a best certificate must rank by edition. Views and kits also grow by up to 4.7 KB for each amendment, which is why there are at most 256.
+
+`/v1/manifest` still gives the first manifest. Programs compare its hash with a head id that they trust, and an amended one would pass that test whoever wrote it.
+
+## How a running member turns
+
+Twelve modules hold an `Identity`, and go by places in it.
+
+| Option | Cost |
+|---|---|
+| Restart the node at the turn | Clients lose their connections, and the state takes seconds to load. |
+| Let every module hold two manifests, and carry both on each link | A cost in every round, and in the code that was being rebuilt for speed. |
+| **Drop the links, give the modules a new identity, and recover as after a start** | One handshake. The state and the waiting transfers stay. |
+
+If members and keys stay, not even that happens: links go by the edition that brought the present keys. An ordinary poll pays two comparisons, twice.
+
+The design had a member turn once the last old snapshot is *saved*. That cannot be the rule for links. A member that has saved it turns, and then one that lacks its hold could never get it.
+A restart would also have to remember on which side it was. So **the best certificate alone decides.** Two things follow:
+
+- The last old snapshots may be held by the new members. Holding only new headers would keep receipts simpler, but a joiner has saved nothing, and may not seal 64 rounds past that. So a receipt's holds may be the next manifest's.
+- A member can still miss the last old certificate. Guards send that one to the ledger too, which costs at most a fee. Without it the simulator finds a head that stalls for good (`keep-the-last-header-back`).
+
+## The state
+
+Places shift when a firm leaves, and entries store their lane's place. One pass rewrites them, and a join skips it. A checkpoint that is being listed reads those same fields with no lock,
+so the turn first lists its rest into memory. Putting the turn off until no checkpoint is pending would avoid that, but then nobody could know the last old round 64 rounds ahead.
+
+## Rules added to the design
+
+- At least one head key stays. Otherwise no member is safe at any step.
+- A key never changes its member or its use. So a head key leads to one funds key in all manifests, and an old kit can find its member.
+- A joiner may close with a certificate of the announced manifest. Otherwise it would first need a `Sync`, which liars can delay.
+- A joiner signs no seal in the agreement, so nothing showed its consent: anyone's card would have stalled the head. Each approval now calls its node under the new manifest.
+
+## What failed
+
+- In 21 of the first 200 seeds with amended terms, one of two things went wrong. The ledger refused a close whose certificate a turn had outdated. And a member on an empty disk called its peers' certificates false, until the ledger had shown it their manifest.
+- At first a joiner fetched the state at the turn, while the head waited. The ledger's headers are no target for catching up earlier, as the last is 10 blocks old by then. So members take its link from the announcement on, and show it their best certificate every 50 ms.
+
+## What is left
+
+1. A wallet or an archive believes any certificate of an old manifest. So liars who get all head keys of one, for example from firms that have all left, could show it a false payment. It should check old rounds backwards from a certificate of the newest manifest.
+2. A group cannot replace its keys, because its nodes know each other by the head key. Its approval is refused.
+3. A joiner does not check the state for account records of its funds key. Its operator is told to.
+4. Nothing checks a watchtower's fuel for a higher fee in advance, or that a leaver has no deposit under way. A member that joins, leaves or changes its key refuses transfers, but still answers reads.
+5. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
+6. `checker/` reads no amended head, and the audit of `headwater bench` none that a firm has left.
