@@ -52,7 +52,9 @@ def workload(
     text += "max_funding_blocks = 18\nmax_exit_blocks = 0\n"
     for setting in [f"duration_s={end_s + 1}", *settings]:
         field, value = setting.split("=")
-        text = re.sub(rf"(?m)^{field} = .*", f"{field} = {value}", text)
+        text, found = re.subn(rf"(?m)^{field} = .*", f"{field} = {value}", text)
+        if not found:
+            text = text.replace("[[heads]]", f"[[heads]]\n{field} = {value}")
     for at_s in kills_s:
         text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0.1\nkind = "kill"\nvalue = 0\n'
         text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 8000\n"

@@ -339,3 +339,18 @@ fn clients_beside_their_members_wait_for_each_others_inputs_and_are_audited_as_o
     let without_home = report(start(folder.path(), &["audit", "1", "2"]));
     assert!(without_home["missed"].to_string().contains("only 0 of 2 heads"));
 }
+
+#[test]
+fn a_stale_close_in_three_assets_conserves_each_by_itself() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = std::fs::read_to_string(workload("stale-close")).unwrap();
+    let text = text.replace("[[heads]]", "[[heads]]\nassets = 3");
+    std::fs::write(folder.path().join("three.toml"), text).unwrap();
+    let found = report(start(folder.path(), &["bench", "three.toml", "--history", "history"]));
+    assert_eq!(found["violations"], json!([]));
+    let mut history = read_history(&folder.path().join("history")).unwrap().unwrap();
+    let payouts = &mut history.heads[0].ledger.payouts;
+    payouts.iter_mut().find(|it| it.entry.asset.0 == 2).unwrap().entry.asset.0 = 1;
+    let violations = audit(&history).unwrap().violations;
+    assert!(violations.iter().any(|it| it.contains("went in")), "{violations:#?}");
+}

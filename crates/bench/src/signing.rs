@@ -42,8 +42,8 @@ impl KeyRing {
 /// What a head's transfers depend on, besides its plan and its keys.
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
-    /// The id of step 0.
-    pub funding: DepositId,
+    /// The ids of the first steps, one for each asset.
+    pub funding: [DepositId; headwater_format::limits::MAX_ASSETS],
     pub valid_from: u64,
     pub valid_until: u64,
 }
@@ -74,7 +74,7 @@ impl Signed {
         terms: Terms,
         is_sent_here: impl Fn(Kind, usize) -> bool + Sync,
     ) -> Self {
-        let ids = vec![terms.funding];
+        let ids = terms.funding[..plan.assets].to_vec();
         let mut signed = Self { plan, addresses, ids, encoded: Vec::new(), terms };
         signed.hash_ids();
         let (plan, ids) = (&signed.plan, &signed.ids);
@@ -108,7 +108,7 @@ impl Signed {
     fn hash_ids(&mut self) {
         let (count, mut draft) = (self.plan.steps.len(), empty_body());
         self.ids.reserve_exact(count - 1);
-        for first in (1..count).step_by(BATCH_STEPS) {
+        for first in (self.plan.assets..count).step_by(BATCH_STEPS) {
             let early = |draft: &mut Body, step| {
                 self.plan.parents(step).all(|parent| parent < first).then(|| self.id(step, draft))
             };
@@ -148,12 +148,15 @@ impl Signed {
             let index = coin as usize - plan.outputs(maker).start;
             match (maker, kind) {
                 (_, Kind::UnknownInput) => EntryId::of_output(ids[maker], usize::MAX - index),
-                (0, _) => EntryId::of_deposit(ids[0], index),
+                _ if maker < plan.assets => EntryId::of_deposit(ids[maker], index),
                 _ => EntryId::of_output(ids[maker], index),
             }
         };
         let coins = plan.coins[plan.outputs(step)].iter();
-        let outputs = coins.map(|coin| Output::new(coin.amount, self.addresses[coin.key as usize]));
+        let outputs = coins.map(|coin| Output {
+            asset: plan.asset(step),
+            ..Output::new(coin.amount, self.addresses[coin.key as usize])
+        });
         body.outputs.clear();
         body.outputs.extend(outputs);
         body.inputs.clear();

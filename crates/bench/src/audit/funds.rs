@@ -9,12 +9,12 @@ use super::model::Model;
 use super::{Breaches, Case, Findings};
 use crate::history::{Fate, PaidFor, Payout};
 
-/// The payouts that no check has accounted for yet.
-struct Unexplained(HashMap<PaidFor, Payout>);
+/// The payouts that no check has accounted for yet. A member has one in each asset.
+struct Unexplained(HashMap<(PaidFor, Option<Asset>), Payout>);
 
 impl Unexplained {
     fn take(&mut self, reason: PaidFor) -> Option<Entry> {
-        self.0.remove(&reason).map(|payout| payout.entry)
+        self.0.remove(&(reason, None)).map(|payout| payout.entry)
     }
 }
 
@@ -22,14 +22,16 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
     let head = case.head;
     let mut paid = Unexplained(HashMap::default());
     for payout in &head.ledger.payouts {
-        if paid.0.insert(payout.reason, *payout).is_some() {
+        let asset = matches!(payout.reason, PaidFor::Member { .. }).then_some(payout.entry.asset);
+        if paid.0.insert((payout.reason, asset), *payout).is_some() {
             breaches.add(7, format_args!("{:?} was paid twice", payout.reason));
         }
         if !payout.is_spendable {
             breaches.add(9, format_args!("{:?} is not spendable on the ledger", payout.reason));
         }
     }
-    conservation(case, breaches);
+    let assets = head.manifest.units().into_iter().map(|it| it.asset);
+    assets.clone().for_each(|asset| conservation(case, asset, breaches));
     deposits(case, &mut paid, breaches);
     let (fetched, on_ledger) = (head.snapshots.len() as u64, head.ledger.head.certificate.number());
     if fetched < on_ledger && (head.settled_number().is_some() || case.survivors().is_empty()) {
@@ -42,25 +44,28 @@ pub(super) fn check(case: Case, model: &Model, breaches: &mut Breaches, findings
         return;
     }
     withdrawals(case, model, &mut paid, breaches);
-    members(case, model, &mut paid, breaches);
+    assets.for_each(|asset| members(case, model, asset, &mut paid, breaches));
     owners(case, model, &mut paid, breaches);
-    for reason in paid.0.keys() {
+    for (reason, _) in paid.0.keys() {
         breaches.add(6, format_args!("the ledger paid {reason:?}, which was not owed"));
     }
 }
 
-fn conservation(case: Case, breaches: &mut Breaches) {
+fn conservation(case: Case, asset: Asset, breaches: &mut Breaches) {
     let (head, ledger) = (case.head, &case.head.ledger);
     let was_absorbed = |fate| matches!(fate, Fate::Absorbed { .. });
-    let absorbed = ledger.deposits.iter().filter(|deposit| was_absorbed(deposit.fate));
+    let absorbed = ledger
+        .deposits
+        .iter()
+        .filter(|it| was_absorbed(it.fate) && head.plan.asset(it.step) == asset);
     let paid_in: u128 =
         absorbed.clone().map(|deposit| u128::from(head.plan.sole_coin(deposit.step).amount)).sum();
     let from_head = ledger.payouts.iter().filter(|payout| match payout.reason {
         PaidFor::Refund { deposit } => absorbed.clone().any(|d| head.ids[d.step] == deposit),
-        _ => true,
+        _ => payout.entry.asset == asset,
     });
     let paid_out: u128 = from_head.map(|payout| u128::from(payout.entry.amount)).sum();
-    let held = ledger.head.balance.of(Asset::COIN);
+    let held = ledger.head.balance.of(asset);
     if paid_out + held != paid_in {
         breaches.add(6, format_args!("{paid_in} went in, {paid_out} came out and {held} is held"));
     }
@@ -76,7 +81,11 @@ fn deposits(case: Case, paid: &mut Unexplained, breaches: &mut Breaches) {
             _ => false,
         };
         let amount = head.plan.sole_coin(deposit.step).amount;
-        let due = is_refund_due.then_some(Entry::new(amount, deposit.refund));
+        let due = is_refund_due.then_some(Entry {
+            amount,
+            address: deposit.refund,
+            asset: head.plan.asset(deposit.step),
+        });
         let got = paid.take(PaidFor::Refund { deposit: head.ids[deposit.step] });
         let is_over = ledger.height > deposit.deadline || ledger.head.phase != Phase::Open;
         let (name, fate) = (case.name(deposit.step), deposit.fate);
@@ -96,7 +105,11 @@ fn withdrawals(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut
     for (number, &step) in (0..).zip(&model.withdrawals) {
         let coin = head.plan.sole_coin(step);
         let address = Address::owner_only(head.addresses[coin.key as usize].owner);
-        let due = (number < shown).then_some(Entry::new(coin.amount, address));
+        let due = (number < shown).then_some(Entry {
+            amount: coin.amount,
+            address,
+            asset: head.plan.asset(step),
+        });
         let got = paid.take(PaidFor::Withdrawal { number });
         if got != due {
             breaches.add(7, format_args!("{} was paid {got:?}, not {due:?}", case.name(step)));
@@ -104,14 +117,20 @@ fn withdrawals(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut
     }
 }
 
-fn members(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Breaches) {
+fn members(
+    case: Case,
+    model: &Model,
+    asset: Asset,
+    paid: &mut Unexplained,
+    breaches: &mut Breaches,
+) {
     if case.head.settled_number().is_none() {
         return;
     }
     for (member, card) in case.head.manifest.first().members.iter().enumerate() {
-        let got = paid.take(PaidFor::Member { member });
+        let got = paid.0.remove(&(PaidFor::Member { member }, Some(asset))).map(|it| it.entry);
         let (amount, due) =
-            (got.map_or(0, |entry| entry.amount), model.totals.member(member, Asset::COIN));
+            (got.map_or(0, |entry| entry.amount), model.totals.member(member, asset));
         if got.is_some_and(|entry| entry.address != Address::owner_only(card.keys.funds)) {
             breaches.add(9, format_args!("member {member}'s funds key cannot spend its payout"));
         } else if amount != due {
@@ -127,23 +146,23 @@ fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Brea
     let Some(snapshot) = head.snapshots[..last].last() else { return };
     let all = &snapshot.certificate.header.other_owners;
     let others = model.totals.others().iter();
-    let due: BTreeMap<PublicKey, u128> = others
-        .map(|(&(key, _), &total)| (head.addresses[key as usize].owner, total.into()))
+    let due: BTreeMap<(PublicKey, Asset), u128> = others
+        .map(|(&(key, asset), &total)| ((head.addresses[key as usize].owner, asset), total.into()))
         .collect();
     let mut shown = Vec::new();
     for page in &head.pages {
         if !page.belongs_to(all) {
             breaches.add(6, format_args!("page {} is not the last snapshot's", page.index));
         }
-        shown.extend(page.owners.iter().map(|listed| (listed.owner, listed.total)));
+        shown.extend(page.owners.iter().map(|listed| ((listed.owner, listed.asset), listed.total)));
     }
     for entry in (0..due.len() as u64).filter_map(|leaf| paid.take(PaidFor::Owner { leaf })) {
-        shown.push((entry.address.owner, entry.amount));
+        shown.push(((entry.address.owner, entry.asset), entry.amount));
     }
     for &(owner, amount) in &shown {
         let due = due.get(&owner).copied().unwrap_or(0);
         if u128::from(amount) != due {
-            breaches.add(6, format_args!("owner {owner} gets {amount}, not {due}"));
+            breaches.add(6, format_args!("owner {} gets {amount}, not {due}", owner.0));
         }
     }
     shown.sort_unstable();

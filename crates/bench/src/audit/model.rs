@@ -1,7 +1,7 @@
 //! Gives the reference model each snapshot's transfers as planned, and compares totals.
 
 use foldhash::HashMap;
-use headwater_format::{Asset, TransferId};
+use headwater_format::TransferId;
 use headwater_model::{Owner, Totals};
 use rayon::prelude::*;
 
@@ -90,7 +90,10 @@ impl Model {
                 return;
             };
             self.credited_count += 1;
-            self.totals.count_deposit([(Asset::COIN, case.head.plan.sole_coin(step).amount)]);
+            self.totals.count_deposit([(
+                case.head.plan.asset(step),
+                case.head.plan.sole_coin(step).amount,
+            )]);
             self.applied_in[step] = snapshot;
             self.make_outputs(case, step);
         }
@@ -116,12 +119,12 @@ impl Model {
         for &coin in plan.inputs(step) {
             self.unspent[coin as usize] = false;
             let coin = plan.coins[coin as usize];
-            self.balances[coin.key as usize] -= u128::from(coin.amount);
-            self.totals.take(owner_of(plan, coin), (Asset::COIN, coin.amount));
+            self.balances[coin.key as usize] -= counted(plan, coin);
+            self.totals.take(owner_of(plan, coin), (plan.asset(step), coin.amount));
         }
         if kind == Kind::Withdrawal {
             self.withdrawals.push(step);
-            self.totals.count_withdrawal((Asset::COIN, plan.sole_coin(step).amount));
+            self.totals.count_withdrawal((plan.asset(step), plan.sole_coin(step).amount));
         } else {
             self.make_outputs(case, step);
         }
@@ -132,8 +135,8 @@ impl Model {
         for coin in plan.outputs(step) {
             self.unspent[coin] = true;
             let coin = plan.coins[coin];
-            self.balances[coin.key as usize] += u128::from(coin.amount);
-            self.totals.add(owner_of(plan, coin), (Asset::COIN, coin.amount));
+            self.balances[coin.key as usize] += counted(plan, coin);
+            self.totals.add(owner_of(plan, coin), (plan.asset(step), coin.amount));
         }
     }
 }
@@ -153,6 +156,12 @@ fn applied_steps(head: &HeadHistory) -> Vec<Vec<Option<u32>>> {
         (head.ids[step as usize] == *id).then_some(step)
     };
     head.snapshots.par_iter().map(|snapshot| snapshot.ids.iter().map(step).collect()).collect()
+}
+
+/// A key's balance is read only in its own asset.
+fn counted(plan: &Plan, coin: Coin) -> u128 {
+    let is_own = plan.asset_of_key(coin.key) == plan.asset(coin.made_by as usize);
+    if is_own { coin.amount.into() } else { 0 }
 }
 
 fn owner_of(plan: &Plan, coin: Coin) -> Owner<u32> {

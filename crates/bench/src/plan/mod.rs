@@ -10,6 +10,7 @@ mod traffic;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_format::Asset;
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use rayon::prelude::*;
 
@@ -58,6 +59,7 @@ pub struct Step {
     pub kind: Kind,
     /// The connection that it is sent on.
     pub line: u16,
+    asset: u8,
     first_input: u32,
     first_output: u32,
 }
@@ -88,6 +90,8 @@ pub struct Duplicate {
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     pub keys: Vec<Custody>,
+    /// The first steps are a deposit of each.
+    pub assets: usize,
     /// The member that each connection goes to.
     pub lines: Vec<u8>,
     /// Each comes after the steps whose outputs it spends.
@@ -102,7 +106,7 @@ pub struct Plan {
 impl Plan {
     pub fn new(workload: &Workload, head: usize) -> anyhow::Result<Self> {
         let group = workload.group(head);
-        let mut plan = Self::default();
+        let mut plan = Self { assets: group.assets, ..Self::default() };
         let rate_per_weight =
             workload.top_rate() * group.rate_scale / group.weights.iter().sum::<f64>();
         for (member, weight) in group.weights.iter().enumerate() {
@@ -114,6 +118,18 @@ impl Plan {
         let loaded = load::add(&mut plan, &mut draws, group)?;
         traffic::add(&mut plan, draws, &loaded, workload, head)?;
         Ok(plan)
+    }
+
+    /// What an account holds. Funds keys also hold the first entries' money on its way to them.
+    pub fn asset_of_key(&self, key: u32) -> Asset {
+        let asset = Asset(key % self.assets as u32);
+        let is_coin = asset.is_coin() || matches!(self.keys[key as usize], Custody::Funds { .. });
+        if is_coin { Asset::COIN } else { asset }
+    }
+
+    /// Of all that `step` spends and makes.
+    pub fn asset(&self, step: usize) -> Asset {
+        Asset(self.steps[step].asset.into())
     }
 
     /// The numbers of the coins that `step` spends.
@@ -172,6 +188,7 @@ impl Plan {
             (coin.key as usize) < self.keys.len() && (coin.made_by as usize) < self.steps.len()
         };
         self.steps.is_sorted_by(rises)
+            && self.assets > 0
             && self.steps.first().is_some_and(|first| first.kind == Kind::Deposit)
             && self.steps.last().is_some_and(ends_inside)
             && self.steps.iter().all(|step| usize::from(step.line) < self.lines.len())
@@ -185,7 +202,19 @@ impl Plan {
     fn push(&mut self, kind: Kind, at: Slot, inputs: &[u32], outputs: &[(u32, u64)]) -> usize {
         let made_by = self.steps.len() as u32;
         let (first_input, first_output) = (self.inputs.len() as u32, self.coins.len() as u32);
-        self.steps.push(Step { due_us: at.due_us, kind, line: at.line, first_input, first_output });
+        let asset = match inputs.first() {
+            Some(&coin) => self.steps[self.coins[coin as usize].made_by as usize].asset,
+            None if self.steps.len() < self.assets => made_by as u8,
+            None => 0,
+        };
+        self.steps.push(Step {
+            due_us: at.due_us,
+            kind,
+            line: at.line,
+            asset,
+            first_input,
+            first_output,
+        });
         self.inputs.extend(inputs);
         self.coins.extend(outputs.iter().map(|&(key, amount)| Coin { amount, key, made_by }));
         made_by as usize

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use headwater_format::Asset;
 use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
 use rand_distr::Exp1;
@@ -46,7 +47,12 @@ pub(super) fn add(
     let (group, traffic) = (workload.group(head), &workload.traffic);
     let members = group.members;
     let mut purses = Purses::new(plan.keys.len(), members);
-    loaded.coins.clone().for_each(|coin| purses.put(plan.coins[coin as usize].key, coin, 0));
+    loaded
+        .coins
+        .iter()
+        .cloned()
+        .flatten()
+        .for_each(|coin| purses.put(plan.coins[coin as usize].key, coin, 0));
     let (link_chance, chain_length) = chain_odds(traffic);
     let mut planner =
         Planner { plan, draws, purses, traffic, members, link_chance, chain_length, bad_count: 0 };
@@ -112,7 +118,10 @@ impl Planner<'_> {
         let member = self.draws.member();
         let at = Slot { due_us, line: self.draws.line(member) };
         if kind == Kind::Deposit {
-            let output = (self.draws.payer(member), self.draws.amounts(DRAWS_PER_DEPOSIT));
+            let output = (
+                self.key_in(Asset::COIN, |it| it.payer(member)),
+                self.draws.amounts(DRAWS_PER_DEPOSIT),
+            );
             self.plan.push(kind, at, &[], &[output]);
         } else if let Some(inputs) = self.take(member, 1, due_us) {
             let coin = self.plan.coins[inputs[0] as usize];
@@ -213,12 +222,13 @@ impl Planner<'_> {
         let coins = &self.plan.coins;
         let payer = coins[inputs[0] as usize].key;
         let total: u64 = inputs.iter().map(|&coin| coins[coin as usize].amount).sum();
+        let asset = self.plan.asset_of_key(payer);
         let count = total.min(count as u64);
         if count == 1 {
-            return vec![(self.draws.payee(), total)];
+            return vec![(self.key_in(asset, Draws::payee), total)];
         }
         let mut outputs = Vec::with_capacity(count as usize);
-        outputs.extend((1..count).map(|_| (self.draws.payee(), self.draws.amount())));
+        outputs.extend((1..count).map(|_| (self.key_in(asset, Draws::payee), self.draws.amount())));
         let sum = |outputs: &[(u32, u64)]| outputs.iter().map(|output| output.1).sum::<u64>();
         let wanted = sum(&outputs);
         if wanted >= total {
@@ -230,6 +240,15 @@ impl Planner<'_> {
         }
         outputs.push((payer, total - sum(&outputs)));
         outputs
+    }
+
+    fn key_in(&mut self, asset: Asset, draw: impl Fn(&mut Draws) -> u32) -> u32 {
+        loop {
+            let key = draw(&mut self.draws);
+            if self.plan.asset_of_key(key) == asset {
+                return key;
+            }
+        }
     }
 
     fn shape(&mut self, Shapes(phase, shares): &Shapes) -> (usize, usize) {

@@ -48,18 +48,18 @@ impl Clients {
         branches: Vec<Relay>,
         purse: Purse,
         observer: Observer,
-        first_deposit: (TransferId, DepositRecord),
+        first_deposits: Vec<(TransferId, DepositRecord)>,
     ) -> Result<Self> {
         let head = senders.head;
         let (plan, manifest) = (&senders.board.signed.plan, &stage.devnet.plan().manifests[head]);
-        let steps: Vec<_> = plan.steps_of(Kind::Deposit).skip(1).collect();
+        let steps: Vec<_> = plan.steps_of(Kind::Deposit).skip(plan.assets).collect();
         let values: Vec<_> = steps.iter().map(|&step| plan.sole_coin(step).amount).collect();
         let deposit_grants = steps.into_iter().zip(purse.grants(stage, &values).await?).collect();
         let stale = stage.workload.faults_of(head).filter(|f| f.kind == FaultKind::StaleClose);
         let values = vec![0; stale.count()];
         let close_grants =
             purse.grants_at(stage, &values, manifest.terms.dispute_fee).await?.into();
-        let (id, deposits, heard) = (manifest.head_id(), vec![first_deposit].into(), Vec::new());
+        let (id, deposits, heard) = (manifest.head_id(), first_deposits.into(), Vec::new());
         Ok(Self {
             head,
             id,

@@ -9,6 +9,7 @@ use headwater_client::Client;
 use headwater_devnet::{
     Devnet, Hosts, LedgerSettings, MachineId, MemberId, MemberPlan, Plan, Spec,
 };
+use headwater_format::{Asset, Unit};
 use headwater_format::{decode, hash_of};
 
 use super::clock::Clock;
@@ -32,6 +33,10 @@ pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Re
         spec.groups.extend((0..group.members).map(|member| MemberId { head, member }));
     }
     spec.terms.window_blocks = workload.ledger.contest_blocks;
+    let assets = workload.heads.iter().map(|group| group.assets as u32).max().unwrap_or(1);
+    spec.assets = (1..assets)
+        .map(|it| Unit { asset: Asset(it), code: format!("A{it}"), decimals: 2 })
+        .collect();
     let most_entries = workload.heads.iter().map(|group| group.entries as u64).max().unwrap_or(0);
     spec.terms.max_entries = spec.terms.max_entries.max(2 * most_entries).min(1 << 30);
     spec.ledger = LedgerSettings {

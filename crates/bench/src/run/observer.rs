@@ -199,7 +199,10 @@ impl Observer {
         let (client, signed) = (&self.clients[probe.member], &self.board.signed);
         // The key of a random output, so that busy keys are read most.
         let key = signed.plan.coins[rand::random_range(0..signed.plan.coins.len())].key;
-        let balance = client.balance(&signed.addresses[key as usize]).await?;
+        let balance = client
+            .in_asset(signed.plan.asset_of_key(key))
+            .balance(&signed.addresses[key as usize])
+            .await?;
         probe.read = Some(Read { snapshot: balance.snapshot, key, amount: balance.amount });
         self.board.told.fetch_max(balance.snapshot, Relaxed);
 
@@ -259,10 +262,13 @@ impl Observer {
         let signed = &self.board.signed;
         let latest = client.latest_snapshot().await?.header;
         let (mut snapshot, mut pages, mut listed) = (latest.number, Vec::new(), BTreeSet::new());
-        for (custody, address) in signed.plan.keys.iter().zip(&signed.addresses) {
+        for ((custody, address), key) in signed.plan.keys.iter().zip(&signed.addresses).zip(0..) {
             let is_complete = pages.len() as u64 >= latest.other_owners.page_count();
             if *custody == Custody::Own && !is_complete && !listed.contains(&address.owner) {
-                let reply = client.fanout_page(&address.owner).await?;
+                let reply = client
+                    .in_asset(signed.plan.asset_of_key(key))
+                    .fanout_page(&address.owner)
+                    .await?;
                 snapshot = reply.snapshot;
                 listed.extend(reply.page.iter().flat_map(|page| &page.owners).map(|o| o.owner));
                 pages.extend(reply.page);

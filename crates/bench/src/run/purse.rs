@@ -24,6 +24,8 @@ pub struct Purse {
 pub struct Grant {
     entry: EntryId,
     fee: u64,
+    /// One more, for a deposit of another asset.
+    other: Option<EntryId>,
 }
 
 impl Purse {
@@ -40,11 +42,20 @@ impl Purse {
         self.grants_at(stage, values, FEE).await
     }
 
+    pub async fn grant_for(&self, stage: &Stage, deposited: Entry) -> Result<Grant> {
+        if deposited.asset.is_coin() {
+            return Ok(self.grants(stage, &[deposited.amount]).await?[0]);
+        }
+        let money = [Entry { address: self.address(), ..deposited }];
+        let other = patiently(|| stage.admin.faucet(&money)).await?.pop();
+        Ok(Grant { other, ..self.grants(stage, &[0]).await?[0] })
+    }
+
     pub async fn grants_at(&self, stage: &Stage, values: &[u64], fee: u64) -> Result<Vec<Grant>> {
         let entry = |value: &u64| Entry::new(value.saturating_add(fee), self.address());
         let entries: Vec<_> = values.iter().map(entry).collect();
         let ids = patiently(|| stage.admin.faucet(&entries)).await?;
-        Ok(ids.into_iter().map(|entry| Grant { entry, fee }).collect())
+        Ok(ids.into_iter().map(|entry| Grant { entry, fee, other: None }).collect())
     }
 
     pub fn deposit(&self, grant: Grant, entry: Entry, deadline: u64) -> Transfer {
@@ -100,8 +111,12 @@ impl Purse {
     }
 }
 
-fn body(Grant { entry, fee }: Grant, operation: Operation) -> Body {
-    Body { fee, operation: Some(Box::new(operation)), ..Body::new(vec![entry], Vec::new()) }
+fn body(Grant { entry, fee, other }: Grant, operation: Operation) -> Body {
+    Body {
+        fee,
+        operation: Some(Box::new(operation)),
+        ..Body::new([entry].into_iter().chain(other).collect(), Vec::new())
+    }
 }
 
 /// Offers `transfer` at each new tip until the ledger queues it.

@@ -47,7 +47,7 @@ struct Greeting {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
-    Terms(Terms),
+    Terms(Box<Terms>),
     /// The branch has signed its transfers, and this is the fingerprint of all their ids.
     Ready(Hash),
     /// The newest saved snapshot, and the words of the board that have changed.
@@ -113,12 +113,12 @@ impl Relay {
     }
 
     pub async fn send_terms(&mut self, terms: Terms) -> Result<()> {
-        self.send(&Message::Terms(terms)).await
+        self.send(&Message::Terms(terms.into())).await
     }
 
     pub async fn terms(&mut self) -> Result<Terms> {
         match self.receive().await? {
-            Message::Terms(terms) => Ok(terms),
+            Message::Terms(terms) => Ok(*terms),
             _ => bail!("host {} spoke out of turn", self.host),
         }
     }

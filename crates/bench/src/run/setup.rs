@@ -38,7 +38,7 @@ pub struct Funded {
     keys: KeyRing,
     clients: Vec<Entrances>,
     purse: Purse,
-    deposit: (TransferId, DepositRecord),
+    deposits: Vec<(TransferId, DepositRecord)>,
     valid_from: u64,
 }
 
@@ -59,21 +59,34 @@ pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> 
     }
 
     let purse = Purse::new(stage.devnet.plan().manifests[head].head_id());
-    let coin = plan.sole_coin(0);
-    let entry = Entry::new(coin.amount, keys.addresses[coin.key as usize]);
-    let grant = purse.grants(&stage, &[entry.amount]).await?[0];
-    let offered_height = patiently(|| stage.ledger.info()).await?.height;
-    let deadline = offered_height + FUNDING_DEADLINE_BLOCKS;
-    let transfer = purse.deposit(grant, entry, deadline);
-    purse::queue(&stage, &transfer).await?;
+    let deposit = async |step| {
+        let coin = plan.sole_coin(step);
+        let entry = Entry {
+            asset: plan.asset(step),
+            ..Entry::new(coin.amount, keys.addresses[coin.key as usize])
+        };
+        let grant = purse.grant_for(&stage, entry).await?;
+        let offered_height = patiently(|| stage.ledger.info()).await?.height;
+        let deadline = offered_height + FUNDING_DEADLINE_BLOCKS;
+        let transfer = purse.deposit(grant, entry, deadline);
+        purse::queue(&stage, &transfer).await?;
+        let (refund, fate) = (purse.address(), Fate::Absent);
+        anyhow::Ok((
+            entry,
+            (transfer.id(), DepositRecord { step, offered_height, deadline, refund, fate }),
+        ))
+    };
+    let (entries, deposits): (Vec<_>, _) =
+        try_join_all((0..plan.assets).map(deposit)).await?.into_iter().unzip();
     let is_credited = async || {
-        ensure!(clients[0].any.balance(&entry.address).await?.amount > 0, "it is not credited");
+        for entry in &entries {
+            let balance = clients[0].any.in_asset(entry.asset).balance(&entry.address).await?;
+            ensure!(balance.amount > 0, "it is not credited");
+        }
         Ok(clients[0].any.status().await?.member.snapshot_height)
     };
     let valid_from = until(is_credited).await.context("the first deposit did not arrive")?;
-    let refund = purse.address();
-    let record = DepositRecord { step: 0, offered_height, deadline, refund, fate: Fate::Absent };
-    Ok(Funded { head, plan, keys, clients, purse, deposit: (transfer.id(), record), valid_from })
+    Ok(Funded { head, plan, keys, clients, purse, deposits, valid_from })
 }
 
 pub async fn key_ring(stage: &Stage, head: usize, plan: Plan) -> Result<(KeyRing, Plan)> {
@@ -108,11 +121,12 @@ pub async fn load(
     turns: Arc<Semaphore>,
 ) -> Result<Clients> {
     let _turn = turns.acquire().await?;
-    let Funded { head, plan, keys, clients: entrances, purse, deposit, valid_from } = funded;
+    let Funded { head, plan, keys, clients: entrances, purse, deposits, valid_from } = funded;
     let workload = &stage.workload;
     let valid_blocks = (workload.duration_s + SET_UP_ALLOWANCE_S) / workload.ledger.block_s;
     let valid_until = patiently(|| stage.ledger.info()).await?.height + valid_blocks as u64;
-    let terms = Terms { funding: deposit.0, valid_from, valid_until };
+    let funding = std::array::from_fn(|at| deposits.get(at).map(|it| it.0).unwrap_or_default());
+    let terms = Terms { funding, valid_from, valid_until };
     try_join_all(branches.iter_mut().map(|branch| branch.send_terms(terms))).await?;
     let board = sign(&stage, head, plan, keys, terms).await?;
     let fingerprint = board.signed.fingerprint();
@@ -121,7 +135,7 @@ pub async fn load(
     let readers = entrances.iter().map(|member| member.any.clone()).collect();
     let observer = Observer::new(&stage, head, board.clone(), readers);
     let senders = Senders { head, board, entrances };
-    let mut loaded = Clients::new(&stage, senders, branches, purse, observer, deposit).await?;
+    let mut loaded = Clients::new(&stage, senders, branches, purse, observer, deposits).await?;
     loaded.send_load(&stage, micros(PATIENCE.as_secs_f64())).await?;
     let board = &loaded.senders.board;
     let unsaved = board.signed.plan.steps_of(Kind::Load).filter(|&s| !board.is_saved(s)).count();

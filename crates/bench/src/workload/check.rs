@@ -92,6 +92,11 @@ fn head_group(group: &HeadGroup) -> Result<()> {
     ensure!(group.owners.len() == group.members, "owners needs one value for each member");
     weights("weights", group.weights.iter().copied())?;
     ensure!(!group.owners.contains(&0), "owners must give each member at least one key");
+    within("assets", group.assets, 1..=headwater_format::limits::MAX_ASSETS)?;
+    ensure!(
+        group.owners.iter().all(|it| *it >= group.assets),
+        "owners must give each member a key for each asset"
+    );
     ensure!(group.entries > 0, "entries must be at least 1");
     within("self_custody_share", group.self_custody_share, SHARE)?;
     within("entry_skew", group.entry_skew, SKEW)?;

@@ -61,6 +61,9 @@ pub struct HeadGroup {
     pub owners: Vec<usize>,
     #[serde(default)]
     pub self_custody_share: f64,
+    /// Counting the coin. Each account is in one of them, and pays only its like.
+    #[serde(default = "one")]
+    pub assets: usize,
     pub entries: usize,
     pub entry_skew: f64,
     pub rate_scale: f64,
