@@ -200,7 +200,7 @@ paths:
   /v1/offers/retract:
     post:
       operationId: retract
-      summary: Take back your own offer or reservation. It stays pending while an `until` binds you.
+      summary: Take back your own offer or reservation. It is refused while an `until` binds you.
       x-scope: pay
       parameters: [{ $ref: "#/components/parameters/wait" }]
       requestBody:

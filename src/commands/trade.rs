@@ -219,7 +219,7 @@ impl Trader {
             None => match self.ask(member, Action::Look, out).await? {
                 Ok(Report { order, .. }) => order.and_then(|it| it.offered(None)),
                 Err(Refusal::NotFound) => None,
-                reply => bail!(why_unpaid(self.id(), &reply)),
+                reply => bail!(why_unpaid(self.id(), &reply, &Unit::coin())),
             },
         };
         found.filter(|it| it.entry == entry).with_context(|| {
@@ -238,10 +238,7 @@ impl Trader {
             let (manifest, order) = (&member.verifier.manifest(), order(&member).await?);
             let reply = self.ask(&member, Action::Pay(order.clone()), out).await?;
             let unit = manifest.unit(order.output.asset);
-            if let Err(Refusal::TooLittle { has }) = reply {
-                bail!("nothing was paid: the account has {}, and needs {}", unit.show(has), unit.show(order.cost()));
-            }
-            let (id, snapshot) = saved_by(&reply).with_context(|| why_unpaid(self.id(), &reply))?;
+            let (id, snapshot) = saved_by(&reply).with_context(|| why_unpaid(self.id(), &reply, &unit))?;
             let offer = ShownOffer::new(order.offered(Some(id)).context("it has no offer")?, manifest);
             let done = match order.kind() {
                 Kind::Accept => "accepted".into(),

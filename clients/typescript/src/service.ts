@@ -165,7 +165,7 @@ export class WalletService {
     return this.#settle(["offers", "decline"], { body: encoded(order) }, timeoutMs);
   }
 
-  /** Takes back your own. It stays pending while its `until` binds you. */
+  /** Takes back your own. It is refused while its `until` binds you. */
   retract(order: Decision, timeoutMs = 60_000): Promise<Report> {
     return this.#settle(["offers", "retract"], { body: encoded(order) }, timeoutMs);
   }

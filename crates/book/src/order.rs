@@ -186,8 +186,15 @@ impl Order {
         taken.or(self.output.offer.as_deref())?.until
     }
 
-    /// Whether it withdraws to an owner that the account, which is now at `present`, has replaced.
-    pub fn pays_replaced_owner(&self, present: Address) -> bool {
+    /// Whether it cannot be done as ordered, now that its account is at `present`. An offer names its
+    /// sides exactly.
+    pub fn is_void_at(&self, present: Address) -> bool {
+        let has_offer = self.takes.is_some() || self.output.offer.is_some();
+        self.pays_replaced_owner(present) || (has_offer && present != self.from)
+    }
+
+    /// That key may be a thief's.
+    fn pays_replaced_owner(&self, present: Address) -> bool {
         self.output.to_main_ledger
             && self.output.address == Address::owner_only(self.from.owner)
             && present.owner != self.from.owner

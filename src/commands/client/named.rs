@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use headwater_client::Journal;
 use headwater_client::api::{TransferAnswer, explain};
-use headwater_format::{self as format, Answer, Rejection};
+use headwater_format::{self as format, Answer, Rejection, Unit};
 use headwater_wallet::engine::*;
 use headwater_wallet::{Command, STOPPED, Time, explain_refusal};
 use tokio::time::Instant;
@@ -35,7 +35,7 @@ impl PayerArgs {
 /// Returns once the request is saved, by this run or by any before it.
 pub async fn pay_once(
     command: Command,
-    request: Request,
+    (request, unit): (Request, &Unit),
     journal: Journal,
     patience: Duration,
     out: Output,
@@ -71,7 +71,7 @@ pub async fn pay_once(
             out,
         ));
     }
-    bail!(why_unpaid(&id, &reply))
+    bail!(why_unpaid(&id, &reply, unit))
 }
 
 const RUN_AGAIN: &str =
@@ -87,7 +87,7 @@ pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {
     }
 }
 
-pub fn why_unpaid(id: &str, reply: &Reply) -> String {
+pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
     match reply.as_ref().map(|report| report.state) {
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
             format!("nothing was paid: {}", explain(Answer::Rejected(Rejection::Settled)))
@@ -126,6 +126,12 @@ pub fn why_unpaid(id: &str, reply: &Reply) -> String {
         }
         Err(refusal @ (Refusal::NeedsLedger | Refusal::LongRead)) => {
             format!("there is no outcome yet: {}. {RUN_AGAIN}", explain_refusal(id, refusal))
+        }
+        Err(Refusal::TooLittle { has }) => {
+            format!(
+                "nothing was paid: the account has {}: deposit more, or pay less",
+                unit.show(*has)
+            )
         }
         Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),
     }

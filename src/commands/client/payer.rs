@@ -338,6 +338,7 @@ impl PayerArgs {
         let ((key, from), deadline) =
             (self.key_and_address()?, Instant::now() + self.head_patience());
         let (journal, order) = self.journal_of(verifier.head(), &action)?;
+        let unit = verifier.manifest().unit(order.output.asset);
         // Release 0.4.0 left no memo in history, so only its journal knows what it paid.
         // A transfer with a memo is now refused, and the book adopts it if it was saved.
         let has_memo = |it: &Signed| {
@@ -354,14 +355,13 @@ impl PayerArgs {
                 }
                 (None, Some(id)) => {
                     let command = self.engine(member, deadline, out).await?;
-                    let request = self.request(id, action);
+                    let request = (self.request(id, action), &unit);
                     let patience = deadline.saturating_duration_since(Instant::now());
                     return Ok((pay_once(command, request, journal, patience, out).await?, None));
                 }
                 (None, None) => {
                     let preparing = prepare((client, &key, from), &order.output, deadline, out);
                     let prepared = within(self.head_patience(), preparing).await;
-                    let unit = verifier.manifest().unit(order.output.asset);
                     let (split, transfer) =
                         prepared.map_err(|it| in_unit(it, &unit)).context("nothing was paid")?;
                     let signed = Signed { split: Some(split), ..transfer.into() };

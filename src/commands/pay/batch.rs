@@ -162,7 +162,9 @@ impl<'a> Batch<'a> {
         let (fresh, requests): (Vec<_>, Vec<_>) = self.fresh.into_iter().unzip();
         let replies = command.run(requests, payer.head_patience(), |_| {}).await;
         for (row, reply) in fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
-            outcomes.push(row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply))));
+            outcomes.push(
+                row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply, unit))),
+            );
         }
         outcomes.sort_by_key(|outcome| outcome.line);
         report(rows, unit, &outcomes, out)

@@ -31,7 +31,7 @@ pub fn review(
     }
     if let Some((row, reply)) = refused.first() {
         let lines: Vec<_> = refused.iter().map(|(row, _)| row.line).collect();
-        bail!("line {}: {}{}", row.line, why_unpaid(&row.id, reply), others(&lines));
+        bail!("line {}: {}{}", row.line, why_unpaid(&row.id, reply, unit), others(&lines));
     }
     if let Some((first, transfer)) = repeats.first() {
         bail!(

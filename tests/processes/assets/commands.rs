@@ -22,6 +22,7 @@ async fn an_asset_is_deposited_paid_and_withdrawn_and_old_programs_see_none_of_i
         (format!("pay {payee} 12.50"), "--asset"),
         (format!("pay {payee} 12.505 --asset EUR"), "2 decimals"),
         (format!("pay {payee} 99999.00 --asset EUR"), "has 10000.00 EUR, and needs 99999.00 EUR"),
+        (format!("pay {payee} 99999.00 --asset EUR --id much"), "has 10000.00 EUR"),
         ("deposit 1.000 --asset GOLD".into(), "use one of COIN, EUR, BOND"),
         ("deposit 20.01 --asset EUR".into(), "has 20.00 EUR on the main ledger"),
     ] {

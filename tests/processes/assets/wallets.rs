@@ -188,6 +188,7 @@ async fn a_swap_is_offered_seen_and_accepted_once_also_by_a_wallet_with_no_journ
             "another asset",
         ),
         ("reservations", json!({ "to": firm.payee, "amount": "1" }), "needs `until`"),
+        ("offers/retract", json!({ "offer": offer }), "binds its maker"),
         ("offers/accept", json!({ "offer": offer }), "its taker is no account"),
     ] {
         let mut body = body;
@@ -292,5 +293,32 @@ async fn trades_are_as_both_openapi_files_say() {
         ["/v1/status", "/v1/manifest", "/v1/snapshots/latest", "/v1/addresses/{address}/links"]
     {
         get(path, "").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_webhook_that_asks_gets_assets_and_offers_under_types_of_their_own() {
+    let pair @ Pair { maker, taker, firm, .. } = &Pair::new().await;
+    let order = Order { to: Some(firm.account.into()), ..pair.order("hold", 9, "EUR", FAR) };
+    let held = taker.reserve(&order, soon()).await.unwrap().offer.unwrap();
+    assert_eq!(ending(maker.capture(&Decision::new("bill", held), soon()).await), "Saved");
+    let (types, mut posted) = tokio::sync::mpsc::unbounded_channel();
+    let receive = async move |body: axum::Json<Value>| _ = types.send(body["type"].clone());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, mut config) =
+        (format!("http://{}/", listener.local_addr().unwrap()), firm.config.clone());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(receive)).into_future());
+    let secret = firm.folder.path().join("secret");
+    headwater_files::write_new(&secret, "A".repeat(32), headwater_files::Readers::OwnerOnly)
+        .unwrap();
+    config["webhook"] =
+        json!({ "url": url, "secret_file": secret, "all_assets": true, "offers": true });
+    firm.restart_with(&config).await;
+    let asset = "asset.incoming";
+    for expected in ["payment.incoming", asset, asset, "offer.made", asset, "offer.ended"] {
+        assert_eq!(
+            tokio::time::timeout_at(soon(), posted.recv()).await.unwrap().unwrap(),
+            expected
+        );
     }
 }

@@ -182,7 +182,7 @@ class WalletService(Connected):
         return self._settle("/v1/offers/decline", order.model_dump_json(), timeout_s)
 
     def retract(self, order: Decision, timeout_s: float = 60) -> Report:
-        """Takes back your own. It stays pending while its `until` binds you."""
+        """Takes back your own. It is refused while its `until` binds you."""
         return self._settle("/v1/offers/retract", order.model_dump_json(), timeout_s)
 
     def capture(self, order: Decision, timeout_s: float = 60) -> Report:

@@ -47,7 +47,11 @@ fn funding(
 ) {
     let (head, most) = (case.head, case.workload.expect.max_funding_blocks);
     let known_us = known_saved_us(case);
-    let deposits = head.ledger.deposits.iter().filter(|d| d.step > 0 && d.fate != Fate::Dropped);
+    let deposits = head
+        .ledger
+        .deposits
+        .iter()
+        .filter(|d| d.step >= head.plan.assets && d.fate != Fate::Dropped);
     let deposits = deposits.map(|deposit| {
         let credited = Some(model.applied_in[deposit.step]).filter(|&snapshot| snapshot > 0);
         let height = credited.map(|snapshot| case.history.height_at(known_us[snapshot as usize]));

@@ -155,7 +155,7 @@ impl Board {
     fn unsaved_parents(&self, step: usize) -> impl Iterator<Item = usize> {
         // Step 0 is a deposit, and is credited before anything is sent.
         let parents = self.parents[self.signed.plan.input_span(step)].iter().map(|&it| it as usize);
-        parents.filter(|&parent| parent != 0 && !self.is_saved(parent))
+        parents.filter(|&parent| parent >= self.signed.plan.assets && !self.is_saved(parent))
     }
 
     /// Dates all that has happened so far to the start of traffic.

@@ -298,8 +298,7 @@ impl<R: Rows> Engine<R> {
             } else if line != Line::Signed {
                 let verdict = self.verdict_by_date(&task);
                 self.amend(key, |open| open.task.verdict = verdict);
-                // That key may be a thief's, and any other payee would not be what was ordered.
-                if task.order.is_some_and(|it| it.pays_replaced_owner(self.present(it.from))) {
+                if task.order.is_some_and(|it| it.is_void_at(self.present(it.from))) {
                     self.cancel(key);
                 }
                 self.enqueue(key);

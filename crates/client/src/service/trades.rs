@@ -112,7 +112,7 @@ impl WalletService {
         self.order("/v1/offers/decline", decision, deadline).await
     }
 
-    /// For a maker. It stays pending while the offer's `until` binds.
+    /// For a maker. It is refused while the offer's `until` binds.
     pub async fn retract(&self, decision: &Decision, deadline: Instant) -> Result<Report, Error> {
         self.order("/v1/offers/retract", decision, deadline).await
     }

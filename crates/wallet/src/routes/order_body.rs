@@ -3,11 +3,12 @@
 use std::num::{NonZeroU32, NonZeroU64};
 
 use headwater_book::{Action, Kind, Order, Request, Task};
+use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
-use headwater_format::limits::MAX_REFERENCE_BYTES;
+use headwater_format::limits::{FINALITY_BLOCKS, MAX_REFERENCE_BYTES};
 use headwater_format::{Address, Asset, Entry, HeadAddress, Offer, Output, Price, Unit};
 use headwater_http::access::Grant;
-use headwater_http::problem::Result;
+use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
 
@@ -165,9 +166,22 @@ impl ServiceState {
         // A maker can ask for anything.
         self.asset(&Some(AssetName::Number(order.output.asset.0)))?;
         grant.require_account(&order.from)?;
+        order.first_height().map_or(Ok(()), |first| self.require_lapsed(first))?;
         let side = if kind == Kind::Retract { "maker" } else { "taker" };
         let elsewhere = || bad(format!("`offer`: its {side} is no account of this wallet"));
         self.name_of(order.from).map(|_| order).ok_or_else(elsewhere)
+    }
+
+    /// An order that waited for that would make the wallet look stuck to its partner.
+    fn require_lapsed(&self, first_height: u64) -> Result<()> {
+        let code = match self.core.members.link.borrow().ledger_height {
+            Some(tip) if first_height <= tip.saturating_sub(FINALITY_BLOCKS) => return Ok(()),
+            Some(tip) if first_height > tip => ErrorCode::BadRequest,
+            _ => ErrorCode::NotReady,
+        };
+        let message = "an offer binds its maker until a final block is past its `until`: the wallet \
+                       then takes it back by itself";
+        Err(Problem::new(code, message))
     }
 
     fn asset(&self, name: &Option<AssetName>) -> Result<Asset> {
