@@ -322,3 +322,34 @@ async fn a_webhook_that_asks_gets_assets_and_offers_under_types_of_their_own() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_hands_its_pending_trades_to_its_partner_unchanged() {
+    let pair @ Pair { firm, takers, .. } = &Pair::new().await;
+    let price = Some(Price { amount: 3, asset: "COIN".into() });
+    let sale = Order { to: Some(firm.account.into()), price, ..pair.order("sell", 2, "EUR", FAR) };
+    let part = Decision { amount: Some(60), ..Decision::new("part", pair.reserve("a", FAR).await) };
+    let orders = [
+        ("/v1/offers", json!(sale)),
+        ("/v1/reservations/capture", json!(part)),
+        ("/v1/offers/accept", json!(Decision::new("buy", pair.offer("b", FAR).await))),
+    ];
+    takers.status_when(|it| it["role"] == "paying").await;
+    firm.net.members().for_each(|(_, process)| process.kill());
+    for (path, order) in &orders {
+        let report = takers.call(Method::POST, &format!("{path}?wait_ms=0"), order).await;
+        assert_eq!(report["status"], "pending");
+    }
+    takers.process.stop().await.unwrap();
+    firm.net.start_members().unwrap();
+    let file = std::fs::read_to_string(takers.home.join("wallet.toml")).unwrap();
+    let mut config: Value = toml::from_str(&file).unwrap();
+    let partner = firm.serve("partner", &config, init).await;
+    partner.status_when(|it| it["role"] == "paying" && it["condition"] == "saving").await;
+    config["partner"] = json!({ "url": *partner.url.lock().unwrap(), "token_file": "../token" });
+    takers.restart_with(&config).await;
+    partner.status_when(|it| it["saved"] == orders.len()).await;
+    for (path, order) in &orders {
+        assert_eq!(partner.call(Method::POST, path, order).await["status"], "saved");
+    }
+}

@@ -2,7 +2,7 @@
 
 from pydantic import AwareDatetime, ConfigDict
 
-from .model import U64, AddressField, Amount, Hex32, Model, SparseModel
+from .model import AddressField, Amount, Hex32, Model, SparseModel
 from .units import Unit
 
 
@@ -20,7 +20,7 @@ class Terms(Sum):
     maker: AddressField
     taker: AddressField
     price: Sum | None
-    until: U64 | None
+    until: Amount | None
     """The last height of the main ledger at which its taker can end it."""
 
 
