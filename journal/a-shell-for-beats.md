@@ -3,7 +3,7 @@
 ## The problem
 
 Sixteen members at 20,000/s had a p99 of 40 ms on Zen 3, and a bare prototype with the same signatures, encryption and syncs had about 12. The step itself
-[became one beat](beats.md). This entry is about what runs around it. Each append went to the log's thread, through the page cache and an `fdatasync`, and came
+[became one beat](../docs/protocol.md). This entry is about what runs around it. Each append went to the log's thread, through the page cache and an `fdatasync`, and came
 back by a channel. History and checkpoints synced buffered writes beside it, and upkeep listed the data folder three times every 20 ms.
 
 Figures are p50 / p99 in ms, from runs of 4 s with 200,000 or 400,000 entries, on 32 virtual Zen 3 cores without AVX-512. Those are halves of 16 real cores, so

@@ -546,7 +546,7 @@ async fn a_follower_hears_of_a_longer_block_time_while_its_lease_lasts() {
     assert_eq!(views.next().await.block_ms, BY_HAND_BLOCK_MS);
     // No poll follows this one until the follower has taken its answer.
     tokio::time::sleep(Duration::from_millis(1500)).await;
-    ledger.admin.set_block_ms(MANUAL_BLOCK_MS).await.unwrap();
-    let heard = async { while views.next().await.block_ms != MANUAL_BLOCK_MS {} };
+    ledger.admin.set_block_ms(20_000).await.unwrap();
+    let heard = async { while views.next().await.block_ms != 20_000 {} };
     tokio::time::timeout(Duration::from_secs(5), heard).await.expect("the lease has ended");
 }
