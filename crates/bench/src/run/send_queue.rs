@@ -140,7 +140,7 @@ impl SendQueue {
                     let last = Duration::from_micros(open.retry_us);
                     let next = doubling(last, LONGEST_RETRY.max(last)).nth(1).unwrap_or(last);
                     open.retry_us = next.as_micros() as u64;
-                    self.enqueue(step);
+                    self.resend(step);
                 }
                 None => {}
             }
@@ -173,6 +173,16 @@ impl SendQueue {
                 return;
             }
         }
+    }
+
+    /// Its refused chain follows it. A child that waited by itself could always come just too early.
+    fn resend(&mut self, step: u32) {
+        let follows = |next: &u32| {
+            self.open.get(next).is_some_and(|open| open.stage == Stage::Refused)
+                && self.board.signed.plan.steps[*next as usize].kind == Kind::Chained
+        };
+        let last = (step + 1..).take_while(follows).last().unwrap_or(step);
+        (step..=last).for_each(|step| self.enqueue(step));
     }
 
     fn open_step(&mut self, step: u32) -> &mut Open {
@@ -362,6 +372,20 @@ mod tests {
     fn asks_again(queue: &mut SendQueue, step: u32) -> bool {
         queue.advance(GRACE_US, Vec::new());
         queue.take_batch(GRACE_US) == [step]
+    }
+
+    #[test]
+    fn a_resent_parent_takes_its_refused_child_along() {
+        let (mut queue, _) = sent_once();
+        let child = queue.board.signed.plan.steps_of(Kind::Chained).next().unwrap() as u32;
+        for (step, advice_us) in [(child - 1, 1000), (child, GRACE_US)] {
+            queue.enqueue(step);
+            queue.take_batch(0);
+            let refusal = vec![(step.into(), Answer::Refused(Refusal::Busy))];
+            queue.take_answers(refusal, || Some(advice_us), 0);
+        }
+        queue.advance(GRACE_US / 2, Vec::new());
+        assert!(queue.take_batch(0).windows(2).any(|pair| pair == [child - 1, child]));
     }
 
     const OPEN_ENDS: [Answer; 2] = [Answer::Unknown, Answer::Refused(Refusal::Busy)];
