@@ -54,6 +54,21 @@ so the turn first lists its rest into memory. Putting the turn off until no chec
 - In 21 of the first 200 seeds with amended terms, one of two things went wrong. The ledger refused a close whose certificate a turn had outdated. And a member on an empty disk called its peers' certificates false, until the ledger had shown it their manifest.
 - At first a joiner fetched the state at the turn, while the head waited. The ledger's headers are no target for catching up earlier, as the last is 10 blocks old by then. So members take its link from the announcement on, and show it their best certificate every 50 ms.
 
+## Under load
+
+`scripts/amend_trial.py` amends a head that saves 20,000 transfers a second. The aim is no refusal, and no wait over 500 ms.
+These runs used the `quick` profile on 32 cores shared with other work, at a load average near 100. Blocks took 0.5 s, so a joiner had about 5 s to catch up.
+No run refused a transfer, and each passed the audit.
+
+| Amendment | Members | Entries | Longest wait in each run, ms |
+|---|---|---|---|
+| None | 4 | 200,000 | 87 |
+| A term | 4 | 200,000 | 226 |
+| A firm joins | 4 | 200,000 | 230, 210 |
+| A firm joins | 8 | 1,000,000 | **2,185**, 461 |
+
+The slow run's logs were not kept. A joiner that is not yet level at the turn would explain it. In the other, links and recovery took a member 56 ms.
+
 ## What is left
 
 1. A wallet or an archive believes any certificate of an old manifest. So liars who get all head keys of one, for example from firms that have all left, could show it a false payment. It should check old rounds backwards from a certificate of the newest manifest.
@@ -62,3 +77,5 @@ so the turn first lists its rest into memory. Putting the turn off until no chec
 4. Nothing checks a watchtower's fuel for a higher fee in advance, or that a leaver has no deposit under way. A member that joins, leaves or changes its key refuses transfers, but still answers reads.
 5. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
 6. `checker/` reads no amended head, and the audit of `headwater bench` none that a firm has left.
+7. A departure, a new head key and a new asset have not been timed under load.
+8. A joiner starts on an empty disk, so it may warn that it "has lost data", and owe the ledger a header.

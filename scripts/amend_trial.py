@@ -31,8 +31,10 @@ class Operators:
 
     def run(self, folder: Path, *words: str | Path) -> dict[str, Any]:
         command = [self.binary, "--json", *words]
-        printed = subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, check=True).stdout
-        return dict(json.loads(printed.splitlines()[-1]))
+        ran = subprocess.run(command, cwd=folder, stdout=subprocess.PIPE, text=True, check=False)
+        if ran.returncode:
+            raise SystemExit(ran.stdout)
+        return dict(json.loads(ran.stdout.splitlines()[-1]))
 
     def ask(self, member: Path, *words: str | Path) -> dict[str, Any]:
         url = f"http://{self.settings(member)['api']['listen']}"
@@ -50,6 +52,9 @@ class Operators:
         if kind == "join":
             keys = [self.run(new, "keygen", f"{it}.key") for it in ("head", "fuel", "funds")]
             changes = ["--card", self.card(new, keys[2]["public_key"], f"127.0.0.1:{port}")]
+            peers = f'[peers]\n{keys[2]["public_key"]} = "127.0.0.1:{port}"'
+            for file in (member / "node.toml" for member in self.members):
+                file.write_text(file.read_text().replace("[peers]", peers))
         first = self.members[0] / "manifest.json"
         propose = ["amend", "propose", "manifest.json", "--manifest", str(first), *self.ledger]
         fingerprint = self.run(new, *propose, *changes)["fingerprint"]
@@ -111,6 +116,7 @@ def main() -> None:
                 operators.follow(args.seconds - 2)
 
         with bench(binary, text, amend) as (report, _):
+            processes.close()
             print(summary(report, {}, FORM, True))
 
 
