@@ -176,21 +176,29 @@ async fn periods_join_or_are_refused_across_any_two_faults_that_leave_the_clocks
         &[(200, 200)],
         &[(200, 210)],
     ];
+    let (mut refused, mut hours) = (0, 0);
     for (first, second) in faults.iter().flat_map(|first| faults.map(|second| (first, second))) {
         for (between, after) in [(1, 0), (3, 1), (2, 8), (8, 70)] {
             let plain = |count| vec![(1, 1); count];
-            refused_hours(&[&plain(4), *first, &plain(between), second, &plain(after)].concat())
-                .await;
+            let steps = [&plain(4), *first, &plain(between), second, &plain(after)].concat();
+            refused += refused_hours(&steps).await.len();
+            hours += steps.iter().map(|(time, _)| time).sum::<u64>();
         }
     }
+    // Pinned, because refusing every period would be safe too.
+    assert_eq!((refused, hours), (11_476, 47_781));
 }
 
 #[tokio::test]
 async fn periods_of_a_quiet_head_join_or_are_refused_if_only_one_stretch_has_no_pause() {
     let (slowed, pause, idle, burst) = ((12, 6), (14, 1), (60, 60), (0, 0));
+    let mut refused = Vec::new();
     for paused in [&[slowed][..], &[slowed; 2], &[slowed, (30, 5)], &[(12, 3), burst, (12, 8)]] {
-        refused_hours(&[&[burst], paused, &[pause, burst, idle, burst]].concat()).await;
+        let steps = [&[burst], paused, &[pause, burst, idle, burst]].concat();
+        refused.push(refused_hours(&steps).await.len());
     }
+    // These are the hours up to the end of the last pause.
+    assert_eq!(refused, [26, 38, 56, 38]);
 }
 
 /// The clocks are ahead at the end, or behind from the first snapshot to the last.

@@ -139,7 +139,10 @@ fn its_backup_pays_no_refused_transfer_after_losing_its_checkpoints() -> Verdict
     Ok(())
 }
 
-fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool> {
+fn backup_from_before_the_first_round_pays(
+    saw_the_ledger: bool,
+    was_seen_as_copy: bool,
+) -> Verdict<bool> {
     let (mut world, copy) = (funded()?, FakeDisk::new(0));
     world.trade(1)?;
     let parent = side_payment(&mut world, None);
@@ -153,6 +156,9 @@ fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool
     refuse(&mut world, &child)?;
     world.answer_to(0, &parent)?;
     outgrow_the_peers_logs(&mut world)?;
+    if was_seen_as_copy {
+        append(&world, &copy, &of_a_copy());
+    }
     let is_paid = pays(&mut world, copy, &child)?;
     assert!(world.paths.count("checkpoint fetched") > 0);
     Ok(is_paid)
@@ -161,8 +167,13 @@ fn backup_from_before_the_first_round_pays(saw_the_ledger: bool) -> Verdict<bool
 #[test]
 fn its_backup_from_before_the_first_round_pays_no_refused_transfer() -> Verdict {
     // With no ledger in sight, that release noted no time.
-    for saw_the_ledger in [true, false] {
-        assert!(!backup_from_before_the_first_round_pays(saw_the_ledger)?, "{saw_the_ledger}");
+    for case @ (saw_the_ledger, was_seen_as_copy) in
+        [(true, false), (true, true), (false, false), (false, true)]
+    {
+        assert!(
+            !backup_from_before_the_first_round_pays(saw_the_ledger, was_seen_as_copy)?,
+            "{case:?}"
+        );
     }
     Ok(())
 }
