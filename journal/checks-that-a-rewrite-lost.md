@@ -51,10 +51,13 @@ Four of my checks asked too much, in 23 of the first 130,000 seeds. The old simu
 Lending to empty accounts, hourly sweeps, the limit of 64 former addresses, and dates on listings went with the old engine. So did the stories in which a listing hid another wallet's entries, as paying once no longer rests on listings.
 An idle wallet merges nothing now, so the story of 20,000 small entries has them merged as payments go on. The list of ended ids no longer depends on who sent a sweep back.
 
-## What is left
+## A reused address that was swept last
 
-If a firm went back to an address, and later swept another former address to its next key first, the reused address's feed ends at its first sweep. Release 0.7.0 kept those payments whose entries
-the late sweep took along. That needs every entry of the address, which the reader of memos does not see. No money is lost, and a test is expected to fail.
+If a firm went back to an address, and later swept another former address to its next key first, the reused address's feed ended at its first sweep. Release 0.7.0 kept the payments up to the first
+that the late sweep left behind. That needs every entry of the address, which the reader of memos does not see, so we first listed it as a known issue.
+
+It does see each sweep's inputs, and the feed knows each payment's entry. So the feed now has all of the second turn, and after it just the payments whose entries reached the present address.
+That needs no tally, and also keeps a payment that came after one which was taken back. A wallet remembers 16,384 such entries for an address, and leaves out any more.
 
 ## The sweep
 

@@ -30,7 +30,7 @@ mod request;
 mod series;
 
 pub use cache::{Cache, Place, Rows};
-pub use engine::Engine;
+pub use engine::{Engine, LateSweep};
 pub use interface::*;
 pub use note::{Digest, Note, Vouches};
 pub use order::{Kind, Order, Pocket};

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_book::{Bar, Signer};
+use headwater_book::{Bar, LateSweep, Signer};
 use headwater_client::Error;
 use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
@@ -93,6 +93,7 @@ pub struct Feed<'a> {
     pub sources: Vec<(Address, u64)>,
     /// The former addresses of which history does not show when they were given up.
     pub left_out: Vec<Address>,
+    late_sweep: Option<LateSweep>,
 }
 
 pub struct Page {
@@ -114,23 +115,28 @@ impl<'a> Feed<'a> {
         let party = part.of(address);
         let expects_no_formers =
             !account.lists_formers && service.core.members.verifier.has_only_links_from(1);
-        let mut ends = loop {
-            let look = service.core.inspect(move |it| (it.formers(address), it.bar_of(address)));
+        let (mut ends, late_sweep) = loop {
+            let look = service.core.inspect(move |it| {
+                (it.formers(address).map(|ends| (ends, it.late_sweep(address))), it.bar_of(address))
+            });
             match look.await.context("stopping")? {
                 // The feed would lack what came in there, and have what a thief pays in here.
                 (_, Some(bar @ Bar::Moved(_))) => bail!(explain_bar(bar)),
                 (Some(ends), _) => break ends,
                 // If the book names one after all, the reader's cursor makes up for it.
-                (None, _) if expects_no_formers => break Vec::new(),
+                (None, _) if expects_no_formers => break Default::default(),
                 (None, _) => ensure!(Instant::now() < deadline, "the wallet is catching up"),
             }
             sleep(SHORTEST_HINT).await;
         };
-        ends.iter_mut().for_each(|it| it.0 = address_of(part.of(it.0)));
+        for (former, end) in &mut ends {
+            *end = late_sweep.as_ref().filter(|it| it.from == *former).map(|it| it.last).max(*end);
+            *former = address_of(part.of(*former));
+        }
         let sources = ends.iter().filter_map(|&(former, end)| Some((former, end?)));
         let sources = sources.chain([(address_of(party), u64::MAX)]).collect();
         let left_out = ends.iter().filter(|it| it.1.is_none()).map(|it| it.0).collect();
-        Ok(Self { service, name, account, part, lens, party, sources, left_out })
+        Ok(Self { service, name, account, part, lens, party, sources, left_out, late_sweep })
     }
 
     /// Call it before the first `read`.
@@ -235,6 +241,9 @@ impl<'a> Feed<'a> {
             }));
         }
         payments.retain(|it| it.at.snapshot <= through);
+        if let Some(sweep) = &self.late_sweep {
+            payments.retain(|it| !sweep.leaves_out(it.address, it.at.snapshot, it.entry));
+        }
         payments.retain(|it| self.part != Part::SubAccounts || it.address.is_sub_account());
         payments.sort_by_key(|it| it.at);
         let next = places.least(&self.sources).max(Cursor::start_of(through.saturating_add(1)));

@@ -20,7 +20,7 @@ const MAX_GENERATIONS: usize = 256;
 pub struct Accounts {
     pub signers: Vec<Signer>,
     places: HashMap<Address, usize>,
-    heirs: HashMap<Address, Address>,
+    pub(super) heirs: HashMap<Address, Address>,
     records: BTreeMap<Address, Proven>,
     /// Those whose records are wanted afresh. `unasked` has them in order, less those of `asked`.
     wanted: BTreeSet<Address>,
@@ -106,63 +106,6 @@ impl<R: Rows> Engine<R> {
         });
         let heir = heirs.take(MAX_GENERATIONS).find(|it| self.owns(*it));
         heir.map_or(address, |it| it.sub_account(address.number))
-    }
-
-    /// The account's former addresses, each with the snapshot in which it was given up, if history
-    /// shows that. None until it is known.
-    pub fn formers(&self, account: Address) -> Option<Vec<(Address, Option<u64>)>> {
-        let formers: BTreeSet<_> = self.accounts.heirs.keys().copied().collect();
-        let own =
-            formers.iter().copied().filter(|it| *it != account && self.present(*it) == account);
-        let turns = self.last_turns(account, own.clone());
-        let memos_of = |address| self.sources.get(Source::Memos(self.scope(address)));
-        let with_end = |former: Address| {
-            let progress = memos_of(former)?;
-            let moves = progress.memos.moved_to.iter();
-            let own = moves.filter(|(to, _)| **to != former && self.present(**to) == account);
-            // There are no sweeps any more. So an address that was in use until now ends where the book
-            // names its heir. One that an older wallet gave up may have been a thief's for long.
-            let was_in_use = progress.was_account
-                || (progress.memos.is_served
-                    && progress.memos.moved_to.is_empty()
-                    && progress.gone_until_ms.is_none()
-                    && progress.heir.and_then(memos_of).is_some_and(|it| it.memos.are_none()));
-            let replaced_in = progress.replaced_in.filter(|_| was_in_use);
-            Some((
-                former,
-                replaced_in.or(own.map(|it| *it.1).min().max(turns.get(&former).copied())),
-            ))
-        };
-        self.has_caught_up().then(|| own.filter_map(with_end).collect())
-    }
-
-    /// When each address last handed the account on. A sweep counts only if its sender had the account
-    /// then, so a thief with former keys adds no turn.
-    fn last_turns(
-        &self,
-        account: Address,
-        formers: impl Iterator<Item = Address>,
-    ) -> BTreeMap<Address, u64> {
-        let mut sweeps = BTreeSet::new();
-        for from in formers.chain([account]) {
-            let progress = self.sources.get(Source::Memos(self.scope(from)));
-            let all = progress.into_iter().flat_map(|it| &it.memos.swept_out);
-            sweeps.extend(
-                all.filter(|it| self.present(it.1) == account).map(|it| (it.0, from, it.1)),
-            );
-        }
-        let left_in = sweeps.iter().rfind(|it| it.1 == account).map(|it| it.0);
-        let (mut holder, mut ends) = (None, BTreeMap::new());
-        for (snapshot, from, to) in sweeps {
-            if holder.is_none_or(|it| it == from) {
-                holder = Some(to);
-                ends.insert(from, snapshot);
-            }
-            if to == account && Some(snapshot) > left_in {
-                break;
-            }
-        }
-        ends
     }
 
     /// What the head had for this account when the wallet last asked.

@@ -5,6 +5,7 @@ mod adopting;
 mod answers;
 mod batches;
 mod doubts;
+mod formers;
 mod hearsay;
 mod lines;
 mod links;
@@ -22,6 +23,7 @@ use std::io;
 use headwater_format::{Address, HeadId, TransferId};
 use headwater_mutants::mutant;
 
+pub use self::formers::LateSweep;
 use crate::flights::Flights;
 use crate::memory::{Memory, Sources};
 use crate::payouts::Witness;

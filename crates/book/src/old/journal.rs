@@ -85,7 +85,7 @@ struct Reuse {
     _sender: Address,
     end: Option<u64>,
     _last_spend: u64,
-    /// It begins with where the address was swept to.
+    /// Where the address was swept to, and through which snapshot that took along all its money.
     handover: Option<(Address, u64, bool)>,
     _has_doubted_verdicts: bool,
     is_served: bool,
@@ -267,6 +267,7 @@ impl<R: Rows> Import<R> {
             for ((snapshot, sender), reuse) in reuses {
                 let Progress { memos, listed_heir, .. } = self.progress(*address);
                 memos.is_served |= reuse.is_served;
+                memos.swept_through.extend(reuse.handover.map(|(to, through, _)| (to, through)));
                 memos
                     .swept_out
                     .extend(reuse.end.zip(reuse.handover.map(|it| it.0).or(*listed_heir)));

@@ -21,6 +21,7 @@ pub(crate) const LATE_RANK: u8 = 2;
 /// Bounds what a thief could have a wallet keep.
 const MAX_MOVES: usize = 64;
 const MAX_SWEEPS: usize = 1024;
+const MAX_SWEPT_ENTRIES: usize = 16_384;
 
 /// Kept apart the transfers of two wallets that listed the same entries.
 type Nonce = [u8; 7];
@@ -130,6 +131,10 @@ pub(crate) struct Memos {
     pub moved_to: BTreeMap<Address, u64>,
     /// Every sweep away, by snapshot. There can be several turns, if the firm went back to the address.
     pub swept_out: BTreeSet<(u64, Address)>,
+    /// The entries that sweeps after the first took along, each with where it went.
+    pub swept_late: BTreeMap<EntryId, Address>,
+    /// An older journal found that they had taken along all that came in through this snapshot.
+    pub swept_through: BTreeMap<Address, u64>,
     /// The sweeps to it from before it first spent, each with the address that it came from.
     pub swept_in: BTreeSet<(TransferId, Address)>,
     pub has_spent: bool,
@@ -154,7 +159,7 @@ impl Memos {
         self.change_fates(Fate::Over, Fate::Unknown);
         (self.digest, self.has_skipped, self.gone_through, self.is_unchecked) = Default::default();
         (self.moved_to, self.is_served, self.was_swept) = Default::default();
-        (self.swept_in, self.swept_out, self.has_spent) = Default::default();
+        (self.swept_in, self.swept_out, self.swept_late, self.has_spent) = Default::default();
     }
 
     /// From where an older journal has left off.
@@ -239,11 +244,20 @@ impl Memos {
         };
         // Also after a sweep away, as the firm may have gone back to this address.
         self.is_served |= is_served;
-        if sent == Some(Memo::Moved) && self.moved_to.len() < MAX_MOVES {
-            self.moved_to.entry(spend.outputs[0].address).or_insert(spend.snapshot);
+        if sent == Some(Memo::Moved) {
+            self.note_sweep(spend, spend.outputs[0].address);
         }
-        if sent == Some(Memo::Moved) && self.swept_out.len() < MAX_SWEEPS {
-            self.swept_out.insert((spend.snapshot, spend.outputs[0].address));
+    }
+
+    fn note_sweep(&mut self, spend: &Spend, to: Address) {
+        if !self.moved_to.is_empty() && self.swept_late.len() < MAX_SWEPT_ENTRIES {
+            self.swept_late.extend(spend.inputs.iter().map(|entry| (*entry, to)));
+        }
+        if self.moved_to.len() < MAX_MOVES {
+            self.moved_to.entry(to).or_insert(spend.snapshot);
+        }
+        if self.swept_out.len() < MAX_SWEEPS {
+            self.swept_out.insert((spend.snapshot, to));
         }
     }
 }

@@ -155,37 +155,62 @@ fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     Ok(())
 }
 
-/// The other former address is swept to the next key first, and then a payment comes to the reused one.
-fn is_in_feed_before_a_late_sweep(is_taken_back: bool) -> Verdict<bool> {
+#[derive(Clone, Copy, PartialEq)]
+enum Then {
+    AllIsSwept,
+    OneIsTakenBack,
+    OneIsLeftBehind,
+    AllIsSweptElsewhere,
+}
+
+/// A reused address is paid once, the other former address is swept to the next key, and it is paid
+/// twice more. Returns which of the three the feed has.
+fn feed_before_a_late_sweep(then: Then) -> Verdict<[bool; 3]> {
     let mut world = World::scripted(0, false)?;
     world.move_side_along(&[2, SIDE])?;
     let (reused, other) = (world.replace_side_key(3), account(2).address);
+    let present = world.address(SIDE);
+    let pay_in = |world: &mut World, amount| -> Verdict<_> {
+        world.fund_now(reused, amount)?;
+        let coin = world.head.coins(reused).into_iter().find(|it| it.amount == amount);
+        Ok((world.head.saved(), coin.unwrap().id))
+    };
+    let early = pay_in(&mut world, 6)?;
     world.fund_now(other, 30)?;
-    world.send_all(other, world.address(SIDE), Memo::Moved)?;
-    world.fund_now(reused, 7)?;
-    let paid_in = world.head.saved();
-    if is_taken_back {
-        world.spend_all(
-            reused,
-            &Default::default(),
-            vec![Output::new(7, outsider("thief"))],
-            None,
-        )?;
+    world.send_all(other, present, Memo::Moved)?;
+    let [first, second] = [pay_in(&mut world, 7)?, pay_in(&mut world, 8)?];
+    let mut coins = world.head.coins(reused);
+    coins.retain(|it| {
+        it.id != first.1 || matches!(then, Then::AllIsSwept | Then::AllIsSweptElsewhere)
+    });
+    if then == Then::OneIsTakenBack {
+        let theft = Body::new(vec![first.1], vec![Output::new(7, outsider("thief"))]);
+        assert!(world.run_now(&witnessed(theft, [owner()]))?);
     }
-    world.send_all(reused, world.address(SIDE), Memo::Moved)?;
-    Ok(world.former_ends()?[&reused] >= Some(paid_in))
+    let to = if then == Then::AllIsSweptElsewhere { other } else { present };
+    let all = Output::new(coins.iter().map(|it| it.amount).sum(), to);
+    let all = Output { reference: Memo::Moved.reference([0; 7]), ..all };
+    let sweep = Body::new(coins.iter().map(|it| it.id).collect(), vec![all]);
+    assert!(world.run_now(&witnessed(sweep, [owner()]))?);
+    let end = world.former_ends()?[&reused];
+    let late = world.engine(0).late_sweep(present);
+    Ok([early, first, second].map(|(snapshot, entry)| match &late {
+        Some(late) => snapshot <= late.last && !late.leaves_out(reused, snapshot, entry),
+        None => Some(snapshot) <= end,
+    }))
 }
 
 #[test]
-fn a_late_sweep_brings_no_payment_into_the_feed_that_was_taken_back() {
-    assert!(!is_in_feed_before_a_late_sweep(true).unwrap());
+fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() -> Verdict {
+    assert_eq!(feed_before_a_late_sweep(Then::AllIsSwept)?, [true; 3]);
+    Ok(())
 }
 
-mod known_issues {
-    #[test]
-    #[should_panic(expected = "known issue: a reused address's feed ends at another's sweep")]
-    fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() {
-        let is_in_feed = super::is_in_feed_before_a_late_sweep(false).unwrap();
-        assert!(is_in_feed, "known issue: a reused address's feed ends at another's sweep");
-    }
+/// A thief with both former keys could write each of these.
+#[test]
+fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -> Verdict {
+    assert_eq!(feed_before_a_late_sweep(Then::OneIsTakenBack)?, [true, false, true]);
+    assert_eq!(feed_before_a_late_sweep(Then::OneIsLeftBehind)?, [true, false, true]);
+    assert_eq!(feed_before_a_late_sweep(Then::AllIsSweptElsewhere)?, [true, false, false]);
+    Ok(())
 }
