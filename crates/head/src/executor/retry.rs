@@ -20,6 +20,10 @@ impl Retry {
         self.failures += 1;
     }
 
+    pub fn end_wait(&mut self) {
+        self.at_us = 0;
+    }
+
     pub fn is_due(&self, out: &mut Outbox) -> bool {
         out.reached_or_wake(self.at_us)
     }

@@ -136,7 +136,10 @@ impl Member {
     }
 
     pub(super) fn on_mended(&mut self, mended: Mended) {
-        let Keeper { mending, catch_up, out, .. } = &mut self.keeper;
+        let Keeper { mending, catch_up, executor, out, .. } = &mut self.keeper;
+        if matches!(mended.kept, Ok(true)) {
+            executor.on_rounds_mended();
+        }
         let salvaged = mending.on_mended(mended, catch_up, out);
         if self.replay(salvaged) && !self.keeper.is_behind() {
             self.keeper.life.on_rounds_found();

@@ -157,6 +157,23 @@ fn members_with_damage_in_different_rounds_mend_each_other_after_the_settlement(
     Ok(())
 }
 
+/// Each load learns of only twice as many damaged rounds as the last.
+#[test]
+fn a_long_stretch_of_damage_is_mended_with_no_waits_between_loads() -> Verdict {
+    let mut world = two_members()?;
+    world.setup.store.segment_bytes = 1 << 20;
+    begin_a_segment(&mut world, 0)?;
+    let rounds = (0..40).map(|_| save_a_round(&mut world)).collect::<Verdict<Vec<_>>>()?;
+    begin_a_segment(&mut world, 0)?;
+    world.crash(0, false);
+    rounds.iter().for_each(|round| rot_every(&world.nodes[0].disk, round));
+    world.start(0)?;
+    world.run_us(1_000_000)?;
+    assert_eq!(world.status_of(0)?.condition, Condition::Saving);
+    world.trade(4)?;
+    world.exit(0)
+}
+
 /// Starts both members, and requires the head to go on, and to pay everybody at its end.
 fn goes_on(world: &mut World) -> Verdict {
     (0..2).try_for_each(|node| world.start(node))?;
