@@ -10,7 +10,7 @@ use std::sync::{LazyLock, Mutex, MutexGuard, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{self as system, Pid, Resource, Rlimit, Signal};
+use rustix::process::{self as system, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions};
 
 const PARENT_VARIABLE: &str = "HEADWATER_PARENT_PID";
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
@@ -99,6 +99,11 @@ impl Process {
             && matches!(child.try_wait(), Ok(None))
         {
             let _ = system::kill_process(Pid::from_child(child), signal);
+            // Its other threads go on until the one that takes the signal has had a turn.
+            if signal == Signal::STOP {
+                let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+                let _ = system::waitid(WaitId::Pid(Pid::from_child(child)), until);
+            }
         }
     }
 
