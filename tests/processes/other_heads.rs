@@ -71,7 +71,7 @@ async fn a_url_that_moves_to_another_head_gets_no_rekey_and_no_deposit_there() {
     // It moves as soon as a command has learnt the head.
     let pass_on = async move |request: axum::extract::Request| {
         let (mut parts, body) = request.into_parts();
-        let (url, token) = if parts.uri.path() == "/v1/manifest" { &old } else { &new };
+        let (url, token) = if parts.uri.path().starts_with("/v1/manifest") { &old } else { &new };
         parts.headers.remove("authorization");
         let http = headwater_http::client_builder(url, None).unwrap().build().unwrap();
         let asked =

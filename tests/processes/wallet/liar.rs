@@ -165,7 +165,7 @@ impl Liar {
         let uri = liar.altered(uri).await;
         let (mut at, mut headers) = (liar.member.url().to_owned(), headers);
         if let Lie::MovesTo { url, token } = liar.lie()
-            && uri.path() != "/v1/manifest"
+            && !uri.path().starts_with("/v1/manifest")
         {
             headers.insert("authorization", format!("Bearer {token}").parse().unwrap());
             at = url;

@@ -210,6 +210,7 @@ impl World {
     /// What a new release makes of the old wallet's journal as it is now, if that is of 0.5.0, 0.6.0 or 0.7.0.
     pub fn old_journal(&mut self, past: &Past, release: u8, may_be_false: bool) -> SharedDisk {
         let mut rows = self.old_memory(past, release);
+        let as_then = |order: &Order| Some((order.from, order.output.clone()));
         let mut tasks = Vec::new();
         for (id, invoice) in &self.invoices.all {
             let (key, first) = (IdHash::of(id), invoice.orders[0].clone());
@@ -217,14 +218,14 @@ impl World {
             let record = match (&invoice.paid, past.cancelled.get(id)) {
                 (Some(it), _) => encode(&(
                     Some(id),
-                    Some(&it.order),
+                    as_then(&it.order),
                     Ending::Saved(it.transfer),
                     Some(it.snapshot),
                     it.withdrawal,
                 )),
                 (_, Some(snapshot)) => encode(&(
                     Some(id),
-                    Some(order),
+                    as_then(&order),
                     Ending::Unpaid(Unpaid::Cancelled),
                     Some(snapshot),
                     None::<u64>,
@@ -233,7 +234,7 @@ impl World {
                     self.has_false_hearsay = true;
                     encode(&(
                         Some(id),
-                        Some(order),
+                        as_then(&order),
                         Ending::Saved(Default::default()),
                         Some(1u64),
                         None::<u64>,
