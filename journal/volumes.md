@@ -53,7 +53,9 @@ A new disk must first check the parts above the newest volume, up to 256 MiB. At
 
 A run of three members at 1,500 transfers a second had folders as stores, `history_mib = 128`, a limit on age at two of them, and six kills, power cuts and old or empty disks.
 The member with volumes kept 96 to 133 MiB on its disk while its store grew to 610 MiB, and used 56 to 126 MiB of memory. Its files still rose, to 105, as it keeps 512 tables.
-The run was stopped after 33 minutes, **before its audit**, because the machine was needed.
+The run was stopped after 33 minutes, **before its audit**, because the machine was needed. Its four restarts took 0.14, 0.25, 0.54 and 0.44 s.
+
+The same run squeezed into 5 minutes, with eleven faults, `history_mib = 16` and volumes at two members, passed its audit. An empty disk there had all its 71,000 earlier snapshots within 2 s.
 
 ## What failed
 

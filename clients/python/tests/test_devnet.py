@@ -111,6 +111,7 @@ def test_a_stall_is_undecided_and_then_pays_once(members, clients, wallet, payee
     os.kill(members[2]["pid"], signal.SIGSTOP)
     try:
         assert isinstance(clients[0].deliver(transfer, timeout_s=2), Undecided)
+        assert clients[0].saved_balance(payee).amount == 0
     finally:
         os.kill(members[2]["pid"], signal.SIGCONT)
     assert isinstance(clients[1].deliver(transfer), Saved)

@@ -68,6 +68,16 @@ export class Client {
     return call(this.#nodes, replies.Balance, path, { query: asking({ asset, subAccounts }) });
   }
 
+  /** In this member's last saved snapshot. It works while another firm is down. */
+  async savedBalance(
+    address: string,
+    { asset = 0, subAccounts = false } = {},
+  ): Promise<replies.SavedBalance> {
+    const path = ["addresses", tidyAddress(address), "balance"];
+    const query = { ...asking({ asset, subAccounts }), last_saved: "true" };
+    return call(this.#nodes, replies.SavedBalance, path, { query });
+  }
+
   /** The account's record, with its proof. `verifyAccount` gives the record. */
   async account(address: string): Promise<AccountReceipt> {
     return call(this.#nodes, AccountReceipt, ["addresses", tidyAddress(address), "account"]);

@@ -33,6 +33,7 @@ export type {
   Payment,
   Payments,
   Progress,
+  SavedBalance,
   SavedLink,
   Status,
   Unspent,

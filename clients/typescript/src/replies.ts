@@ -50,6 +50,9 @@ export type OwnerBalance = z.output<typeof OwnerBalance>;
 export const Balance = OwnerBalance.extend({ entries: Count });
 export type Balance = z.output<typeof Balance>;
 
+export const SavedBalance = OwnerBalance.extend({ may_be_outdated: z.boolean() });
+export type SavedBalance = z.output<typeof SavedBalance>;
+
 const Unspent = z.object({ id: Hex32, amount: Amount });
 export type Unspent = z.output<typeof Unspent>;
 

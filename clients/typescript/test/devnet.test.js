@@ -34,6 +34,7 @@ test("pay, follow and verify", async () => {
   assert.equal(await save(hw.Transfer.fromBytes(transfer.toBytes()), clients[2]), snapshot);
   assert.equal((await clients[2].lookup(transfer.id)).snapshot, snapshot);
   assert.equal((await clients[2].balance(address)).amount, 250n);
+  assert.equal((await clients[2].savedBalance(address)).amount, 250n);
   assert.equal((await clients[2].ownerBalance(hw.parseAddress(address).owner)).amount, 250n);
   const entry = (await clients[2].entries(address).next()).value;
   assert.deepEqual(entry, { id: transfer.outputId(0), amount: 250n });

@@ -21,6 +21,7 @@ from .replies import (
     OwnerBalance,
     Payments,
     Progress,
+    SavedBalance,
     SavedLink,
     Status,
     Unspent,
@@ -82,6 +83,13 @@ class Client(Connected):
         """With `sub_accounts`, theirs counts too."""
         path = f"/v1/addresses/{Address(address)}/balance"
         return call(self._nodes, Balance, path, _asking(asset, sub_accounts=sub_accounts))
+
+    def saved_balance(
+        self, address: str, *, asset: int = 0, sub_accounts: bool = False
+    ) -> SavedBalance:
+        """In this member's last saved snapshot. It works while another firm is down."""
+        query = _asking(asset, sub_accounts=sub_accounts, last_saved=True)
+        return call(self._nodes, SavedBalance, f"/v1/addresses/{Address(address)}/balance", query)
 
     def account(self, address: str) -> AccountReceipt:
         """The account's record, with its proof. `verify` gives the record."""

@@ -42,6 +42,12 @@ class Balance(Unit):
     entries: int
 
 
+class SavedBalance(Unit):
+    snapshot: int
+    amount: Amount
+    may_be_outdated: bool
+
+
 class OwnerBalance(Unit):
     snapshot: int
     amount: Amount
