@@ -428,7 +428,11 @@ impl Lanes {
         if round > votes.holds.saved() + MAX_OPEN_ROUNDS && !mutant("seal-past-the-open-rounds") {
             return false;
         }
-        let is_begun = round <= self.parcels.highest_round();
+        // A peer that has sealed past it keeps no step, and would wait a whole one for each round.
+        if round < self.parcels.highest_round() {
+            return true;
+        }
+        let is_begun = round == self.parcels.highest_round();
         let demand = match self.parcels.tail_weight(self.seat.me) {
             BACKLOG_WEIGHT.. => Demand::Backlog,
             _ if self.parcels.heaviest_parcel(round) >= BACKLOG_WEIGHT => Demand::Backlog,
