@@ -35,6 +35,8 @@ pub struct Plot {
     pub standing_close: Option<Transfer>,
     /// The honest members' signatures on each header.
     signatures: BTreeMap<(u64, Hash), BTreeMap<usize, HeaderSignature>>,
+    /// By liar and round, whether a made-up seal went out ahead of its core's own.
+    is_made_up: BTreeMap<(usize, u64), bool>,
     /// What was added to each round's lane.
     padding: BTreeMap<u64, Chunk>,
     /// By honest member: its processes, what they have said of each other, and its first seals.
@@ -62,6 +64,11 @@ impl Plot {
             head.phase = Phase::Open;
         }
     }
+}
+
+fn made_up_seal(round: u64) -> Seal {
+    let (salt, chunks, proposals) = Default::default();
+    Seal { round, version: SealVersion::V3(salt), chunks, clock_ms: 0, final_height: 0, proposals }
 }
 
 impl World {
@@ -115,16 +122,11 @@ impl World {
         if let Event::Message { link, message: Message::Beat(beat) } = event
             && let Some(seal) = beat.seal.as_ref().filter(|_| self.is_telling(node, Lie::LowHeight))
             && seal.round > self.nodes[node].executed + 1
+            && self.network.peer_on(*link).is_some_and(|from| !self.nodes[from].lies)
+            && self.is_made_up(node, seal.round, true)
         {
             // Its own core cannot run a round above its height, and so seals none after that.
-            let seal = Some(Seal {
-                round: seal.round,
-                version: SealVersion::V3(Default::default()),
-                chunks: Vec::new(),
-                clock_ms: 0,
-                final_height: 0,
-                proposals: Default::default(),
-            });
+            let seal = Some(made_up_seal(seal.round));
             self.send(*link, &self.beat_of(node, Beat { seal, ..Beat::default() }));
         }
         if let Event::Message { link, message: Message::Ping(sent_us) } = *event
@@ -139,6 +141,11 @@ impl World {
         }
     }
 
+    /// The first seal of a round stands for all members, or this would be another lie.
+    fn is_made_up(&mut self, node: usize, round: u64, if_first: bool) -> bool {
+        *self.heads[self.nodes[node].head].plot.is_made_up.entry((node, round)).or_insert(if_first)
+    }
+
     fn head_key(&self, node: usize) -> SecretKey {
         self.heads[self.nodes[node].head].cast.firms[self.nodes[node].member].head.clone()
     }
@@ -148,7 +155,8 @@ impl World {
         let Some(to) = self.network.peer_on(link) else { return };
         let mut messages = vec![message.clone()];
         for (lie, victims) in self.heads[self.nodes[node].head].plot.lies.clone() {
-            if !self.nodes[to].lies && victims >> self.nodes[to].member & 1 == 1 {
+            let is_victim = victims >> self.nodes[to].member & 1 == 1 || lie == Lie::LowHeight;
+            if !self.nodes[to].lies && is_victim {
                 let told: Vec<_> = messages
                     .iter()
                     .flat_map(|true_one| match lie {
@@ -306,6 +314,9 @@ impl World {
             }
             (Lie::FutureTime, Some(seal), _) => {
                 seal.clock_ms = seal.clock_ms.saturating_add(365 * 86_400_000);
+            }
+            (Lie::LowHeight, Some(seal), _) if self.is_made_up(node, seal.round, false) => {
+                *seal = made_up_seal(seal.round);
             }
             (Lie::PastTime, Some(seal), _) => seal.clock_ms = 0,
             (Lie::InflatedHeight, Some(seal), _) => {
