@@ -161,7 +161,8 @@ async fn terms_change_and_an_asset_is_added() {
     net.deposit_in(&[euro], &[(member(0), 500)]).await.unwrap();
     // With the first manifest and no ledger, as the same keys still sign.
     let (key, to) = (net.folder(member(0)).join("funds.key"), net.head_address(member(1)));
-    let pay = format!("pay {to} 150 --id one --key {} {}", key.display(), net.naming());
+    let pay =
+        format!("pay {to} 1.50 --asset EUR --id one --key {} {}", key.display(), net.naming());
     at(&net, 0, &pay).unwrap();
     check_papers(&net, &paid).await;
 }
