@@ -58,16 +58,17 @@ so the turn first lists its rest into memory. Putting the turn off until no chec
 
 `scripts/amend_trial.py` amends a head that saves 20,000 transfers a second. The aim is no refusal, and no wait over 500 ms.
 These runs used the `quick` profile on 32 cores shared with other work, at a load average near 100. Blocks took 0.5 s, so a joiner had about 5 s to catch up.
-No run refused a transfer, and each passed the audit.
+Each run passed the audit. The last refused one transfer, for a reason that was not recorded, and the others none.
 
 | Amendment | Members | Entries | Longest wait in each run, ms |
 |---|---|---|---|
 | None | 4 | 200,000 | 87 |
 | A term | 4 | 200,000 | 226 |
 | A firm joins | 4 | 200,000 | 230, 210 |
-| A firm joins | 8 | 1,000,000 | **2,185**, 461 |
+| A firm joins | 8 | 1,000,000 | **2,185**, 461, **3,987** |
 
-The slow run's logs were not kept. A joiner that is not yet level at the turn would explain it. In the other, links and recovery took a member 56 ms.
+So a head of 8 missed the aim twice, and a quiet machine has yet to show why. The first run stalled at the turn, and its logs were not kept. A joiner that is not yet level would explain that.
+In the other two, links and recovery took a member 56 and 37 ms. The last had a p99 of 1,066 ms in the second of the turn, and its longest wait 8 s later.
 
 ## What is left
 
