@@ -8,7 +8,7 @@ their processor and however they batch, so only libraries that follow ZIP-215 wi
 x86-64. `ed25519-zebra` checks on other x86-64 processors. The choice is made at run time (`Verifier::fastest`). Commonware's
 crate is young, so its version is pinned, and the tests run both libraries on the ZIP-215 edge cases and on damaged batches.
 
-Batches on the Zebra path now use a cache of keys: see [one-machine-latency.md](one-machine-latency.md).
+Batches on the Zebra path now use a cache of keys: see [one-machine-latency.md](one-machine-latency.md). [batches-and-forgeries.md](batches-and-forgeries.md) goes on from here.
 
 ## By batch size
 

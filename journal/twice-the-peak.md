@@ -1,0 +1,51 @@
+# Twice the peak
+
+The aim was for three members of 8 cores to save twice what release 0.7.0 does with AVX-512, and 1.35 times without. `scripts/peak-trial` runs that,
+with the workload's forged, rival and repeated transfers. The quiet machine had 32 virtual Zen 3 cores with no AVX-512. The one with AVX-512 was a Zen 5
+that was always full of other work, so it gave costs and no rates.
+
+## The roofline
+
+With all of the quiet machine's cores busy, a point takes about 7 µs to decompress, and an addition in the sum 0.25. That is about twice what the Zen 5 takes
+in a loop, and we take its cores for halves of physical ones.
+
+| For each transfer, µs | Zen 3, all cores busy | Zen 5, in a loop |
+|---|---|---|
+| A signature in a batch of 4,096: one point, 40 additions, hashing and scalars | 19 | 2.6 to 3.4 |
+| With a third of them in batches of 512, of which one in eight fails | 22 | 3.1 to 4.1 |
+| **What 8 cores could check a second, doing nothing else** | **360,000** | **2 million or more** |
+
+Members are not pinned, and take about 9 cores. So 1.35 times 267,000 leaves them 3 µs for all but signatures, where they need 8 or 9.
+**Without AVX-512 the peak is signatures,** and [the libraries offer no more](batches-and-forgeries.md#small-batches). With it, twice the peak would
+write 1.9 GB/s to the one disk that three members share, which is [about all that it takes](bytes-to-disk.md).
+
+## Each step by itself
+
+| Step | Before | After | How it was measured |
+|---|---|---|---|
+| [A view, and ids hashed together](a-view-of-a-transfer.md) | 0.66, 0.70, 0.87 µs | 0.19, 0.19, 0.26 | `examples/reading_cost.rs`, Zen 5 |
+| [The intake's tables](the-intakes-tables.md) | 0.14, 0.14, 0.13 of a core | 0.08, 0.07, 0.07 | Its thread, offered 70,000 a second, Zen 5 |
+| [Large batches of clients' transfers](batches-and-forgeries.md) | 3.6, 4.5, 3.7 µs | 2.6, 3.4, 2.8, but no gain while forgeries come | `examples/signature_cost.rs`, Zen 5 |
+| Those three, and [checkpoints with no lock](checkpoints-with-no-lock.md) | 267,000 a second, 36.3 µs, 631 MiB | 274,000, 34.5 µs, 540 MiB | One run each, Zen 3 |
+| More cached keys, and no overflow checks in the curves | Squaring is 23.0% of the time | 18.7%, and 45 MiB more | Two profiles, Zen 3 |
+| Joining checks that wait | 22% of signatures in batches under 256 | 4%. With too high a limit, it was slower | One run each, Zen 3 |
+| [Shorter rounds in the log](bytes-to-disk.md) | 805 bytes to disk | 712 to 718 | Zen 3 |
+
+At 70,000 a second on the Zen 5, a whole member's CPU showed no gain from these steps beyond the noise: 14.2 to 17.0 µs a transfer before, and 15.2 to 15.9 after.
+
+No step was timed by itself at 20,000 a second. Sifting needs over 512 claims, and joining needs a heavy round, so neither runs there.
+[performance.md](../docs/performance.md) has the wait with all of them.
+
+## Where the time goes now
+
+The busiest member at 296,000 a second on Zen 3, in cores:
+
+| Checks | Executing | Network | History | Look-ups | Intake | Votes | Checkpoints, indexes and the log |
+|---|---|---|---|---|---|---|---|
+| 6.4 | 0.55 | 0.47 | 0.44 | 0.30 | 0.25 | 0.16 | 0.24 |
+
+## What is left
+
+1. The peak on a quiet machine with AVX-512. The limit of 65,536 open transfers may bind there first: it is 160 ms of the busiest member's traffic.
+2. Memory. Each member holds every peer's open transfers, checked. If a member checked its peers' first, a backlog would wait in one place, as bytes.
+3. Timing each interface at its own peak.
