@@ -33,7 +33,7 @@ write 1.9 GB/s to the one disk that three members share, which is [about all tha
 
 At 70,000 a second on the Zen 5, a whole member's CPU showed no gain from these steps beyond the noise: 14.2 to 17.0 µs a transfer before, and 15.2 to 15.9 after.
 
-No step was timed by itself at 20,000 a second. Sifting needs over 512 claims, and joining needs a heavy round, so neither runs there.
+No step was timed by itself at 20,000 a second. Sifting needs over 512 claims, and joining needs a heavy round or a backlog, so neither usually runs there.
 [performance.md](../docs/performance.md) has the wait with all of them.
 
 ## Where the time goes now
