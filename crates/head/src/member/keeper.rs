@@ -256,7 +256,7 @@ impl Keeper {
         let sources = Sources {
             evidence: Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger),
             executed: if is_stale { self.votes.holds().saved() } else { self.executor.executed() },
-            holds: self.votes.holds().full_set(),
+            holds: self.votes.holds().told_set(),
             promised: self.intake.promised(),
             may_lack_skipped: self.skipped.may_lack(),
         };

@@ -27,6 +27,13 @@ fn is_on(hold: &Hold, own_hash: impl Fn(u64) -> Option<Hash>) -> bool {
     (hold.header.is_some() && hold.header == own_hash(hold.number)) || mutant("hold-by-number")
 }
 
+struct Untold {
+    number: u64,
+    logged_at: LogPosition,
+    /// The full set that its own has replaced.
+    set_before: Vec<Hold>,
+}
+
 pub struct Holds {
     seat: Arc<Seat>,
     members: Vec<MemberHolds>,
@@ -40,7 +47,7 @@ pub struct Holds {
     full_set: Vec<Hold>,
     /// The newest snapshot that clients may be told of, and those whose holds are being logged.
     told: u64,
-    untold: VecDeque<(u64, LogPosition)>,
+    untold: VecDeque<Untold>,
     /// Each executed round above `saved`, and when it ran.
     unsaved_since_us: VecDeque<(u64, u64)>,
 }
@@ -78,8 +85,10 @@ impl Holds {
         self.saved_us
     }
 
-    pub fn full_set(&self) -> &[Hold] {
-        &self.full_set
+    /// For proofs. A newer set may have holds on headers that the log cannot give yet.
+    pub fn told_set(&self) -> &[Hold] {
+        let next = self.untold.iter().find(|it| it.number > self.told);
+        next.map_or(&self.full_set, |it| &it.set_before)
     }
 
     pub fn oldest_unsaved_us(&self) -> Option<u64> {
@@ -212,10 +221,12 @@ impl Holds {
 
     /// Keeps the holds that have just made snapshot `number` saved, for receipts.
     pub(super) fn collect(&mut self, number: u64, out: &mut impl Out) {
-        self.full_set = self.members.iter().filter_map(|member| member.checked).collect();
+        let checked = self.members.iter().filter_map(|member| member.checked).collect();
+        let set_before = std::mem::replace(&mut self.full_set, checked);
         let holders = self.full_set.iter().filter(|hold| hold.number >= number).count();
         assert_rule(holders == self.members.len(), "saving takes every member's hold");
-        self.untold.push_back((number, out.append(Record::Holds(self.full_set.clone()))));
+        let logged_at = out.append(Record::Holds(self.full_set.clone()));
+        self.untold.push_back(Untold { number, logged_at, set_before });
     }
 
     pub(super) fn mark_saved(&mut self, number: u64, out: &impl Out) {
@@ -226,10 +237,11 @@ impl Holds {
 
     /// A snapshot is saved all the same if its holds cannot be logged.
     pub(super) fn tell_logged(&mut self, out: &mut impl Out) {
-        let is_logged = |(_, at): &mut (u64, LogPosition)| {
-            out.is_durable(*at) || out.cannot_write() || mutant("saved-before-sync")
+        let is_logged = |it: &mut Untold| {
+            out.is_durable(it.logged_at) || out.cannot_write() || mutant("saved-before-sync")
         };
-        if let Some((number, _)) = std::iter::from_fn(|| self.untold.pop_front_if(is_logged)).last()
+        if let Some(Untold { number, .. }) =
+            std::iter::from_fn(|| self.untold.pop_front_if(is_logged)).last()
         {
             self.tell(number, out);
         }
@@ -257,6 +269,22 @@ impl Holds {
 mod tests {
     use super::*;
     use crate::rig::{Recorder, seat};
+
+    #[test]
+    fn proofs_take_a_set_of_holds_only_once_it_is_logged() {
+        let (mut holds, out) = (Holds::new(seat(2, 0), Vec::new()), &mut Recorder::default());
+        for number in 1..=3 {
+            let signature = headwater_format::Signature::default().into();
+            let hold = Hold { number, header: None, signature };
+            holds.members.iter_mut().for_each(|it| it.checked = Some(hold));
+            holds.collect(number, out);
+        }
+        for number in 1..=3 {
+            out.durable = LogPosition(number);
+            holds.tell_logged(out);
+            assert_eq!((holds.told(), holds.told_set()[0].number), (number, number));
+        }
+    }
 
     #[test]
     fn what_was_announced_above_the_final_snapshot_is_taken_back_once() {
