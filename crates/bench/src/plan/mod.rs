@@ -59,6 +59,7 @@ pub struct Step {
     pub kind: Kind,
     /// The connection that it is sent on.
     pub line: u16,
+    #[borsh(skip)]
     asset: u8,
     first_input: u32,
     first_output: u32,
@@ -88,9 +89,11 @@ pub struct Duplicate {
 }
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = find_assets)]
 pub struct Plan {
     pub keys: Vec<Custody>,
     /// The first steps are a deposit of each.
+    #[borsh(skip)]
     pub assets: usize,
     /// The member that each connection goes to.
     pub lines: Vec<u8>,
@@ -118,6 +121,22 @@ impl Plan {
         let loaded = load::add(&mut plan, &mut draws, group)?;
         traffic::add(&mut plan, draws, &loaded, workload, head)?;
         Ok(plan)
+    }
+
+    /// A history does not store them, as they follow from its steps.
+    fn find_assets(&mut self) {
+        self.assets = self.steps.iter().take_while(|it| it.kind == Kind::Deposit).count();
+        for at in 0..self.steps.len() {
+            let Step { kind, first_input, .. } = self.steps[at];
+            let input = self.inputs.get(first_input as usize).filter(|_| kind != Kind::Deposit);
+            self.steps[at].asset = self.asset_made(at, input);
+        }
+    }
+
+    fn asset_made(&self, step: usize, first_input: Option<&u32>) -> u8 {
+        let parent = |coin: &u32| self.steps.get(self.coins.get(*coin as usize)?.made_by as usize);
+        let deposited = if step < self.assets { step as u8 } else { 0 };
+        first_input.and_then(parent).map_or(deposited, |it| it.asset)
     }
 
     /// What an account holds. Funds keys also hold the first entries' money on its way to them.
@@ -202,11 +221,7 @@ impl Plan {
     fn push(&mut self, kind: Kind, at: Slot, inputs: &[u32], outputs: &[(u32, u64)]) -> usize {
         let made_by = self.steps.len() as u32;
         let (first_input, first_output) = (self.inputs.len() as u32, self.coins.len() as u32);
-        let asset = match inputs.first() {
-            Some(&coin) => self.steps[self.coins[coin as usize].made_by as usize].asset,
-            None if self.steps.len() < self.assets => made_by as u8,
-            None => 0,
-        };
+        let asset = self.asset_made(made_by as usize, inputs.first());
         self.steps.push(Step {
             due_us: at.due_us,
             kind,
