@@ -8,6 +8,9 @@ use headwater_lookout::Sighting;
 use crate::node::{EPOCH_MS, Node, Task};
 use crate::world::World;
 
+/// A process that waits this long for its first view has started in an outage of unknown length.
+const LATE_FIRST_ANSWER_US: u64 = 1_000_000;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BadEndpoint {
     /// Shows the same tip for ever.
@@ -138,12 +141,12 @@ impl World {
                 offer_answered: Some(sent),
             };
             let process = this.process.as_mut().expect("it has just polled");
-            if tip_age_ms.is_some()
-                && std::mem::replace(&mut process.shown_height, tip.height)
-                    + headwater_lookout::LEASE_BLOCKS
-                    < tip.height
-            {
-                process.outage_ended_us = Some(now_us);
+            if tip_age_ms.is_some() {
+                let was_out = match process.shown_height.replace(tip.height) {
+                    Some(shown) => shown + headwater_lookout::LEASE_BLOCKS < tip.height,
+                    None => process.started_us + LATE_FIRST_ANSWER_US < now_us,
+                };
+                process.outage_ended_us = was_out.then_some(now_us).or(process.outage_ended_us);
             }
             let was_cut_short = process.poll.take().is_none() && process.last_tip.is_none();
             process.last_tip = Some(tip).filter(|_| !is_cut_short && !was_cut_short);

@@ -66,7 +66,7 @@ pub(crate) struct Process {
     pub best_logged: u64,
     pub has_held: bool,
     /// The ledger's height at its last answer, and when that last rose by more than a lease.
-    pub shown_height: u64,
+    pub shown_height: Option<u64>,
     pub outage_ended_us: Option<u64>,
     /// What fell due during a pause.
     backlog: Vec<Task>,
@@ -329,7 +329,7 @@ impl World {
             started_us: self.agenda.now_us(),
             best_logged: 0,
             has_held: false,
-            shown_height: self.ledger.tip().height,
+            shown_height: None,
             outage_ended_us: None,
             backlog: Vec::new(),
         });
