@@ -26,14 +26,3 @@ pub use pacing::Pacer;
 pub use ports::{Effect, LinkId, LogPosition, Out, Peers, Record};
 pub use seat::Seat;
 pub use votes::{Certificates, Executed, Holds, LogEnd, Outranked, Ready, Signing, Tally};
-
-/// A setting under trial, from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -107,12 +107,7 @@ impl Pacer {
         let is_one_site = round_trip_us <= tick_us;
         // Two peers may be twice as far from each other as either is from this member.
         let in_flight = if is_one_site { 0 } else { round_trip_us / tick_us + STEP_TICKS };
-        let window = in_flight
-            + if demand == Demand::Backlog {
-                BACKLOG_WINDOW_ROUNDS
-            } else {
-                crate::knob!("WINDOW", 1) as u64
-            };
+        let window = in_flight + if demand == Demand::Backlog { BACKLOG_WINDOW_ROUNDS } else { 1 };
         let is_steady = round <= self.steady_through;
         if round > signed + window || (demand == Demand::Nothing && !is_steady) {
             return None;
@@ -134,8 +129,7 @@ impl Pacer {
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
-        let least_us =
-            if is_distant { crate::knob!("TICK", DISTANT_TICK_US as usize) as u64 } else { 0 };
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
         self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }

@@ -36,10 +36,7 @@ impl Voter {
             return self.next_round = NextRound::Sealed { since_us };
         }
         self.next_round = NextRound::Chosen;
-        let parcels = self
-            .lanes
-            .parcels()
-            .light_round(number, headwater_step::knob!("CHOSEN", MOST_CHOSEN_BYTES));
+        let parcels = self.lanes.parcels().light_round(number, MOST_CHOSEN_BYTES);
         // Other rounds depend on more than the record has: on a peer's word, or on a new manifest.
         let is_plain = |it: &Vec<_>| {
             previous.changing().is_none() && self.old_rounds.pattern(previous, it).is_none()

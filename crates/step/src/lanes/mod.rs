@@ -241,8 +241,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &impl Peers, out: &mut impl Out) {
-        let batch =
-            self.round_size.share(STREAMS_PER_ROUND).max(24).min(crate::knob!("STREAM", 99999));
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parcels.unstreamed_transfers(self.seat.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());

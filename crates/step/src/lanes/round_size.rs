@@ -22,14 +22,12 @@ impl RoundSize {
 
     /// Rounds hold next to nothing, so the member has time to spare.
     pub fn is_tiny(self) -> bool {
-        self.0 < crate::knob!("TINY", 1)
+        self.0 == 0
     }
 
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
-        transfers <= crate::knob!("LIGHT", LIGHT_TRANSFERS)
-            && bytes <= LIGHT_BYTES
-            && self.0 <= HEAVY_ROUND_TRANSFERS
+        transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
@@ -39,5 +37,5 @@ impl RoundSize {
 }
 
 pub(super) fn good_batch(transfers: usize) -> usize {
-    transfers.clamp(crate::knob!("BATCH", SMALLEST_BATCH), LARGEST_BATCH)
+    transfers.clamp(SMALLEST_BATCH, LARGEST_BATCH)
 }
