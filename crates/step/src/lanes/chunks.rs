@@ -262,3 +262,34 @@ impl Chunks {
         Some(self.await_from_author(id, name, sender))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Address, Body, EntryId, Output, SecretKey, encode};
+    use headwater_state::check_transfers;
+
+    use super::*;
+
+    #[test]
+    fn a_forgery_counts_against_its_author_and_not_against_who_passed_it_on() {
+        let key = SecretKey::from_seed([1; 32]);
+        let outputs = vec![Output::new(1, Address::owner_only(key.public()))];
+        let mut forged = Body::new(vec![EntryId::default()], outputs).sign([&key]);
+        forged.witnesses[0].signature.0[40] ^= 1;
+        let chunk = Chunk::pack([&encode(&forged)[..]]).remove(0);
+        let (hash, bytes) = (chunk.hash(), chunk.byte_len() as u32);
+        let (mut chunks, name, relay) = (Chunks::new(3), Name { author: 1, number: 0 }, 2);
+
+        let id = chunks.announce(name, &Announced { hash, bytes, transfers: 1, sender: 2 }, relay);
+        assert!(matches!(chunks.fill(name, relay, chunk.clone()), Ok(true)));
+        assert_eq!(chunks.take_unchecked()[0].forgeries, Forgeries::Unlikely);
+        let transfers = check_transfers(chunk.transfers());
+        chunks.on_checked(id, Some(CheckedChunk { hash, transfers }));
+
+        for member in [name.author, relay] {
+            chunks.add(member, chunk.clone(), None);
+        }
+        let next = chunks.take_unchecked().into_iter().map(|it| it.forgeries);
+        assert!(next.eq([Forgeries::Likely, Forgeries::Unlikely]));
+    }
+}
