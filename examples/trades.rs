@@ -12,7 +12,8 @@ use clap::Parser;
 use headwater_client::service::*;
 use headwater_devnet::{Devnet, MemberId, Plan, Spec};
 use headwater_format::{Address, Asset, Unit};
-use serde_json::json;
+use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;
@@ -34,6 +35,9 @@ struct Args {
     rates: Vec<u32>,
     #[arg(long, default_value_t = 5)]
     seconds: u32,
+    /// Orders in one request
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    batch: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -46,7 +50,27 @@ enum Trade {
 #[derive(Clone)]
 struct Pair {
     wallets: [WalletService; 2],
+    batches: [Batches; 2],
     taker: Address,
+    batch: u32,
+}
+
+#[derive(Clone)]
+struct Batches {
+    http: reqwest::Client,
+    url: String,
+    token: String,
+}
+
+impl Batches {
+    async fn send(&self, kind: Option<&str>, orders: &[impl Serialize]) -> Result<Vec<BatchItem>> {
+        let mut orders = Vec::from_iter(orders.iter().map(|it| json!(it)));
+        orders.iter_mut().for_each(|it| it["kind"] = json!(kind));
+        let request = self.http.post(&self.url).bearer_auth(&self.token);
+        let mut reply: Value =
+            request.json(&json!({ "payments": orders })).send().await?.json().await?;
+        serde_json::from_value(reply["payments"].take()).with_context(|| reply.to_string())
+    }
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -58,9 +82,14 @@ async fn main() -> Result<()> {
     let net = Devnet::start(&binary, folder.path(), Plan::new(spec)?).await?;
     net.wait_until_all_saving().await?;
     net.deposit_in(&[Asset::COIN, Asset(1)], &FIRMS.map(|it| (it, FUNDS))).await?;
-    let ((_first, maker), (_second, taker)) =
+    let ((_first, maker, makers), (_second, taker, takers)) =
         (serve(&binary, &net, FIRMS[0]).await?, serve(&binary, &net, FIRMS[1]).await?);
-    let pair = Pair { wallets: [maker, taker], taker: net.address(FIRMS[1]) };
+    let pair = Pair {
+        wallets: [maker, taker],
+        batches: [makers, takers],
+        taker: net.address(FIRMS[1]),
+        batch: args.batch,
+    };
     let mut count = pair.run(Trade::Swap, 7, 1).await?.len() as u128;
     let mut swaps = count;
     for rate in args.rates {
@@ -94,7 +123,11 @@ fn show(name: &str, mut waits: Vec<Duration>) {
     println!("{name}, p50 {p50:.1?}, p99 {p99:.1?}");
 }
 
-async fn serve(binary: &Path, net: &Devnet, firm: MemberId) -> Result<(Child, WalletService)> {
+async fn serve(
+    binary: &Path,
+    net: &Devnet,
+    firm: MemberId,
+) -> Result<(Child, WalletService, Batches)> {
     let (folder, plan) = (net.folder(firm), net.plan().member(firm));
     let file = json!({
         "journal": "journal",
@@ -114,10 +147,12 @@ async fn serve(binary: &Path, net: &Devnet, firm: MemberId) -> Result<(Child, Wa
     let mut child = start(&["serve"])?;
     let line =
         BufReader::new(child.stdout.as_mut().context("no output")?).lines().next_line().await?;
-    let started: serde_json::Value = serde_json::from_str(&line.context("the wallet stopped")?)?;
+    let started: Value = serde_json::from_str(&line.context("the wallet stopped")?)?;
     let (url, head) =
         (started["url"].as_str().context("no URL")?, net.plan().manifests[0].head_id());
-    Ok((child, WalletService::new(url, &plan.token, None, head)?))
+    let (http, token) = (headwater_http::client_builder(url, None)?.build()?, plan.token.clone());
+    let batches = Batches { http, url: format!("{url}/v1/batches?wait_ms=60000"), token };
+    Ok((child, WalletService::new(url, &plan.token, None, head)?, batches))
 }
 
 impl Pair {
@@ -134,62 +169,68 @@ impl Pair {
         let (began, count) = (Instant::now(), rate * seconds);
         let due = move |number: u32| began + Duration::from_secs(number.into()) / rate;
         let deadline = began + Duration::from_secs(u64::from(seconds) + 60);
-        let finish = move |report: Report, number| {
-            ensure!(report.status == OrderStatus::Saved, "{report:?}");
-            Ok(due(number).elapsed())
+        let finish = move |items: Vec<BatchItem>| {
+            let wait = |item| match item {
+                BatchItem::Report(it) if it.status == OrderStatus::Saved => {
+                    Ok(due(it.reference.unwrap_or_default().parse()?).elapsed())
+                }
+                other => anyhow::bail!("{other:?}"),
+            };
+            items.into_iter().map(wait).collect::<Result<Vec<_>>>()
+        };
+        let (first, second) = match trade {
+            Trade::Payment => ("payment", None),
+            Trade::Swap => ("offer", Some("accept")),
+            Trade::Reservation => ("reservation", Some("capture")),
+        };
+        let order = |number: u32| Order {
+            asset: Some("EUR".into()),
+            reference: Some(number.to_string()),
+            price: (trade == Trade::Swap).then(|| Price { amount: 1, asset: "COIN".into() }),
+            until: second.map(|_| 1_000_000),
+            ..Order::new(format!("{first}-{rate}-{number}"), 1, self.taker)
         };
         let making = async {
             let mut calls = JoinSet::new();
-            for number in 0..count {
-                if due(number) > Instant::now() {
-                    sleep_until(due(number)).await;
+            for start in (0..count).step_by(self.batch as usize) {
+                let end = count.min(start + self.batch);
+                if due(end - 1) > Instant::now() {
+                    sleep_until(due(end - 1)).await;
                 }
-                let (turn, maker) = (CALLS[0].acquire().await?, self.wallets[0].clone());
-                let order = Order {
-                    asset: Some("EUR".into()),
-                    reference: Some(number.to_string()),
-                    price: (trade == Trade::Swap)
-                        .then(|| Price { amount: 1, asset: "COIN".into() }),
-                    until: (trade != Trade::Payment).then_some(1_000_000),
-                    ..Order::new(format!("{trade:?}-{rate}-{number}"), 1, self.taker)
-                };
+                let (turn, maker) = (CALLS[0].acquire().await?, self.batches[0].clone());
+                let orders = Vec::from_iter((start..end).map(order));
                 calls.spawn(async move {
-                    let report = match trade {
-                        Trade::Payment => maker.pay(&order, deadline).await,
-                        Trade::Swap => maker.offer(&order, deadline).await,
-                        Trade::Reservation => maker.reserve(&order, deadline).await,
-                    };
-                    drop(turn);
-                    finish(report?, number)
+                    let _turn = turn;
+                    finish(maker.send(Some(first), &orders).await?)
                 });
             }
             calls.join_all().await.into_iter().collect::<Result<Vec<_>>>()
         };
         // The taker learns of each offer only from its own wallet's feed.
         let taking = async {
-            let mut calls = JoinSet::new();
-            while trade != Trade::Payment && calls.len() < count as usize {
+            let (mut calls, mut seen) = (JoinSet::new(), 0);
+            while second.is_some() && seen < count as usize {
                 ensure!(Instant::now() < deadline, "the feed lacks offers");
                 let page = self.wallets[1].incoming(&query).await?;
                 query.from = Some(page.next);
-                for item in page.items.into_iter().filter(|it| it.kind == IncomingKind::Offered) {
-                    let (number, offer) =
-                        item.reference.zip(item.offer).context("it is no offer")?;
-                    let (decision, taker) =
-                        (Decision::new(offer.entry.to_string(), offer), self.wallets[1].clone());
+                let decide = |Incoming { kind, offer, reference, .. }| {
+                    let offer = offer.filter(|_| kind == IncomingKind::Offered)?;
+                    Some(Decision { reference, ..Decision::new(offer.entry.to_string(), offer) })
+                };
+                for some in Vec::from_iter(page.items.into_iter().filter_map(decide))
+                    .chunks(self.batch as usize)
+                {
+                    seen += some.len();
+                    let (decisions, taker) = (some.to_vec(), self.batches[1].clone());
                     calls.spawn(async move {
                         let _turn = CALLS[1].acquire().await?;
-                        let report = match trade {
-                            Trade::Swap => taker.accept(&decision, deadline).await,
-                            _ => taker.capture(&decision, deadline).await,
-                        };
-                        finish(report?, number.parse()?)
+                        finish(taker.send(second, &decisions).await?)
                     });
                 }
             }
             calls.join_all().await.into_iter().collect::<Result<Vec<_>>>()
         };
         let (made, taken) = tokio::try_join!(making, taking)?;
-        Ok(if trade == Trade::Payment { made } else { taken })
+        Ok(if trade == Trade::Payment { made } else { taken }.concat())
     }
 }

@@ -120,15 +120,36 @@ pub fn cases() -> Vec<Case<Transfer, Invalid>> {
     ]
 }
 
+fn check(transfer: &Transfer) -> Result<(), Invalid> {
+    let find = |id: &EntryId| Some(unspent().iter().find(|it| it.0 == *id)?.1.head_entry());
+    check_shape(transfer, Venue::Head)?;
+    check_spend_in_head(transfer, header().head, HEIGHT, find, Account::initial)
+}
+
+#[test]
+fn without_any_one_rule_of_offers_a_cheat_gets_through() {
+    let cheats: Vec<_> = cases().into_iter().filter(|it| it.expected.is_err()).collect();
+    for rule in [
+        "anyone-takes-an-offer",
+        "offers-at-any-address",
+        "offers-do-not-bind",
+        "offers-need-no-link",
+        "offers-need-no-price",
+        "offers-never-lapse",
+        "one-price-for-two-offers",
+        "price-can-be-withdrawn",
+        "links-name-any-terms",
+    ] {
+        let is_cheated = || cheats.iter().any(|it| check(&it.value).is_ok());
+        assert_eq!(headwater_mutants::with_mutant(rule, is_cheated), Some(true), "{rule}");
+    }
+}
+
 #[test]
 fn an_offer_is_made_and_spent_only_on_its_terms() {
-    let find = |id: &EntryId| Some(unspent().iter().find(|it| it.0 == *id)?.1.head_entry());
     for Case { name, value, expected } in cases() {
         assert_eq!(decode::<Transfer>(&encode(&value)).unwrap(), value, "{name}");
-        let checked = check_shape(&value, Venue::Head).and_then(|()| {
-            check_spend_in_head(&value, header().head, HEIGHT, find, Account::initial)
-        });
-        assert_eq!(checked, expected, "{name}");
+        assert_eq!(check(&value), expected, "{name}");
     }
     let on_ledger = Body::new(ids(&[STOCK]), vec![offered(None, Some(UNTIL))]).sign([&key(1)]);
     assert_eq!(check_shape(&on_ledger, Venue::MainLedger), Err(Flaw::NotForMainLedger.into()));
