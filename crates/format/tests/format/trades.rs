@@ -101,7 +101,7 @@ pub fn cases() -> Vec<Case<Transfer, Invalid>> {
         case("an offer at another address", make(Output { address: address(3, None), ..swap.clone() }), flaw),
         case("an offer outside a link", Body::new(ids(&[STOCK]), vec![swap]), flaw),
         case("the maker spends it without a link", Body::new(ids(&[SWAP]), vec![bonds(5, 1)]), Err(OfferNeedsLink)),
-        case("one price for two offers", link(2, &[SWAP, LIKE_SWAP, CASH], &[coins(100, 1), bonds(10, 2)]), Err(OfferNeedsLink)),
+        case("one price for two offers", naming(terms(LIKE_SWAP), link(2, &[SWAP, LIKE_SWAP, CASH], &[coins(100, 1), bonds(10, 2)])), Err(OfferNeedsLink)),
         case("a stranger spends it", link(3, &[RESERVATION], &[bonds(5, 3)]), Err(NotAtFrom)),
         case("too little is paid", take(SWAP, &[coins(99, 1), bonds(5, 2), coins(1, 2)]), Err(WrongPrice)),
         case("another is paid", take(SWAP, &[coins(100, 3), bonds(5, 2)]), Err(WrongPrice)),
