@@ -6,7 +6,7 @@ A lone member syncs a light round's inputs while it checks and runs them. A grou
 certificate and a third for the holds. A watchtower's mark was the header's hash, so its trip also began only after the round had run.
 With beats but neither change, 8 groups waited 25 / 80 ms (p50 / p99) where 8 lone members waited 10 / 19.
 
-The least that a group can add is one trip to a follower and back for each step. On one machine that is about 0.2 ms of a step of 2 to 4.
+The least that a group can add is one trip to a follower and back for each step. We guessed 0.2 ms for that on one machine, in a step of 2 to 4.
 But there the three nodes also share one disk, and each runs every round and writes its history.
 
 ## A group
@@ -37,6 +37,38 @@ Rounds of versions 1 and 2 keep the header's hash, so old marks bind as before.
 
 An early mark has a trap. A liar can send chunks that differ from its seal, lose its link, and seal the round anew. A second mark for one number is a doubt, which costs a
 fee and a wait for finality. So the chunks are hashed before the mark leaves (mutant `mark-false-chunks`).
+
+## Results
+
+Eight members at 20,000/s with 400,000 entries, on 32 quiet EPYC cores without AVX-512. Pairs are p50 / p99 in ms, from runs of 6 s, in turn.
+
+| | Waits | A step |
+|---|---|---|
+| Lone members | 9.0 / 15.5, 9.7 / 16.4, 9.8 / 17.2 | 2.3 to 2.5 |
+| With watchtowers | 13.0 / 20.9, 12.8 / 23.1, 13.2 / 22.9 | 3.6 to 3.7 |
+| The same, marking after execution | 15.7 / 46.4 | 4.6 |
+| Groups | 18.6 / 30.1, 21.1 / 41.0, 20.4 / 40.1 | 4.7 to 5.4 |
+| The same, committing after execution | 25.1 / 48.1 | 7.5 |
+| Groups of 0.7.0 | 26.6 / 49.7, 23.9 / 58.9, 25.7 / 283.9 | |
+| Lone members of 0.7.0 | 11.8 / 26.8 | |
+
+Watchtowers cost 1.33 to 1.41 times the p99, against a goal of 1.4. **Groups cost 1.9 to 2.5 times, so that goal is missed.** They got faster, but so did lone members.
+What a follower gains by writing first was not measured apart.
+
+| Stage, in ms | Lone | Groups | Our reading |
+|---|---|---|---|
+| Gathering the peers' beats | 0.9 | 1.6 to 1.9 | The slowest of eight commits |
+| The node's own sync | 0.7 to 0.9 | 1.3 to 2.0 | 24 logs on one disk, which writes 600 MB/s in place of 240 |
+| From there to the signature | 0.2 to 0.3 | 0.7 to 1.2 | The trip to a follower, at over twice our guess |
+
+A slower step is also a larger one. The `run` stage reads about one step in a group. We take that to be followers, which run a round only once it is certified.
+
+## What is left
+
+1. Measure with a disk for each node. The shared one may explain two of those three rows, but that is not shown.
+2. Let two followers' syncs commit an entry without the leader's, so that the slowest disk of three never counts.
+3. Try two open rounds in a head with groups, which [gained before](group-speed.md).
+4. A contact with the watchtower still passes through a network thread in each direction.
 
 ## Tests whose mechanism went
 

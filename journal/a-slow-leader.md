@@ -24,6 +24,19 @@ Periods are 300 ms, not the 500 of our first draft, because the order to auditio
 
 Disks need no audition, since all three write the same bytes. Syncs that trail a follower's by 4 ms now count too, against a sum that leaks.
 
+## Results
+
+Three groups traded 8,000/s on five cores of a busy machine, under `scripts/uplinks.py`. Each row is one run.
+
+| One leader | A new leader after | p99 in ms, by second |
+|---|---|---|
+| Uploads at 15 Mbit/s | 2.3 s | 40, 2,417, 1,974, 988, 90 |
+| Runs for a fifth of the time | 1.6 s | 29, 402, 387, 43, 41 |
+
+On a quiet machine, three runs that overloaded every leader's 1 Gbit/s caused no hand-over. On the busy one, three at 100 Mbit/s held 12 auditions, and caused none.
+An earlier run there, with the relay's first timing and a load average of 217, did change one leader. We did not keep the reason.
+A disk with syncs of 20 ms, and processors, disks or distances that all three share, were tried only in the simulator.
+
 ## Who is last
 
 Each member notes whose signature of a round reaches it last, and how long after the one before. That gap is what the round would gain if that member were faster.

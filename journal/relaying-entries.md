@@ -33,6 +33,22 @@ With uploads of 100 Mbit/s on a busy machine, one run each:
 
 Light entries between heavy ones still went to both in those runs. They wait behind the heavy ones anyway, so they are now relayed too.
 
+## Results
+
+Three members were offered 330,000/s for 5 s on 32 quiet cores, with each node's upload capped at 1 Gbit/s by `scripts/uplinks.py`.
+
+| | Thousands saved a second | Bytes for each |
+|---|---|---|
+| Lone members | 322, 325, 320 | 215, 213, 214 |
+| Groups of 0.7.0, one run | 102 | 1,241 |
+| This release without relaying, one run | 128 | 984 |
+| With it | 194, 198, 184 | 574, 569, 601 |
+
+**That is 57 to 61% of what lone members saved, and the goal was 80.** Their true peak may be higher still. This workload's transfers take about 320 bytes, not 232.
+So a leader that uploads each once needs 535 bytes, which allows 233,000/s, or 72%. We reach 79 to 85% of that limit, and no tuning of this design can meet the goal.
+
 ## What is left
+
+A follower could send the member's own lane to its peers, which would take 214 bytes off the leader and allow 390,000/s. Followers have no lasting links to peers, so that needs a change of protocol.
 
 A transfer that waits long enough to be answered `pending` is sent to the followers for that, and again in its round. Under overload that is the leader's whole lane.
