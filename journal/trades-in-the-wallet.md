@@ -45,7 +45,7 @@ A caller's own early `retract` at first stayed pending until the height came. A 
 - A stranger chooses `until`, and JavaScript rounds numbers above 2^53. The offer would then come back with other terms, so it is text there.
 - The wallet's statement gave no line for money that was set aside, so its running balance was too high. It now has `offered` and `returned`.
 - The comparison of the state with the model reached the rules of offers only by luck: one more random draw, and no offer was ever taken. Its traders now have books of their own.
-- Once links named their offer, that rule hid the loss of "one offer for each link" from the simulator, whose cheats named the first of two. The search for a failing seed then took many minutes.
+- Once links named their offer, that rule hid the loss of "one offer for each link" from the simulator, whose cheats named the first of two. That is probably why its search for failing seeds took 18 minutes of CPU.
   Each rule is now removed against the format's table of cheats, where this one names the second.
 - The first timing run failed with "no receipt" for a saved transfer. Holds are logged with the next step's sync, and receipts took the newest set, whose headers the log might lack. They now take the newest set that is logged.
 
@@ -74,6 +74,13 @@ The first three rows used each order's own route, with 512 connections, which li
 A swap is two saves and a read of the feed, so it cannot take less than twice a payment's time. Its p99 was 2.4 and 3.2 times a payment's, against an aim of 3.
 **The aim of 10,000 swaps a second is missed.** The likely cause is the feed, though no profile has shown it. A swap is three items at its taker, and a page has 1,000,
 so that rate needs 30 pages a second, one after another. Each passes a barrier, and walks the reader's whole backlog.
+
+On an idle head of three, a trade's order takes as long as a payment's. These are medians in ms, of 7 runs of each command and 50 calls from Python.
+
+| | Pay | Offer | Accept | List |
+|---|---|---|---|---|
+| Command, with an id | 159 | 137 | 145 | 15 |
+| Python, through a wallet | 7.7 | 7.2 | 8.0 | |
 
 Three assets against one, in turn, with `scripts/trial.py --set assets=N`: 3 members on 3 cores, 10,000 a second and 200,000 entries. The main job itself was not run, as the machine was too busy.
 
