@@ -65,6 +65,8 @@ impl World {
         match *message {
             Message::Signature { header, signature } => self.on_signature(node, header, signature),
             Message::Beat(ref beat) => {
+                let is_full = beat.seal.is_some() && beat.header.and(beat.hold).is_some();
+                self.paths.reach(if is_full { "a full beat" } else { "a beat that lacks a part" });
                 let parts = beat.parts(self.heads[self.nodes[node].head].id);
                 beat.header.map_or(Ok(()), |it| self.on_signature(node, it, parts.of_header))?;
                 parts.hold.map_or(Ok(()), |hold| self.on_hold(node, hold))

@@ -2,7 +2,7 @@
 
 use headwater_format::Answer;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_sim::{Fault, Lie, Verdict, World};
+use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded, with_liar};
@@ -25,6 +25,22 @@ fn the_last_transfer_needs_no_further_round_and_an_idle_head_runs_none() {
         assert_eq!(world.heads[0].highest_signed[..3], [before + 1; 3]);
         Ok(())
     });
+}
+
+#[test]
+fn under_steady_traffic_at_one_member_most_beats_of_all_have_every_part() -> Verdict {
+    let mut world = World::funded(Setup { hiccup_us: 0, ..Setup::default() }, 1)?;
+    let count =
+        |world: &World| ["a full beat", "a beat that lacks a part"].map(|it| world.paths.count(it));
+    let (before, mut last) = (count(&world), None);
+    for _ in 0..500 {
+        last = world.wallets(0).pass_on_until(last.as_ref(), u64::MAX);
+        world.send_transfer(0, last.as_ref().expect("the head is funded"));
+        world.run_us(200)?;
+    }
+    let [full, other] = [0, 1].map(|at| count(&world)[at] - before[at]);
+    assert!(full > 4 * other, "{full} full beats, and {other} others");
+    Ok(())
 }
 
 #[test]
