@@ -24,10 +24,18 @@ async fn a_watchtower_whose_disk_hangs_takes_certificates_however_often_it_is_di
     std::fs::remove_file(data.join("vault"))?;
     // It cannot make its vault, so it reads that file again at each contact.
     let (_limited, started) = start_with_no_room(&stage, &tower).await?;
-    make_hang(&data.join("vault"))?;
-
     let (_, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
     let client = TowerClient::new(text(&started["url"]), token, None)?;
+    // Its first try would set aside a file that appeared in the midst of it, and nothing would hang.
+    let has_tried = || async {
+        let asked = reqwest::Client::new().get(format!("{}/v1/status", text(&started["url"])));
+        let status = asked.bearer_auth(token.trim()).send().await?.text().await?;
+        ensure!(status.contains("its disk fails"), "its status is {status}");
+        Ok(())
+    };
+    wait_for(None, has_tried).await?;
+    make_hang(&data.join("vault"))?;
+
     let [old, newest] = [old_kit.certificate, newest].map(|it| Contact::of(it.into()));
     for _ in 0..100 {
         wait_for(None, || client.connect()).await?.send(&old).await?;
