@@ -1,5 +1,7 @@
 //! One file or disk that hangs keeps no certificate from a contest.
 
+use std::os::unix::fs::FileTypeExt;
+
 use super::damage::{start_with_no_room, wait_for_kit};
 use super::*;
 
@@ -26,14 +28,14 @@ async fn a_watchtower_whose_disk_hangs_takes_certificates_however_often_it_is_di
     let (_limited, started) = start_with_no_room(&stage, &tower).await?;
     let (_, token) = net.plan().member(HONEST).tower.as_ref().context("it has a watchtower")?;
     let client = TowerClient::new(text(&started["url"]), token, None)?;
-    // Its first try would set aside a file that appeared in the midst of it, and nothing would hang.
-    let has_tried = || async {
-        let asked = reqwest::Client::new().get(format!("{}/v1/status", text(&started["url"])));
-        let status = asked.bearer_auth(token.trim()).send().await?.text().await?;
-        ensure!(status.contains("its disk fails"), "its status is {status}");
+    // A try that is under way sets the pipe aside, and then nothing hangs.
+    let hang = || async {
+        make_hang(&data.join("vault"))?;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        ensure!(data.join("vault").metadata()?.file_type().is_fifo(), "the pipe was set aside");
         Ok(())
     };
-    wait_for(None, has_tried).await?;
+    wait_for(None, hang).await?;
     make_hang(&data.join("vault"))?;
 
     let [old, newest] = [old_kit.certificate, newest].map(|it| Contact::of(it.into()));
