@@ -66,6 +66,8 @@ pub struct Truth<'a> {
 pub struct History {
     pub submissions: BTreeMap<Ticket, Submission>,
     pub questions: BTreeMap<Ticket, Question>,
+    /// Transfers that liars made for their own lanes. A client can happen to sign the very same.
+    pub made_by_liars: BTreeSet<TransferId>,
 }
 
 impl History {
@@ -130,7 +132,7 @@ impl History {
 
     /// A saved transfer of which every copy was refused, which was to mean that it had no effect.
     pub fn refused_yet_saved(&self, model: &Model) -> Option<TransferId> {
-        let mut all_refused = BTreeMap::new();
+        let mut all_refused = BTreeMap::from_iter(self.made_by_liars.iter().map(|id| (*id, false)));
         for sent in self.submissions.values() {
             // The bytes of a skipped transfer went through a lane, from where any peer can copy them.
             let refused = matches!(sent.outcome, Some(Answer::Refused(why)) if !matches!(why, Refusal::Invalid(_)));

@@ -437,6 +437,9 @@ impl World {
             ];
             let made = errands.into_iter().flat_map(|errand| self.wallets(head).run(errand));
             let mut transfers: Vec<Vec<u8>> = made.flatten().collect();
+            let ids =
+                transfers.iter().flat_map(|it| headwater_format::Transfer::decode_with_id(it));
+            self.heads[head].history.made_by_liars.extend(ids.map(|it| it.0));
             transfers.push(b"no transfer".to_vec());
             let chunk = Chunk::pack(transfers.iter().map(Vec::as_slice)).remove(0);
             self.heads[head].plot.padding.insert(round, chunk);
