@@ -39,8 +39,8 @@ pub fn rebuild(
 
 /// Gets as near to `last` as the folder allows.
 fn from_data(manifest: &Manifest, last: &Header, folder: &Path) -> Result<Pages> {
-    let store = open_what_reads(ReadOnlyDisk::new(folder), manifest.head_id())?;
-    let load = |through| load_state(&store, manifest, rand::random(), through);
+    let (store, facts) = open_what_reads(ReadOnlyDisk::new(folder), manifest.head_id())?;
+    let load = |through| load_state(&store, &facts, manifest, rand::random(), through);
     let (mut state, certified) = (load(last.number), store.certified().unwrap_or(0));
     // A round with no certificate here may be a version that the head gave up.
     if state.header() != last && state.header().number > certified {

@@ -34,8 +34,9 @@ pub fn open(
 }
 
 /// For a disk that is only read. It does without whatever gives errors.
-pub fn open_what_reads(disk: ReadOnlyDisk, head: HeadId) -> io::Result<Database> {
-    Ok(open_unless(Arc::new(disk), head, StoreConfig::default(), |_| Ok(()))?.1)
+pub fn open_what_reads(disk: ReadOnlyDisk, head: HeadId) -> io::Result<(Database, Summary)> {
+    let (_, db, facts) = open_unless(Arc::new(disk), head, StoreConfig::default(), |_| Ok(()))?;
+    Ok((db, facts))
 }
 
 fn open_unless(

@@ -7,7 +7,7 @@ use std::{io, thread};
 use headwater_format::{CheckpointRef, Chunk, Manifest, Round};
 use headwater_state::{Pages, Recalled, State};
 use headwater_step::{Executed, LogEnd};
-use headwater_store::{Chosen, Database, FetchedRound, is_damage};
+use headwater_store::{Chosen, Database, FetchedRound, Summary, is_damage};
 
 use super::open_rounds::{Unmade, made_after};
 use super::state::run_chosen;
@@ -50,8 +50,8 @@ impl Loaded {
         through: u64,
         settled: Option<u64>,
     ) -> Self {
-        let is_wanted =
-            self.state.header().number < through && settled.is_none() && !self.needs_rebase;
+        let last = settled.map_or(through, |settled| settled.min(through));
+        let is_wanted = self.state.header().number < last && !self.needs_rebase;
         let round = chosen.filter(|_| is_wanted).and_then(|it| run_chosen(&mut self.state, &it));
         let Some(round) = round else { return self };
         self.log_end.uncertified.push(Executed::new(round.clone(), &self.state));
@@ -154,10 +154,18 @@ pub(crate) fn load_final(
 }
 
 /// The state after round `through`, or as near below it as the store allows.
-pub fn load_state(db: &Database, manifest: &Manifest, hash_seed: u64, through: u64) -> State {
+pub fn load_state(
+    db: &Database,
+    facts: &Summary,
+    manifest: &Manifest,
+    hash_seed: u64,
+    through: u64,
+) -> State {
     let from = Source { db, manifest, hash_seed };
-    let loaded = load_through(from, through).map(|loaded| loaded.state);
-    loaded.unwrap_or_else(|_| newest_checkpoint(from, through, &mut Vec::new()))
+    match load_through(from, through) {
+        Ok(loaded) => loaded.with_chosen(facts.chosen.clone(), through, None).state,
+        Err(_) => newest_checkpoint(from, through, &mut Vec::new()),
+    }
 }
 
 pub(crate) fn last_to_load(db: &Database, only_certified: bool) -> u64 {
