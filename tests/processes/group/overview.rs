@@ -53,3 +53,26 @@ async fn a_peers_countdown_is_shown_by_a_node_that_has_not_reached_the_ledger() 
     status.member.ledger = None;
     assert_eq!(status.summary().countdown.unwrap().title, "Member 1 closes the head in 9 blocks");
 }
+
+#[tokio::test]
+async fn the_page_and_the_metrics_name_a_member_with_a_slow_disk() {
+    let net = Net::funded(headwater_devnet::Spec { disk_faults: true, ..spec(2) }).await;
+    net.set_sync_delay(member(1).machine(0), Duration::from_millis(40)).unwrap();
+    let (own, client) = (net.plan().member(member(0)), net.client(member(0)).unwrap());
+    let http = headwater_http::client_builder(&own.api_url(), None).unwrap().build().unwrap();
+    let is_named = || async {
+        net.send(0, 1, 1).await;
+        let sentences = client.status().await?.summary().sentences;
+        ensure!(sentences.iter().any(|it| it.starts_with("Member 1 signs last")), "{sentences:?}");
+        let asking = http.get(format!("{}/metrics", own.api_url())).bearer_auth(&own.token);
+        let metrics = asking.send().await?.text().await?;
+        for name in ["ratio", "by_seconds"] {
+            let start = format!("headwater_signs_last_{name}{{");
+            let mut lines = metrics.lines().filter(|it| it.starts_with(&start));
+            let value = lines.find_map(|it| it.split_once("member=\"1\"} ")?.1.parse::<f64>().ok());
+            ensure!(value > Some(0.0), "{metrics}");
+        }
+        Ok(())
+    };
+    wait_for(None, is_named).await.unwrap();
+}
