@@ -94,10 +94,10 @@ async fn feed(wallet: &WalletService, all: bool) -> Vec<Incoming> {
     }
 }
 
-/// Likewise. Its balance must be the head's.
+/// Likewise, a line at a time, so that pages start inside transfers. Its balance must be the head's.
 async fn statement(wallet: &WalletService, code: &str) -> Vec<String> {
     let (mut query, mut lines) =
-        (StatementQuery { asset: Some(code.into()), ..<_>::default() }, Vec::new());
+        (StatementQuery { asset: Some(code.into()), limit: Some(1), ..<_>::default() }, Vec::new());
     loop {
         let page = wallet.statement(&query).await.unwrap();
         lines.extend(page.items);

@@ -202,6 +202,7 @@ pub struct StatementQuery {
     pub asset: Option<String>,
     /// An earlier page's `next`, or a snapshot number. Without it, the head's start.
     pub from: Option<String>,
+    pub limit: Option<usize>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]

@@ -91,13 +91,16 @@ async fn statement(
     let _turn = READS.acquire().await;
     let depth = Depth { since: service.accounts[name].since, can_check: false };
     let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
-    let read = |it: Node| async move { members.verifier.feed(&it, view, from, depth).await };
+    // A line depends on all of its transfer's movements, and `from` may be among them.
+    let start = Cursor::start_of(from.snapshot);
+    let read = |it: Node| async move { members.verifier.feed(&it, view, start, depth).await };
     let feed = members.ask(read).await.map_err(no_feed)?;
     if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
         return Err(cursors::of_other_head().into());
     }
     let mut lines: Vec<_> =
         feed.movements.chunk_by(|a, b| a.id == b.id).flat_map(lines_of).collect();
+    lines.retain(|line| line.at >= from);
     let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
     for line in &mut lines {
         let amount = i128::from(line.amount);
