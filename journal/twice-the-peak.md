@@ -2,7 +2,7 @@
 
 The aim was for three members of 8 cores to save twice what release 0.7.0 does with AVX-512, and 1.35 times without. `scripts/peak-trial` runs that,
 with the workload's forged, rival and repeated transfers. The quiet machine had 32 virtual Zen 3 cores with no AVX-512. The one with AVX-512 was a Zen 5
-that was always full of other work, so it gave costs and no rates.
+that was always full of other work, so its rates say little.
 
 ## The roofline
 
@@ -44,8 +44,20 @@ The busiest member at 296,000 a second on Zen 3, in cores:
 |---|---|---|---|---|---|---|---|
 | 6.4 | 0.55 | 0.47 | 0.44 | 0.30 | 0.25 | 0.16 | 0.24 |
 
+With AVX-512, `800cb8d1` and release 0.7.0 took turns on the shared Zen 5. They were offered 650,000 a second, and 950,000 in the first of the new runs.
+
+| | Thousands saved a second | CPU a transfer, µs | Bytes to disk | Most MiB |
+|---|---|---|---|---|
+| Now | 497, 373, 517 | 11.3, 10.8, 11.8 | 701, 798, 706 | 650, 609, 602 |
+| 0.7.0 | 211, 205, 157 | 12.7, 14.1, 14.0 | 824, 987, 941 | 543, 550, 526 |
+
+**That does not show twice the peak.** Other work took a different share of the machine in each run. Earlier pairs gave 110 against 291, and 177 against 133, and
+0.7.0 has saved 411 to 510 on such a machine when it was calmer. What the runs do show is about a sixth less CPU, and the next limit. At 517,000 a second the thread that
+executes was 83% busy, while checks took only 3 cores. **So with AVX-512 the peak is that one thread, near 600,000, and not yet signatures.** It takes 1.6 µs a
+transfer when three members share the caches, spread over prefetching, the rules and the tables.
+
 ## What is left
 
-1. The peak on a quiet machine with AVX-512. The limit of 65,536 open transfers may bind there first: it is 160 ms of the busiest member's traffic.
+1. Executing on more than one thread, and the peak on a quiet machine with AVX-512. After that, the limit of 65,536 open transfers may bind.
 2. Memory. Each member holds every peer's open transfers, checked. If a member checked its peers' first, a backlog would wait in one place, as bytes.
 3. Timing each interface at its own peak.
