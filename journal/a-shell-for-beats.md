@@ -3,7 +3,7 @@
 ## The problem
 
 Sixteen members at 20,000/s had a p99 of 40 ms on Zen 3, and a bare prototype with the same signatures, encryption and syncs had about 12. The step itself
-[became one beat](../docs/protocol.md). This entry is about what runs around it. Each append went to the log's thread, through the page cache and an `fdatasync`, and came
+[became one beat](beats.md). This entry is about what runs around it. Each append went to the log's thread, through the page cache and an `fdatasync`, and came
 back by a channel. History and checkpoints synced buffered writes beside it, and upkeep listed the data folder three times every 20 ms.
 
 Figures are p50 / p99 in ms, from runs of 4 s with 200,000 or 400,000 entries, on 32 virtual Zen 3 cores without AVX-512. Those are halves of 16 real cores, so
@@ -18,7 +18,7 @@ each member has one real core. Compare only within a table. The variants are env
 | And the thread that votes takes checks first | 29.5 / 45.9, 23.4 / 42.0 | 58 |
 | And batches of 12 | 32.1 / 48.4, 29.2 / 48.2 | 60 |
 
-Each row lost a third run, to the stall described below or to a host that withheld cores. We had guessed that a check is best made where it arrives.
+The first two rows lost a third run to the stall described below. The other two had p99s of 589 and 117 in theirs, while the host withheld 13 and 2 cores. We had guessed that a check is best made where it arrives.
 But the thread that votes was already half busy with three messages a round, and checks came one at a time, so the helper got none.
 
 ## With beats: each change by itself
@@ -65,3 +65,25 @@ into libc or by `ptrace` do not see the ring's writes.** They still hit each new
 Four of nine quick trials saved nothing for 12 s, and we first suspected a lost wake-up in the new code. The logs showed rounds being certified and never held, until the next block.
 The benchmark sets a head up with blocks by hand, which give a lease of 5 s, and then sets 20 s blocks. A long poll that began just then waited for the new block time,
 while the lease still went by the old one. A poll now lasts no longer than the block time that its follower knows.
+
+## What is left
+
+With 2 million entries, on another such machine, the product had a p99 of 33.2, 30.8 and 54.1 ms. Release 0.7.0 had 50.2, 40.7 and 58.9, and the prototype 11.7, 10.9 and 21.1.
+The host withheld cores in the third lap. **The goal of 1.25 times the prototype is missed: it is 2.8 times.** [Performance](../docs/performance.md#this-release) has every row.
+A wait is about four steps in both programs, so the step is what differs. The prototype reports only its step and its sync, so its other stages are one remainder.
+
+| Stage, in ms | Product | Prototype | Why, as far as we know |
+|---|---|---|---|
+| Sync | 1.7 (mean) | 0.75 (median) | Sixteen members write to one disk at once. In a trace of four members, the log wrote 57 MB in 2 s, history 41, and checkpoints and zeros for spare segments 112. The prototype writes no zeros while it runs. |
+| Check the votes, before the sync | 0.54 | 0 | The prototype logs beats unchecked, and checks them during the sync. |
+| Sign, send, and wait for the slowest peer | 1.9 | 1.2 | Mostly the spread of the sixteen syncs. A beat can also arrive while the thread is in a check. |
+| The step | 4.2 | 1.95 | A step twice as long also has twice the transfers. |
+
+What to try next, in order. None of it has been timed.
+
+1. Write less beside the log. Segments are recycled only once two checkpoints have passed, so short runs pay for zeros throughout. Time the whole of `busy-head.toml` first.
+2. Start the sync before the votes are checked. Checking them eight at a time cut that stage to 0.30 ms, but we timed that only together with more streaming, and the pair gained nothing.
+3. Let the thread that votes take no check while it waits for beats.
+4. A lone transfer became slower: 10.3 to 11.6 ms, against 9.7 to 10.0. Its syncs take 1.4 ms though they are tiny. We suspect the closing frame, which is now a write of its own, and segments that are not yet zeroed.
+5. One run of five members had a p99 of 149 ms with a median of 9.1. We did not trace it.
+6. A test with real processes in which the ring's write hangs or fails. Today those have unit tests, and the hang one trial.
