@@ -4,6 +4,9 @@ The aim was for three members of 8 cores to save twice what release 0.7.0 does w
 with the workload's forged, rival and repeated transfers. The quiet machine had 32 virtual Zen 3 cores with no AVX-512. The one with AVX-512 was a Zen 5
 that was always full of other work, so its rates say little.
 
+**Both aims are missed.** In turn with 0.7.0 on the quiet machine, the head saved 329,000, 168,000 and 242,000 a second, against 270,000, 286,000 and 257,000.
+The host withheld 10 and 3 cores in the two slow runs. The calm one is 1.2 times 0.7.0, at 28 µs a transfer against 35. The wait at 90% of the peak was not timed.
+
 ## The roofline
 
 With all of the quiet machine's cores busy, a point takes about 7 µs to decompress, and an addition in the sum 0.25. That is about twice what the Zen 5 takes
