@@ -202,6 +202,8 @@ pub struct StatementQuery {
     pub asset: Option<String>,
     /// An earlier page's `next`, or a snapshot number. Without it, the head's start.
     pub from: Option<String>,
+    /// Without it, as many lines as a page can have.
+    #[serde(skip)]
     pub limit: Option<usize>,
 }
 

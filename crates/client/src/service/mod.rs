@@ -101,7 +101,8 @@ impl WalletService {
 
     /// One page of all that came in and went out.
     pub async fn statement(&self, query: &StatementQuery) -> Result<Page<StatementLine>, Error> {
-        self.page(self.0.get("/v1/statement").query(query), query.from.as_deref()).await
+        let request = self.0.get("/v1/statement").query(query);
+        self.page_of(query.limit.unwrap_or(MAX_LIMIT), request, query.from.as_deref()).await
     }
 
     /// From which to work out an order's `valid_until`. None until the wallet knows it.
@@ -188,8 +189,17 @@ impl WalletService {
         request: RequestBuilder,
         from: Option<&str>,
     ) -> Result<Page<T>, Error> {
+        self.page_of(MAX_LIMIT, request, from).await
+    }
+
+    async fn page_of<T: DeserializeOwned>(
+        &self,
+        limit: usize,
+        request: RequestBuilder,
+        from: Option<&str>,
+    ) -> Result<Page<T>, Error> {
         let has_moved = |page: &Page<T>| page.caught_up || Some(&page.next[..]) != from;
-        let request = request.query(&[("limit", MAX_LIMIT)]);
+        let request = request.query(&[("limit", limit)]);
         self.0.page(request, sizes::PAYMENTS, from_json, has_moved).await
     }
 
