@@ -200,6 +200,11 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
     check_papers(&net, &paid).await;
 
     net.members().for_each(|(_, process)| process.kill());
+    let kit = net.root().join("old-kit.json");
+    for key in ["head.key", "new-head.key"] {
+        let exit = format!("exit {} --key {key} {ledger} --dry-run", kit.display());
+        assert_fails(&folder, &exit, "give the funds key");
+    }
     assert_eq!(exit_with_old_kit(&net, 1, "fuel.key"), DEPOSIT + paid.len() as u64);
 }
 

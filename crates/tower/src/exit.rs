@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{
     Address, Asset, Certificate, HeadId, HeadView, Manifest, Phase, PublicKey, SecretKey, Sum,
@@ -79,7 +79,10 @@ impl Exit {
         let key = closer.public();
         let member = manifest.funds_of(&key);
         let funds = member.with_context(|| {
-            format!("{key} is not the head key or funds key of any member of this head")
+            format!(
+                "{key} is not the head key or funds key of any member of this head. If the kit is \
+                 from before this head key, give the funds key"
+            )
         })?;
         let ledger = ledger.expecting(Stamp::known_from(&manifest, None));
         let manifest = KnownManifest::new(manifest.first().clone());
@@ -112,6 +115,11 @@ impl Exit {
             view = self.views().look().await?;
         }
         let mut forecast = self.forecast_at(&view, best).context(NOT_OPENED)?;
+        ensure!(
+            !forecast.steps.contains(&Step::Close) || self.can_close(&view, best),
+            "the head has been amended, and this key cannot close it. If the firm is still a member, \
+             give the funds key"
+        );
         if forecast.fuel < forecast.fees {
             // A view lists only the largest entries. The guard merges them, to reach the rest.
             let all = self
@@ -159,6 +167,14 @@ impl Exit {
             until_final,
         )
         .await
+    }
+
+    /// The ledger goes by the manifest of its own header, or of the certificate that comes with a close.
+    fn can_close(&self, view: &HeadView, best: &Certificate) -> bool {
+        let (manifest, key) = (self.manifest.get(), self.closer.public());
+        let theirs = view.head.as_ref().map_or(0, |it| it.certificate.header.edition());
+        let editions = [theirs, theirs.max(best.header.edition())];
+        editions.into_iter().any(|it| manifest.at(it).member_closing_with(&key).is_some())
     }
 
     fn forecast_at(&self, view: &HeadView, best: &Certificate) -> Option<Forecast> {
