@@ -120,6 +120,12 @@ pub enum Request {
     },
     /// Has the member propose a new manifest. None takes that back.
     Approve(Option<Box<headwater_api::Approval>>),
+    /// The open offers of all of an owner's addresses.
+    OffersMadeBy {
+        owner: PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    },
 }
 
 impl Request {

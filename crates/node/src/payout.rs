@@ -1,10 +1,11 @@
 //! Writes the member's payout by account into the data folder, once the head has settled.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use headwater_files::Payout;
-use headwater_format::{Address, Entry, EntryId, PublicKey, Unit};
+use headwater_format::{Address, Asset, Entry, EntryId, PublicKey, Unit};
 use headwater_head::{Condition, ReadValue, Reply, Request};
 use headwater_http::retry::{Retry, jittered};
 use headwater_server::{Backend, Call};
@@ -50,6 +51,12 @@ async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
             break;
         }
     }
+    // An offer that is open at the close goes back to its maker.
+    let mut offered = offered(backend, owner, asset).await?;
+    for account in &mut accounts {
+        account.amount += offered.remove(&account.address).unwrap_or(0);
+    }
+    accounts.extend(offered.into_iter().map(|(address, amount)| Entry { amount, address, asset }));
     let amount = header.totals(asset).member_totals.get(member).copied().unwrap_or(0);
     let payout = Payout {
         snapshot: header.number,
@@ -63,6 +70,28 @@ async fn write(backend: &Backend, owner: PublicKey, unit: &Unit) -> Result<()> {
     tokio::task::spawn_blocking(move || payout.write(&path)).await??;
     info!(file, amount, "wrote the payout by account");
     Ok(())
+}
+
+async fn offered(
+    backend: &Backend,
+    owner: PublicKey,
+    asset: Asset,
+) -> Result<BTreeMap<Address, u64>> {
+    let (mut sums, mut after) = (BTreeMap::new(), None);
+    loop {
+        let reply =
+            ask(backend, Request::OffersMadeBy { owner, after, limit: PAGE_ACCOUNTS }).await?;
+        let Reply::Read { value: ReadValue::Offers { offers, next }, .. } = reply else {
+            bail!("the member cannot list its offers at the final snapshot");
+        };
+        for entry in offers.iter().map(|it| it.entry).filter(|it| it.asset == asset) {
+            *sums.entry(entry.address).or_default() += entry.amount;
+        }
+        after = next;
+        if after.is_none() {
+            return Ok(sums);
+        }
+    }
 }
 
 async fn ask(backend: &Backend, request: Request) -> Result<Reply> {

@@ -174,6 +174,16 @@ impl State {
         self.book.offers((address, with_sub_accounts), after, limit)
     }
 
+    /// Likewise those that any of this owner's addresses has made.
+    pub fn offers_made_by(
+        &self,
+        owner: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        self.book.offers_made_by(owner, after, limit)
+    }
+
     /// The record of this address's account, if a link or a `Rekey` has made one.
     pub fn record(&self, address: &Address) -> Option<Account> {
         self.accounts.records().get(address)

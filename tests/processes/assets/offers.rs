@@ -157,3 +157,17 @@ async fn what_a_reservation_gives_back_is_never_new_money() {
         ["received 60 0", "paid -5 0"]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_payout_gives_open_offers_back_to_their_makers_account() {
+    let market @ Market { folder, node, .. } = &Market::new().await;
+    market.offer(100, Asset::COIN, None).await;
+    market.offer(5, BOND, Some(Price { asset: EUR, amount: 900 })).await;
+    run(folder, &format!("close --yes {node}"));
+    let is_written = async || try_run(folder, "payout data").map_err(anyhow::Error::msg);
+    headwater_devnet::wait_for(None, is_written).await.unwrap();
+    for option in ["", "--asset BOND"] {
+        let accounts = &run(folder, &format!("payout data {option}"))["accounts"];
+        assert_eq!(json!([accounts[0]["amount"], accounts[1]]), json!([DEPOSIT.to_string(), null]));
+    }
+}

@@ -142,7 +142,8 @@ pub(crate) fn read_cost(request: &Request) -> usize {
         Request::ExecutedBalance { .. } => 1,
         Request::Accounts { limit, .. }
         | Request::Entries { limit, .. }
-        | Request::Offers { limit, .. } => page_size(limit),
+        | Request::Offers { limit, .. }
+        | Request::OffersMadeBy { limit, .. } => page_size(limit),
         Request::Holders { ref entries } | Request::NamedOffers { ref entries, .. } => {
             entries.len().max(1)
         }
@@ -182,6 +183,10 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         }
         Request::Offers { address, after, limit, sub_accounts } => {
             let (offers, next) = state.offers(&address, sub_accounts, after, page_size(limit));
+            ReadValue::Offers { offers, next }
+        }
+        Request::OffersMadeBy { owner, after, limit } => {
+            let (offers, next) = state.offers_made_by(&owner, after, page_size(limit));
             ReadValue::Offers { offers, next }
         }
         Request::NamedOffers { address, ref entries } => {

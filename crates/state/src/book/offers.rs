@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, Entry, EntryId, HeadEntry, Offer};
+use headwater_format::{Address, Entry, EntryId, HeadEntry, Offer, PublicKey};
 use rpds::RedBlackTreeMapSync;
 
 use super::KeyHasher;
@@ -72,6 +72,18 @@ impl Offers {
             found.filter(|(_, it)| is_party(&it.entry.address) || is_party(&it.offer.taker)),
             limit,
         )
+    }
+
+    /// It looks at every offer, which is cheap enough for a head that has settled.
+    pub fn made_by(
+        &self,
+        owner: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        let later = self.all.range(after.unwrap_or(0).saturating_add(1)..);
+        let offers = later.map(|(sequence, (offer, _))| (*sequence, *offer));
+        page(offers.filter(|(_, it)| it.entry.address.owner == *owner), limit)
     }
 
     fn under(&self, hash: u64, first: u64) -> impl Iterator<Item = (u64, OpenOffer)> {

@@ -88,6 +88,15 @@ impl Book {
         self.offers.of(party, after, limit)
     }
 
+    pub fn offers_made_by(
+        &self,
+        owner: &PublicKey,
+        after: Option<u64>,
+        limit: usize,
+    ) -> (Vec<OpenOffer>, Option<u64>) {
+        self.offers.made_by(owner, after, limit)
+    }
+
     pub fn page(&self, index: u64) -> Option<Page> {
         self.tree.page(index, &self.owners.slots)
     }
