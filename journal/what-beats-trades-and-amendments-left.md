@@ -1,0 +1,45 @@
+# What beats, trades and amendments left
+
+Eight streams of work landed side by side. This lists what they left, with the file that has each one's figures, and what went wrong between them.
+
+## What is left, in order
+
+| Work | What is missing | Details |
+|---|---|---|
+| The main job's wait | p99 is 2.8 times the prototype's, mostly from slower syncs. A lone transfer is slower than in 0.7.0, and so was a saturated head's median. | [a-shell-for-beats](a-shell-for-beats.md), [beats](beats.md) |
+| Groups | Their p99 is 1.9 to 2.5 times that of lone members, and their peak 60%. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md), [a-slow-leader](a-slow-leader.md) |
+| The peak | Rate, bytes, memory and the restart all miss. No run was made on many machines. | [twice-the-peak](twice-the-peak.md), [a-leaner-executor](a-leaner-executor.md) |
+| The wallet | It has had no speed work. Swaps reach 3,900 a second, and webhooks have no batches. There are no bulk withdrawals. | [trades-in-the-wallet](trades-in-the-wallet.md) |
+| Amendments | A join among 8 members waited up to 4 s on a busy machine, and once refused a transfer. Staged upgrades and the successor are not begun. | [amendments](amendments.md) |
+| Age | Kept balances, filling in from peers, an audited hour, and the cost to the main job. | [the-ledgers-start](the-ledgers-start.md), [feed-readers](feed-readers.md), [volumes](volumes.md) |
+
+Nobody has timed the whole of `busy-head.toml`, 55,000/s with AVX-512, 90% of the peak, or a whole head with 20 million entries.
+A wiped member cannot take the present state from its peers, as had been planned, because no header covers entries.
+
+## A trial from the docs
+
+A model tester who had built none of it traded, reserved, amended a head four times, and closed with offers open. Some 5,000 orders and 12 kills lost nothing, and every statement agreed with the ledger.
+It found three bugs, each where a new feature met an old one. Each now has a process test that failed first.
+
+| Bug | Cause |
+|---|---|
+| A maker with an open offer got no `payout.csv`. | An offer counts in its maker's total and in no balance, so the file's sum never matched. |
+| `exit` with a replaced head key waited for ever. | It checked the key against the kit's manifest, and the ledger against its own. |
+| A wallet's statement lost an order's id at the start of a page. | A line depends on all of its transfer's movements, and the page began among them. The test for this one first failed for another reason, so only the tester's script showed the bug itself. |
+
+These were awkward, and are not mended:
+
+- After the settlement, `/v1/offers` still lists offers as open, and a statement has no `returned` line for them.
+- Repeating a paid `trade accept --id` with other terms says that nothing was paid, which is true only of that run.
+- A leaver's node fills its peers' logs with warnings that the manifests differ, and a joiner says that it has lost data.
+- A statement that fails against an old manifest does not suggest `amend fetch`.
+
+## What went wrong between the streams
+
+Each stream ran only its own tests, because builds filled all 32 cores. The first whole run after beats took 30 minutes and had 14 failures.
+One was a real regression: after a recovery, 64 empty rounds each waited for a sync of their own. Most were tests whose stand-ins had not followed another stream's change.
+
+Two seeds failed because the simulator's check was wrong. One called a pending transfer lost while it was in an open round. The other did not know that a liar had put a refused transfer into its own lane three seconds earlier.
+A process test assumed that a process has stopped once `SIGSTOP` is sent, which a busy machine disproves.
+
+One failure has no known cause. `a_node_settles_once_the_store…` once timed out on a saturated machine, at a node that had already settled.
