@@ -50,7 +50,7 @@ A pair of wallets took 7,828 ids under 22 faults, and paid none twice. Thirty of
 There, 20 of the 23 reproductions of 0.7.0's bugs pass, one of them once it follows the changelog's `wallet init --after`. Two use `sweep`, which is gone, and one needs builds of 0.4 and 0.5.
 
 Earlier builds with beats had ten more records, with 176 faults and 2,250,100 saved transfers, and no violation. One was of two groups that saved 20,000 a second.
-Of the reproductions of earlier bugs, 125 were tried on one of those builds, and 115 passed. Seven need builds that were not at hand. Two set up a refusal after `pending` or during a catch-up, and one a close
+Of the reproductions of earlier bugs, 125 were tried on `a76a10ac`, and 115 passed. Seven need builds that were not at hand. Two set up a refusal after `pending` or during a catch-up, and one a close
 by restarted nodes, which this release has changed on purpose. Those that use `sweep` were left out.
 
 The outside checker was loosened in one place. It called it forgetting when a group's node said `unknown` to a resend of a saved transfer. That is now allowed after 2.5 s, as [groups.md](../docs/groups.md#deadlines) says, and happened 2,263 times in the two tables.
@@ -70,7 +70,7 @@ A start and a new leader run those inputs. `claim --data` did not, and nor did a
 It pays under 0.7.0, and if the kill comes 2 s later. It failed three times of three before [the fix](a-signed-round-was-only-chosen.md), and passed three of three after it.
 The tests are in `crates/sim/tests/sim/final_rounds.rs`.
 
-**What is left.** The fix does not touch the stall that showed it: a member whose disk is full serves no peer a round that it could not write. That run was not repeated.
+**What is left.** The fix does not touch the stall that showed it: a member whose disk is full serves no peer a round that it could not write. That run was not repeated. A test in the same file is expected to fail, and shows that the peers go on once the disk works.
 
 **The wrong guess.** The reading below had passed over this. It asked whether the inputs are durable before a signature leaves, and they are. It did not ask who else reads the log.
 
@@ -78,14 +78,14 @@ The tests are in `crates/sim/tests/sim/final_rounds.rs`.
 
 A backup that was unpacked over a lone member's folder stalled the head for 34, 34 and 36 s. Each load found only the next few bad rounds, and the pause between loads doubled to 8 s although every one made progress.
 With that pause mended, three such faults took 1, 16 and 21 s. The last needed over a hundred loads, because each mended one round. A load starts from the checkpoint, so with a large state this will take far longer.
-What is left is to fetch all the rounds of a damaged segment at once.
+What is left is to fetch all the rounds of a damaged segment at once. `a_stretch_of_damaged_rounds_is_fetched_at_once` is expected to fail: it counts 16 fetches for 16 rounds.
 
 ## Chained transfers that stayed unsaved after a kill
 
 [An earlier trial](a-leaner-executor.md) left some unsaved, and the benchmark's own clients were the cause. In a repeat, 210 were left. All were chained, and the last answer of each was `refused`.
 Each transfer backed off by itself, so one child was resent at 45.806 s, just before its parent, and its next try fell after the end of the run. The driver has been changed since, and that was not tried here.
 
-Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That should be a missed limit.
+Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That should be a missed limit. It has no test yet.
 
 ## Reading
 
@@ -106,6 +106,7 @@ These verdicts come from reading the changes.
 | `a_follower_with_a_slow_disk_joins_…` | Yes for the product, as the old case still must pass. Its mutant may now be caught with a disk up to 12 times slower. |
 | `3339322b`: the grace after a start in an outage | **Looser, with cause.** The bound of an exit gains up to 13 s, which the protocol documents, after any first view that took over 1 s. |
 | `5ae19364`: the liar with a low height | No check changed. That lie now goes to all honest members, so telling it to only some is not tried. |
+| `25a3b4fc`: a liar's own copy of a transfer | **Looser, with cause.** Only the ids that a liar built itself are excused, also if it never sent them. |
 | Three new lies | They shift the draws, so recorded seeds with liars may no longer replay the fault that they were kept for. |
 | Pacing's unit tests | Yes, for the new rule. |
 | `a_new_leader_signs_what_its_log_holds_…`, `a_round_that_a_deposed_leader_ran_…` | Stricter, and the same. Both keep their mutants. |

@@ -310,3 +310,30 @@ fn a_group_with_a_saved_round_damaged_at_every_node_gets_it_from_a_peer() -> Ver
     world.trade(4)?;
     world.exit(0)
 }
+
+mod known_issues {
+    use super::*;
+
+    /// Each fetch is followed by a whole load of the state.
+    #[test]
+    #[should_panic(expected = "known issue: one fetch for each few rounds")]
+    fn a_stretch_of_damaged_rounds_is_fetched_at_once() {
+        let fetches = || -> Verdict<_> {
+            let mut world = two_members()?;
+            begin_a_segment(&mut world, 0)?;
+            let struck = (0..16).map(|_| save_a_round(&mut world)).collect::<Verdict<Vec<_>>>()?;
+            for _ in 0..3 {
+                begin_a_segment(&mut world, 0)?;
+                save_a_round(&mut world)?;
+            }
+            world.crash(0, false);
+            struck.iter().for_each(|mark| rot_every(&world.nodes[0].disk, mark));
+            world.start(0)?;
+            world.run_us(30_000_000)?;
+            assert_eq!(world.status_of(0)?.condition, Condition::Saving);
+            Ok(world.paths.count("damage found while running, and repaired"))
+        };
+        let fetches = fetches().unwrap();
+        assert!(fetches <= 2, "known issue: one fetch for each few rounds, {fetches} in all");
+    }
+}

@@ -6,8 +6,8 @@ use headwater_store::Disk;
 
 use crate::script::{Script, funded};
 
-/// Node 0 dies as its signature leaves. Its peers close on that snapshot, settle, and vanish.
-fn settled_on_a_chosen_round() -> Verdict<World> {
+/// Node 0 dies as its signature leaves. Its peers close on that snapshot, and settle.
+fn closed_on_a_chosen_round() -> Verdict<World> {
     let mut world = funded()?;
     world.run_blocks(2)?;
     let (round, payment) = (world.saved() + 1, world.payment());
@@ -24,6 +24,12 @@ fn settled_on_a_chosen_round() -> Verdict<World> {
     assert_eq!(world.heads[0].model.highest_certified(), round);
     world.ask(1, Request::Close);
     world.await_payouts(0)?;
+    Ok(world)
+}
+
+/// The peers then vanish.
+fn settled_on_a_chosen_round() -> Verdict<World> {
+    let mut world = closed_on_a_chosen_round()?;
     (1..3).for_each(|peer| world.vanish(peer));
     world.run_blocks(11)?;
     Ok(world)
@@ -59,4 +65,28 @@ fn a_member_that_loads_only_after_it_has_seen_the_settlement_runs_the_round_that
         world.status_of(0).map(|status| status.condition)
     };
     assert_eq!(condition().unwrap(), Condition::Settled);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: they wait for its disk")]
+    fn a_member_that_cannot_write_the_final_round_gives_it_to_peers_that_lost_theirs() {
+        let conditions = || -> Verdict<_> {
+            let mut world = closed_on_a_chosen_round()?;
+            world.run_blocks(11)?;
+            (1..3).try_for_each(|peer| world.wipe(peer))?;
+            world.inject(Fault::WriteErrors { node: 0 })?;
+            world.start(0)?;
+            world.run_us(30_000_000)?;
+            let meanwhile = world.status_of(1)?.condition;
+            world.heal_all()?;
+            world.run_us(30_000_000)?;
+            Ok([meanwhile, world.status_of(1)?.condition])
+        };
+        let [meanwhile, afterwards] = conditions().unwrap();
+        assert_eq!(afterwards, Condition::Settled);
+        assert_eq!(meanwhile, Condition::Settled, "known issue: they wait for its disk");
+    }
 }
