@@ -25,7 +25,7 @@ It found three bugs, each where a new feature met an old one. Each now has a pro
 |---|---|
 | A maker with an open offer got no `payout.csv`. | An offer counts in its maker's total and in no balance, so the file's sum never matched. |
 | `exit` with a replaced head key waited for ever. | It checked the key against the kit's manifest, and the ledger against its own. |
-| A wallet's statement lost an order's id at the start of a page. | A line depends on all of its transfer's movements, and the page began among them. The test for this one first failed for another reason, so only the tester's script showed the bug itself. |
+| A wallet's statement lost an order's id at the start of a page. | A line depends on all of its transfer's movements, and the page began among them. |
 
 These were awkward, and are not mended:
 
