@@ -85,7 +85,7 @@ What is left is to fetch all the rounds of a damaged segment at once. `a_stretch
 [An earlier trial](a-leaner-executor.md) left some unsaved, and the benchmark's own clients were the cause. In a repeat, 210 were left. All were chained, and the last answer of each was `refused`.
 Each transfer backed off by itself, so one child was resent at 45.806 s, just before its parent, and its next try fell after the end of the run. The driver has been changed since, and that was not tried here.
 
-Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That should be a missed limit. It has no test yet.
+Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That could as well be a missed limit, but it is what [rule 4](../docs/bench.md#the-audit) says, so the audit was left as strict as it is.
 
 ## Reading
 

@@ -42,4 +42,7 @@ One was a real regression: after a recovery, 64 empty rounds each waited for a s
 Two seeds failed because the simulator's check was wrong. One called a pending transfer lost while it was in an open round. The other did not know that a liar had put a refused transfer into its own lane three seconds earlier.
 A process test assumed that a process has stopped once `SIGSTOP` is sent, which a busy machine disproves.
 
+[The fault record](the-first-record-under-beats.md#changed-tests) has a second reader's verdict on most changed tests. One there is looser with no good cause, `a_file_that_never_reads_again_…`, and should be made strict again.
+Nobody else has read the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md), the format test that took the place of `each_rule_of_offers_is_needed`, or the mended set-up of the hung watchtower's test.
+
 One failure has no known cause. `a_node_settles_once_the_store…` once timed out on a saturated machine, at a node that had already settled.
