@@ -78,19 +78,17 @@ fn a_file_that_never_reads_again_is_fetched_from_peers_and_nothing_is_dropped() 
         world.restart(0)?;
         match opens {
             true => world.nodes[0].disk.fail_to_read(Some(&unreadable)),
-            false => {
-                world.nodes[0].disk.fail_to_open(Some((&unreadable, ErrorKind::PermissionDenied)))
-            }
+            false => world.nodes[0].disk.forbid(&unreadable),
+        }
+        // That start had opened the checkpoint already, so it would never meet the error.
+        if (kind, opens) == ("checkpoint-", false) {
+            world.restart(0)?;
         }
         world.run_us(20_000_000)?;
         assert_eq!(world.status_of(0)?.condition, Condition::Saving, "{kind}");
         assert!(files(&world, kind).contains(&unreadable) && files(&world, "aside-").is_empty());
         world.trade(6)?;
 
-        // That start had opened the checkpoint already, so only a newer one takes its place.
-        if (kind, opens) == ("checkpoint-", false) {
-            world.run_blocks(1)?;
-        }
         // The copy is durable, so the next start needs no peer.
         let before = world.status_of(0)?;
         (0..3).for_each(|node| world.crash(node, true));

@@ -33,6 +33,7 @@ struct Medium {
     fail_from_write: Option<u64>,
     fail_next_sync: bool,
     unopenable: Option<(String, io::ErrorKind)>,
+    forbidden: Option<Inode>,
     unreadable: Option<Inode>,
     are_reads_failing: bool,
     are_syncs_failing: bool,
@@ -199,6 +200,7 @@ impl FakeDisk {
             fail_from_write: None,
             fail_next_sync: false,
             unopenable: None,
+            forbidden: None,
             unreadable: None,
             are_reads_failing: false,
             are_syncs_failing: false,
@@ -304,6 +306,12 @@ impl FakeDisk {
         self.0.lock().unopenable = files.map(|(prefix, kind)| (prefix.to_owned(), kind));
     }
 
+    /// That file loses its permissions. Another that takes its name opens.
+    pub fn forbid(&self, name: &str) {
+        let mut medium = self.0.lock();
+        medium.forbidden = medium.inode(name).ok();
+    }
+
     /// Reading that file fails as on a bad cable, whatever it is renamed to, until this is given None.
     pub fn fail_to_read(&self, name: Option<&str>) {
         let mut medium = self.0.lock();
@@ -366,6 +374,9 @@ impl Disk for FakeDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let mut medium = self.0.lock();
         let inode = medium.inode(name)?;
+        if medium.forbidden == Some(inode) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         if let Some((_, kind)) = medium.unopenable.as_ref().filter(|it| name.starts_with(&it.0)) {
             return Err((*kind).into());
         }
