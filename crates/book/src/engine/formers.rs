@@ -11,7 +11,7 @@ use crate::*;
 /// both keys could write the same, so its later payments count only if their money has arrived.
 pub struct LateSweep {
     pub from: Address,
-    /// The snapshot of the sweep.
+    /// The snapshot of the sweep's last transfer.
     pub last: u64,
     whole_through: u64,
     arrived: BTreeSet<EntryId>,
@@ -98,7 +98,7 @@ impl<R: Rows> Engine<R> {
                     holder.filter(|it| *it != account && turns.ends.contains_key(it))
                 {
                     turns.ends.insert(reused, snapshot);
-                    let late = sweeps.find(|it| it.1 == reused).filter(|it| it.2 == account);
+                    let late = sweeps.rfind(|it| (it.1, it.2) == (reused, account));
                     turns.late = late.map(|it| (reused, it.0));
                 }
                 break;

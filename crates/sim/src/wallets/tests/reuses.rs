@@ -155,17 +155,18 @@ fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
     Ok(())
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Then {
-    AllIsSwept,
-    OneIsTakenBack,
-    OneIsLeftBehind,
-    AllIsSweptElsewhere,
+#[derive(Clone, Copy)]
+enum Fate {
+    Swept,
+    TakenBack,
+    LeftBehind,
+    SweptElsewhere,
 }
 
 /// A reused address is paid once, the other former address is swept to the next key, and it is paid
-/// twice more. Returns which of the three the feed has.
-fn feed_before_a_late_sweep(then: Then) -> Verdict<[bool; 3]> {
+/// twice more. Each entry then meets its fate in a transfer of its own. Returns which
+/// of the three the feed has.
+fn feed_before_a_late_sweep(fates: [Fate; 3]) -> Verdict<[bool; 3]> {
     let mut world = World::scripted(0, false)?;
     world.move_side_along(&[2, SIDE])?;
     let (reused, other) = (world.replace_side_key(3), account(2).address);
@@ -178,23 +179,21 @@ fn feed_before_a_late_sweep(then: Then) -> Verdict<[bool; 3]> {
     let early = pay_in(&mut world, 6)?;
     world.fund_now(other, 30)?;
     world.send_all(other, present, Memo::Moved)?;
-    let [first, second] = [pay_in(&mut world, 7)?, pay_in(&mut world, 8)?];
-    let mut coins = world.head.coins(reused);
-    coins.retain(|it| {
-        it.id != first.1 || matches!(then, Then::AllIsSwept | Then::AllIsSweptElsewhere)
-    });
-    if then == Then::OneIsTakenBack {
-        let theft = Body::new(vec![first.1], vec![Output::new(7, outsider("thief"))]);
-        assert!(world.run_now(&witnessed(theft, [owner()]))?);
+    let paid = [early, pay_in(&mut world, 7)?, pay_in(&mut world, 8)?];
+    for (((_, entry), amount), fate) in paid.into_iter().zip(6..).zip(fates) {
+        let moved =
+            |to| Output { reference: Memo::Moved.reference([0; 7]), ..Output::new(amount, to) };
+        let output = match fate {
+            Fate::Swept => moved(present),
+            Fate::SweptElsewhere => moved(other),
+            Fate::TakenBack => Output::new(amount, outsider("thief")),
+            Fate::LeftBehind => continue,
+        };
+        assert!(world.run_now(&witnessed(Body::new(vec![entry], vec![output]), [owner()]))?);
     }
-    let to = if then == Then::AllIsSweptElsewhere { other } else { present };
-    let all = Output::new(coins.iter().map(|it| it.amount).sum(), to);
-    let all = Output { reference: Memo::Moved.reference([0; 7]), ..all };
-    let sweep = Body::new(coins.iter().map(|it| it.id).collect(), vec![all]);
-    assert!(world.run_now(&witnessed(sweep, [owner()]))?);
     let end = world.former_ends()?[&reused];
     let late = world.engine(0).late_sweep(present);
-    Ok([early, first, second].map(|(snapshot, entry)| match &late {
+    Ok(paid.map(|(snapshot, entry)| match &late {
         Some(late) => snapshot <= late.last && !late.leaves_out(reused, snapshot, entry),
         None => Some(snapshot) <= end,
     }))
@@ -202,15 +201,18 @@ fn feed_before_a_late_sweep(then: Then) -> Verdict<[bool; 3]> {
 
 #[test]
 fn a_reused_address_is_in_the_feed_up_to_its_sweep_although_another_is_swept_first() -> Verdict {
-    assert_eq!(feed_before_a_late_sweep(Then::AllIsSwept)?, [true; 3]);
+    assert_eq!(feed_before_a_late_sweep([Fate::Swept; 3])?, [true; 3]);
     Ok(())
 }
 
 /// A thief with both former keys could write each of these.
 #[test]
 fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -> Verdict {
-    assert_eq!(feed_before_a_late_sweep(Then::OneIsTakenBack)?, [true, false, true]);
-    assert_eq!(feed_before_a_late_sweep(Then::OneIsLeftBehind)?, [true, false, true]);
-    assert_eq!(feed_before_a_late_sweep(Then::AllIsSweptElsewhere)?, [true, false, false]);
+    for fate in [Fate::TakenBack, Fate::LeftBehind, Fate::SweptElsewhere] {
+        for arrives in (0..7).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0)) {
+            let fates = arrives.map(|it| if it { Fate::Swept } else { fate });
+            assert_eq!(feed_before_a_late_sweep(fates)?, [true, arrives[1], arrives[2]]);
+        }
+    }
     Ok(())
 }
