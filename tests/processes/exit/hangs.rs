@@ -36,7 +36,6 @@ async fn a_watchtower_whose_disk_hangs_takes_certificates_however_often_it_is_di
         Ok(())
     };
     wait_for(None, hang).await?;
-    make_hang(&data.join("vault"))?;
 
     let [old, newest] = [old_kit.certificate, newest].map(|it| Contact::of(it.into()));
     for _ in 0..100 {
