@@ -42,7 +42,13 @@ One was a real regression: after a recovery, 64 empty rounds each waited for a s
 Two seeds failed because the simulator's check was wrong. One called a pending transfer lost while it was in an open round. The other did not know that a liar had put a refused transfer into its own lane three seconds earlier.
 A process test assumed that a process has stopped once `SIGSTOP` is sent, which a busy machine disproves.
 
-[The fault record](the-first-record-under-beats.md#changed-tests) has a second reader's verdict on most changed tests. One there is looser with no good cause, `a_file_that_never_reads_again_…`, and should be made strict again.
-Nobody else has read the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md), the format test that took the place of `each_rule_of_offers_is_needed`, or the mended set-up of the hung watchtower's test.
+[The fault record](the-first-record-under-beats.md#changed-tests) has a second reader's verdict on most changed tests. Three that had become weaker were then mended.
+
+- `a_file_that_never_reads_again_…` makes its old demand again. Its fault had stuck to the file's name, so no copy could ever open.
+- The simulator removes eight of the nine rules of offers again, and catches each within a second. Only `one-price-for-two-offers` had made that test slow. A format test has that one.
+- The stories of a late sweep had lost the sweep in several transfers. Putting that back showed that the new feed stopped at the first transfer, which is fixed.
+
+Two gaps remain. Those stories no longer sample the feed while a wallet catches up, and no process test runs the service's filter for a late sweep.
+And nobody else has read the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md).
 
 One failure has no known cause. `a_node_settles_once_the_store…` once timed out on a saturated machine, at a node that had already settled.

@@ -82,10 +82,21 @@ caught_by_seeds! {
     vote_before_hearing_peers: "vote-before-hearing-peers",
 }
 
-/// Random worlds seldom need the other rules of offers, so the format's own tests remove each.
+/// Random worlds do not show that one price buys only one offer, so the format's tests remove that rule.
 #[test]
-fn a_link_on_false_terms_is_noticed() {
-    assert_seeds_from_catch(FIRST_TRADE_SEED, "links-name-any-terms");
+fn each_rule_of_offers_is_needed() {
+    for rule in [
+        "anyone-takes-an-offer",
+        "offers-at-any-address",
+        "offers-do-not-bind",
+        "offers-need-no-link",
+        "offers-need-no-price",
+        "offers-never-lapse",
+        "price-can-be-withdrawn",
+        "links-name-any-terms",
+    ] {
+        assert_seeds_from_catch(FIRST_TRADE_SEED, rule);
+    }
 }
 
 fn read_sources(folder: &Path, sources: &mut String) {
