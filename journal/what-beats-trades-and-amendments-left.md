@@ -2,6 +2,29 @@
 
 Eight streams of work landed side by side. This lists what they left, with the file that has each one's figures, and what went wrong between them.
 
+## Checks that are weaker than in 0.7.0
+
+These come first, because they could hide a wrong answer. A model reader who wrote none of them compared them with 0.7.0's, and judged the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md).
+That no id is paid twice is still demanded with no exception. Nobody has yet tightened the checks below to see whether the engine passes.
+
+| Allowance | Why it is too wide |
+|---|---|
+| A sweep is in history that is gone (`may_read_forged`, `doubted_until_ms`) | It is global and never shrinks. So even a wallet that has its history may change an ending, or call an id saved by a thief. W2 forbids both. |
+| `is_loose` | It excuses any payment after `stopped`, and not just the one that was signed before. |
+| `is_stopped_by_command` | It excuses every wallet for good, and not one journal until it has caught up. |
+| A thief links an id first in the next head | A final status changes, and W2 lists no such exception. |
+| An adoption is gone | It goes by `feigns_gaps`, and not by what was really lost. |
+
+| Stories | No longer told |
+|---|---|
+| The wallets' `mod.rs` | A fresh wallet cancels while an informed one gets the order. |
+| `crowds.rs` | Strangers sweep while a wallet runs. A stranger's gap at a standby, or at an idle former address. |
+| `reuses.rs` | A thief sweeps under a running wallet. Disowning a sweep back frees its id. |
+| The process tests' `keys.rs` | A withdrawal that is resent with a new `to` conflicts. The conflict of the ended ids' cursor has only a unit test. |
+| `group_closes.rs` | The count of a stall outlasts restarts and leaves out downtime. A close after a recovered wipe. Four stories lost their mutants, and a deadline of 20 blocks became the grace plus 12. |
+
+`stops.rs` and the parts of `tests.rs` that were read are as strict as before.
+
 ## What is left, in order
 
 | Work | What is missing | Details |
@@ -49,6 +72,5 @@ A process test assumed that a process has stopped once `SIGSTOP` is sent, which 
 - The stories of a late sweep had lost the sweep in several transfers. Putting that back showed that the new feed stopped at the first transfer, which is fixed.
 
 Two gaps remain. Those stories no longer sample the feed while a wallet catches up, and no process test runs the service's filter for a late sweep.
-And nobody else has read the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md).
 
 One failure has no known cause. `a_node_settles_once_the_store…` once timed out on a saturated machine, at a node that had already settled.
