@@ -4,11 +4,13 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use headwater_client::api::Condition;
 use headwater_devnet::{Process, wait_for};
 use headwater_files::KIT_FILE;
 use headwater_format::encode;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use crate::support::*;
 
@@ -55,6 +57,49 @@ async fn a_node_that_cannot_write_its_folder_has_the_certificate_of_its_log_and_
     assert!(net.send(0, 1, 2).await > saved);
 }
 
+/// A limit on the size of its files makes the kernel itself fail a write, also one that io_uring has.
+#[tokio::test]
+async fn a_write_that_the_kernel_fails_backs_no_signature_and_is_made_again() {
+    let (net, _) = stopped_pair().await;
+    let config = net.folder(member(0)).join("node.toml");
+    let script = format!("trap '' XFSZ; exec {BINARY} node {} &> >(cat)", config.display());
+    let node =
+        Process::new(Path::new("bash"), vec!["-c".into(), script.into()], net.root().join("log"));
+    let limit_files = |current| {
+        let pid = Pid::from_raw(node.pid().unwrap() as i32);
+        prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    };
+    node.start().unwrap();
+    net.member(member(1)).start().unwrap();
+    certified(&net, &node).await;
+    net.wait_until_saving(member(1)).await.unwrap();
+    let saved = net.send(1, 0, 2).await;
+    let payment = headwater_format::Output::new(1, net.address(member(0)));
+    let transfer = net.prepare(member(1), payment).await.unwrap();
+    // Had the closing frame failed, the next append would go to the log's thread.
+    let (data, since) = (net.data_folder(member(0)), SystemTime::now());
+    let has_rested = || async {
+        anyhow::ensure!(fs::metadata(data.join("rested-at"))?.modified()? > since, "not yet");
+        Ok(())
+    };
+    wait_for(Some(&node), has_rested).await.unwrap();
+
+    limit_files(Some(0));
+    let peer = net.client(member(1)).unwrap();
+    let answer = peer.submit(&encode(&transfer), Duration::from_secs(2)).await.unwrap();
+    assert_eq!(answer, headwater_format::Answer::Pending);
+    wait_for_log(&node, "File too large").await;
+
+    limit_files(None);
+    let mended = wait_for(Some(&node), || net.save(member(1), &transfer)).await.unwrap();
+    assert!(mended > saved);
+    net.member(member(1)).kill();
+    node.kill();
+    let _ = fs::remove_file(data.join(KIT_FILE));
+    node.start().unwrap();
+    assert!(certified(&net, &node).await >= Some(mended));
+}
+
 /// The folder may have an open round that the peer has lost, and would seal anew.
 #[tokio::test]
 async fn a_peer_waits_for_a_node_whose_folder_does_not_open_and_both_go_on_once_it_does() {
@@ -96,7 +141,7 @@ async fn a_broken_last_record_is_damage_or_else_a_possible_loss() {
         let transfer = encode(&net.prepare(member(0), payment).await.unwrap());
         net.member(member(1)).stop().await.unwrap();
         let is_pending = || async {
-            let answer = client.submit(&transfer, std::time::Duration::from_secs(3)).await?;
+            let answer = client.submit(&transfer, Duration::from_secs(3)).await?;
             anyhow::ensure!(answer == headwater_format::Answer::Pending, "{answer:?}");
             Ok(())
         };
