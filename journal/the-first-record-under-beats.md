@@ -70,7 +70,8 @@ A start and a new leader run those inputs. `claim --data` did not, and nor did a
 It pays under 0.7.0, and if the kill comes 2 s later. It failed three times of three before [the fix](a-signed-round-was-only-chosen.md), and passed three of three after it.
 The tests are in `crates/sim/tests/sim/final_rounds.rs`.
 
-**What is left.** The fix does not touch the stall that showed it: a member whose disk is full serves no peer a round that it could not write. That run was not repeated. A test in the same file is expected to fail, and shows that the peers go on once the disk works.
+**The stall that showed it** had a second cause: peers were served only from the disk. A member whose disk has failed or hung now also gives them the certified rounds that wait in its memory (`unwritten.rs`).
+Letting the store show what a failed log keeps would have been shorter, but a hung log never reports back. The test in the same file failed first.
 
 **The wrong guess.** The reading below had passed over this. It asked whether the inputs are durable before a signature leaves, and they are. It did not ask who else reads the log.
 

@@ -10,6 +10,7 @@ mod config;
 mod incarnation;
 mod request;
 mod timing;
+mod unwritten;
 
 mod message;
 

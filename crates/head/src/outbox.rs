@@ -13,6 +13,7 @@ use crate::notice::Notice;
 use crate::request::{Reply, Ticket};
 use crate::rules::Rules;
 use crate::timing::{HUNG_LOOK_US, HUNG_LOOKS, LONGEST_SLEEP_US};
+use crate::unwritten::Unwritten;
 
 /// Far longer than a step, so that only a stall gives a held record a sync of its own.
 const HELD_US: u64 = 50_000;
@@ -25,6 +26,7 @@ pub(crate) struct Outbox {
     durable: LogPosition,
     /// The last record, if it waits for another to share a sync with, and until when.
     held: Option<(Record, u64)>,
+    unwritten: Unwritten,
     has_log_failed: bool,
     /// While records wait for this node's disk: the looks that found none synced, and the last one.
     unsynced_looks: Option<(u32, u64)>,
@@ -45,6 +47,7 @@ impl Outbox {
             appended,
             durable,
             held: None,
+            unwritten: Unwritten::default(),
             has_log_failed: false,
             unsynced_looks: None,
             era: 0,
@@ -113,6 +116,7 @@ impl Outbox {
         self.release_held();
         self.appended.0 += 1;
         self.rules.on_append(self.appended, &record);
+        self.unwritten.on_append(self.appended, &record);
         self.held = Some((record, self.now_us() + HELD_US));
     }
 
@@ -125,6 +129,7 @@ impl Outbox {
             (self.durable, self.unsynced_looks) = (LogPosition(records), None);
         }
         self.rules.on_durable(self.durable);
+        self.unwritten.on_durable(self.durable);
     }
 
     pub fn set_log_failed(&mut self, has_failed: bool) {
@@ -182,6 +187,11 @@ impl Outbox {
     /// What must happen with or without its record should wait no longer.
     pub fn cannot_write(&self) -> bool {
         self.has_log_failed || self.has_disk_hung()
+    }
+
+    /// What peers would wait for in vain, if only the disk could give it.
+    pub fn stuck_rounds(&self) -> Unwritten {
+        if self.cannot_write() { self.unwritten.clone() } else { Unwritten::default() }
     }
 
     pub fn push(&mut self, effect: Effect) {

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Certificate, Header, Parcel, RoundInputs, decode, encode};
+use headwater_format::{Certificate, Header, Parcel, Round, RoundInputs, decode, encode};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -23,6 +23,12 @@ pub struct FetchedRound {
     pub header: Header,
     pub inputs: RoundInputs,
     pub certificate: Option<Arc<Certificate>>,
+}
+
+impl From<&Round> for FetchedRound {
+    fn from(Round { header, inputs, .. }: &Round) -> Self {
+        Self { header: header.clone(), inputs: inputs.clone(), certificate: None }
+    }
 }
 
 impl FetchedRound {
@@ -155,13 +161,7 @@ impl Database {
 
     /// Without its certificate, unless it is a stand-in.
     pub fn replayable(&self, number: u64) -> io::Result<Option<FetchedRound>> {
-        let logged = self.round(number).map(|round| {
-            round.map(|it| FetchedRound {
-                header: it.header.clone(),
-                inputs: it.inputs.clone(),
-                certificate: None,
-            })
-        });
+        let logged = self.round(number).map(|round| round.as_deref().map(FetchedRound::from));
         self.or_stand_in(number, logged, Some)
     }
 

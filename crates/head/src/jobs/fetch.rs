@@ -1,21 +1,49 @@
 //! Both ends of a fetch: reading rounds and checkpoints for a peer, and checking what one has sent.
 
 use std::cmp::Ordering;
-use std::io;
+use std::{io, sync::Arc};
 
-use headwater_format::{HeaderChain, Manifest, all_valid, encoded_len};
+use headwater_format::{Certificate, Header, HeaderChain, Manifest, all_valid, encoded_len};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
 
 use super::load::anchor;
 use crate::message::{Fetch, FetchedRound, Found, Onward};
+use crate::unwritten::Unwritten;
 
 pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
 
-pub(crate) fn find(db: &Database, asked: Fetch) -> io::Result<Found> {
+/// The certified rounds of the log, with those that it has yet to write.
+struct Rounds<'a> {
+    db: &'a Database,
+    unwritten: Unwritten,
+}
+
+impl Rounds<'_> {
+    fn certified(&self) -> u64 {
+        self.db.certified().max(self.unwritten.certified()).unwrap_or(self.db.rounds().start - 1)
+    }
+
+    fn replayable(&self, number: u64) -> io::Result<Option<FetchedRound>> {
+        let unwritten = self.unwritten.round(number);
+        unwritten.map_or_else(|| self.db.replayable(number), |it| Ok(Some(it.into())))
+    }
+
+    fn header(&self, number: u64) -> io::Result<Option<Header>> {
+        let unwritten = self.unwritten.round(number);
+        unwritten.map_or_else(|| self.db.header(number), |it| Ok(Some(it.header.clone())))
+    }
+
+    fn certificate(&self, number: u64) -> io::Result<Option<Arc<Certificate>>> {
+        let unwritten = self.unwritten.certificate(number);
+        unwritten.map_or_else(|| self.db.certificate(number), |it| Ok(Some(it)))
+    }
+}
+
+pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Result<Found> {
     match asked {
-        Fetch::Rounds { from } => find_rounds(db, from, false),
+        Fetch::Rounds { from } => find_rounds(&Rounds { db, unwritten }, from, false),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
         Fetch::Held => Ok(Found::Held(db.held_history())),
         Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
@@ -57,12 +85,17 @@ fn find_earlier_checkpoint(db: &Database, missing: u64) -> io::Result<Found> {
     Ok(Found::Nothing)
 }
 
+/// For this node itself.
+pub(super) fn read_log(db: &Database, from: u64) -> io::Result<Found> {
+    find_rounds(&Rounds { db, unwritten: Unwritten::default() }, from, true)
+}
+
 /// It goes past its size only by one round, unless it `must_end_certified`.
-pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) -> io::Result<Found> {
+fn find_rounds(log: &Rounds, from: u64, must_end_certified: bool) -> io::Result<Found> {
     let (mut rounds, mut bytes) = (Vec::new(), 0);
     // Stand-ins are of use to a peer even if they do not lead up to the log.
-    for number in from..=db.certified().unwrap_or(db.rounds().start - 1) {
-        let read = db.replayable(number).and_then(|round| Ok((round, db.certificate(number)?)));
+    for number in from..=log.certified() {
+        let read = log.replayable(number).and_then(|round| Ok((round, log.certificate(number)?)));
         let fetched = match read {
             Ok((Some(round), certificate)) => FetchedRound { certificate, ..round },
             // The asker's own disk may fail at other rounds than this one.
@@ -76,7 +109,7 @@ pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) ->
             break;
         }
         if bytes >= REPLY_BYTES && !must_end_certified {
-            match find_onward(db, number)? {
+            match find_onward(log, number)? {
                 Some(onward) => return Ok(Found::RoundsBefore(rounds, onward)),
                 None => break,
             }
@@ -86,13 +119,13 @@ pub(super) fn find_rounds(db: &Database, from: u64, must_end_certified: bool) ->
     Ok(if rounds.is_empty() { Found::Nothing } else { Found::Rounds(rounds) })
 }
 
-fn find_onward(db: &Database, after: u64) -> io::Result<Option<Onward>> {
+fn find_onward(log: &Rounds, after: u64) -> io::Result<Option<Onward>> {
     let mut headers = Vec::new();
-    for number in after + 1..=db.certified().unwrap_or(0) {
-        if let Some(certificate) = db.certificate(number)? {
+    for number in after + 1..=log.certified() {
+        if let Some(certificate) = log.certificate(number)? {
             return Ok(Some(Onward { headers, certificate }));
         }
-        let Some(header) = db.header(number)? else { break };
+        let Some(header) = log.header(number)? else { break };
         headers.push(header);
     }
     Ok(None)

@@ -38,6 +38,7 @@ use self::verdicts::{Asker, Lookup, LookupResult, Question};
 use crate::config::LinkId;
 use crate::message::{Fetch, FetchedRound, Found, Onward};
 use crate::request::{ReadValue, Request, Ticket};
+use crate::unwritten::Unwritten;
 
 /// Jobs may run in any order, and at the same time.
 pub struct Job(pub(crate) Task, pub(crate) u64);
@@ -122,6 +123,7 @@ pub(crate) enum Task {
         peer: Option<usize>,
         link: LinkId,
         asked: Fetch,
+        unwritten: Unwritten,
     },
     VerifyRounds {
         manifest: Arc<Manifest>,
@@ -293,9 +295,7 @@ impl Job {
             Task::Replay { load, state, rounds } => {
                 Finished::Replayed { load, replayed: replay::run(&state, rounds) }
             }
-            Task::ReadLog { from } => {
-                Finished::LogRead { from, found: fetch::find_rounds(db, from, true) }
-            }
+            Task::ReadLog { from } => Finished::LogRead { from, found: fetch::read_log(db, from) },
             Task::Intake(turn) => Finished::Intake(turn()),
             Task::Read { state, requests } => {
                 let state = state.read();
@@ -336,8 +336,8 @@ impl Job {
                     loaded.map(|it| Box::new(it.with_chosen(chosen, through, settled))),
                 )
             }
-            Task::Serve { peer, link, asked } => {
-                Finished::Served { peer, link, asked, found: fetch::find(db, asked) }
+            Task::Serve { peer, link, asked, unwritten } => {
+                Finished::Served { peer, link, asked, found: fetch::find(db, unwritten, asked) }
             }
             Task::VerifyRounds { manifest, rounds, onward } => {
                 Finished::VerifiedRounds(fetch::verify(&manifest, rounds, onward.as_ref()))

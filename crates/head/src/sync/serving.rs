@@ -43,7 +43,7 @@ impl Serving {
             return Err("it asked for too much history at once");
         }
         *running += 1;
-        out.run(Task::Serve { peer, link, asked });
+        out.run(Task::Serve { peer, link, asked, unwritten: out.stuck_rounds() });
         Ok(())
     }
 

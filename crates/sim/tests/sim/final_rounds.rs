@@ -67,26 +67,19 @@ fn a_member_that_loads_only_after_it_has_seen_the_settlement_runs_the_round_that
     assert_eq!(condition().unwrap(), Condition::Settled);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: they wait for its disk")]
-    fn a_member_that_cannot_write_the_final_round_gives_it_to_peers_that_lost_theirs() {
-        let conditions = || -> Verdict<_> {
-            let mut world = closed_on_a_chosen_round()?;
-            world.run_blocks(11)?;
-            (1..3).try_for_each(|peer| world.wipe(peer))?;
-            world.inject(Fault::WriteErrors { node: 0 })?;
-            world.start(0)?;
-            world.run_us(30_000_000)?;
-            let meanwhile = world.status_of(1)?.condition;
-            world.heal_all()?;
-            world.run_us(30_000_000)?;
-            Ok([meanwhile, world.status_of(1)?.condition])
-        };
-        let [meanwhile, afterwards] = conditions().unwrap();
-        assert_eq!(afterwards, Condition::Settled);
-        assert_eq!(meanwhile, Condition::Settled, "known issue: they wait for its disk");
-    }
+#[test]
+fn a_member_that_cannot_write_the_final_round_gives_it_to_peers_that_lost_theirs() {
+    let conditions = || -> Verdict<_> {
+        let mut world = closed_on_a_chosen_round()?;
+        world.run_blocks(11)?;
+        (1..3).try_for_each(|peer| world.wipe(peer))?;
+        world.inject(Fault::WriteErrors { node: 0 })?;
+        world.start(0)?;
+        world.run_us(30_000_000)?;
+        let meanwhile = world.status_of(1)?.condition;
+        world.heal_all()?;
+        world.run_us(30_000_000)?;
+        Ok([meanwhile, world.status_of(1)?.condition])
+    };
+    assert_eq!(conditions().unwrap(), [Condition::Settled; 2]);
 }
