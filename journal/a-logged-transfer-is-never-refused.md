@@ -54,8 +54,7 @@ and we had thrown that away with its guesses. A round now counts only if the mem
 An earlier release's chunk has no such note if no ledger was in sight. We first took a disk that had saved nothing for a new one, and offered its chunks. That paid a refused transfer from a backup of a new disk.
 The special case went. If a fetched checkpoint hides any round that may have skipped the transfer, it ends `refused`. Those releases allowed that ending after `pending`, and a resend is then new.
 
-**What remains.** A child waits until it expires or the head ends, if its maker was only in a round that was replaced, or was rejected only at another member. That is a delay, and no wrong answer, as the member cannot know that the maker will never come:
-an entry's id does not name its maker. Sending the maker to that member ends it. Logging each child's unsaved makers would mend it, but they can be in any peer's lane, with chains of any length.
+**What remained.** A child waited until it expired, if its maker was only in a round that was replaced, or was rejected only at another member. [Watching makers](watching-makers.md) mended that.
 
 **Tests.** `crates/sim/tests/sim/pending.rs` replaces `refusals.rs`, whose scripts all needed a refusal after `pending`. Nine of its scripts failed before the change.
 Every simulated run now fails on any `refused` after `pending`, and so does the checker.

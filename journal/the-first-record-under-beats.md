@@ -79,12 +79,13 @@ Letting the store show what a failed log keeps would have been shorter, but a hu
 
 A backup that was unpacked over a lone member's folder stalled the head for 34, 34 and 36 s. Each load found only the next few bad rounds, and the pause between loads doubled to 8 s although every one made progress.
 With that pause mended, three such faults took 1, 16 and 21 s. The last needed over a hundred loads, because each mended one round. A load starts from the checkpoint, so with a large state this will take far longer.
-What is left is to fetch all the rounds of a damaged segment at once. `a_stretch_of_damaged_rounds_is_fetched_at_once` is expected to fail: it counts 16 fetches for 16 rounds.
+A replay that meets damage now reads on to the log's end, which notes all of it, and the next load waits until no round is lacking. Scanning only the damaged segment would still have
+taken a load for each segment. `a_stretch_of_damaged_rounds_is_fetched_at_once` counted 16 failed loads for 16 rounds before, and allows two.
 
 ## Chained transfers that stayed unsaved after a kill
 
 [An earlier trial](a-leaner-executor.md) left some unsaved, and the benchmark's own clients were the cause. In a repeat, 210 were left. All were chained, and the last answer of each was `refused`.
-Each transfer backed off by itself, so one child was resent at 45.806 s, just before its parent, and its next try fell after the end of the run. The driver has been changed since, and that was not tried here.
+Each transfer backed off by itself, so one child was resent at 45.806 s, just before its parent, and its next try fell after the end of the run. The driver has been changed since, and that was not tried here. None was `pending`, so this is not [the orphaned child](watching-makers.md).
 
 Under a heavier overload the audit reported a broken rule 4 for contested pairs of which neither was saved, in a run where 130,000 transfers ended as `refused`. That could as well be a missed limit, but it is what [rule 4](../docs/bench.md#the-audit) says, so the audit was left as strict as it is.
 

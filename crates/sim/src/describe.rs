@@ -7,6 +7,7 @@ pub fn path_of_notice(notice: &Notice) -> Option<&'static str> {
     Some(match notice {
         Notice::Reloading => "a running node loaded its state again",
         Notice::LogCutOff { .. } => "damage found while running, and repaired",
+        Notice::CannotLoad(_) => "a load failed",
         Notice::Outranked { .. } => "a certificate outranked the member's own log",
         Notice::FellBehind => "a certificate appeared for a round that the member lacked",
         Notice::FetchingCheckpoint { .. } => "checkpoint fetched",

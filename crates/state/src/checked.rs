@@ -60,7 +60,7 @@ impl Checked {
 
     /// Sound only for bytes whose signatures this member checked before it logged them.
     pub fn recall(bytes: &[u8]) -> Self {
-        by_shape_alone([Bytes::copy_from_slice(bytes)]).remove(0)
+        recall_shared([Bytes::copy_from_slice(bytes)]).remove(0)
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -139,7 +139,8 @@ impl Checked {
     }
 }
 
-fn by_shape_alone(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> {
+/// [`Checked::recall`] of many, which keep sharing their bytes.
+pub fn recall_shared(transfers: impl IntoIterator<Item = Bytes>) -> Vec<Checked> {
     // Their bytes stay in the cache from the first pass to the last.
     const AT_ONCE: usize = 512;
     let mut checked: Vec<_> = transfers.into_iter().map(Checked::undecodable).collect();
@@ -181,7 +182,7 @@ pub fn check_shared(
     transfers: impl IntoIterator<Item = Bytes>,
     forgeries: Forgeries,
 ) -> Vec<Checked> {
-    let mut checked = by_shape_alone(transfers);
+    let mut checked = recall_shared(transfers);
     let mut positions = Vec::with_capacity(checked.len());
     let mut claims = Vec::with_capacity(checked.len());
     for (position, one) in checked.iter().enumerate() {
@@ -208,7 +209,7 @@ pub fn check_transfers<'a>(transfers: impl IntoIterator<Item = &'a [u8]>) -> Vec
 /// What [`check_shared`] found when this round first ran, taken on the word of `inputs.forged`.
 /// Sound only for inputs that this member logged itself, or whose digest it has signed.
 pub fn recall_checks(inputs: &RoundInputs) -> Vec<Checked> {
-    let mut checked = by_shape_alone(inputs.chunks().flat_map(Chunk::shared_transfers));
+    let mut checked = recall_shared(inputs.chunks().flat_map(Chunk::shared_transfers));
     for &position in &inputs.forged {
         if let Some(forged) = checked.get_mut(position as usize) {
             forged.mark_forged();

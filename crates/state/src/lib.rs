@@ -33,7 +33,9 @@ use headwater_format::{
 use crate::accounts::Accounts;
 use crate::book::Book;
 pub use crate::book::OpenOffer;
-pub use crate::checked::{Checked, Forgeries, check_shared, check_transfers, recall_checks};
+pub use crate::checked::{
+    Checked, Forgeries, check_shared, check_transfers, recall_checks, recall_shared,
+};
 pub use crate::excerpt::Excerpt;
 pub use crate::fifo_map::FifoMap;
 use crate::funding::Funding;

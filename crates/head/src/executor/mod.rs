@@ -161,7 +161,7 @@ impl Executor {
         self.load_retry.on_failure(DISK_RETRY_US, out);
     }
 
-    /// The next load gets further, so there is no reason to back off.
+    /// No round is lacking any more, so there is no reason to back off.
     pub fn on_rounds_mended(&mut self) {
         self.load_retry.end_wait();
     }

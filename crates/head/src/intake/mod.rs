@@ -94,6 +94,7 @@ impl Intake {
     fn offer_again(&mut self) {
         self.outcomes.offer_again();
         self.screen.start_afresh();
+        self.logged.makers.on_lane_cleared(self.outcomes.entered());
     }
 
     fn on_submit(
@@ -181,7 +182,7 @@ impl Intake {
         }
         let excerpt =
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());
-        let in_lane = self.outcomes.ended() + self.outcomes.transfers() as u64;
+        let in_lane = self.outcomes.entered();
         let mut passed = Vec::with_capacity(candidates.len());
         let (mut candidates, mut places) = (candidates.into_iter(), 0..);
         while let Some((candidate, at)) = candidates.next().zip(places.next()) {

@@ -75,6 +75,11 @@ impl Outcomes {
         self.ended
     }
 
+    /// How many transfers have ever come.
+    pub fn entered(&self) -> u64 {
+        self.ended + self.transfers as u64
+    }
+
     pub fn oldest_us(&self) -> Option<u64> {
         self.open.front().map(|open| open.since_us)
     }
@@ -160,6 +165,7 @@ impl Outcomes {
                     Err(skipped) => {
                         let bytes = open.chunk.transfers().nth(at).expect("one for each ticket");
                         let question = Question::ran(bytes, skipped).owed_if(is_owed);
+                        logged.makers.on_skipped(question.bytes.clone(), self.entered());
                         replies.questions.push((ticket, question));
                     }
                 }

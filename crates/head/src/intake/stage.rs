@@ -7,7 +7,7 @@ use std::any::Any;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use headwater_format::Answer;
+use headwater_format::{Answer, Round};
 use headwater_state::Checked;
 use headwater_step::{Lanes, LogPosition, Placed, RoundSize};
 use headwater_store::{Horizon, Summary};
@@ -81,6 +81,7 @@ struct Turn {
     now: Now,
     state: Option<SharedState>,
     evidence: Evidence<'static>,
+    uncertified: Vec<Arc<Round>>,
     progress: Progress,
     round_size: RoundSize,
 }
@@ -104,6 +105,7 @@ impl Turn {
                 Mail::Reseated { me } => intake.screen.reseat(me),
             }
         }
+        intake.logged.makers.follow(self.uncertified, intake.outcomes.ended());
         if std::mem::replace(state, progress.state) != progress.state {
             intake.on_better_state(progress, evidence, out);
         }
@@ -190,10 +192,11 @@ impl IntakeStage {
 
     /// Gives the intake a turn, if it has anything to do. A turn that might wait for the state,
     /// which `is_running` a round, is never small.
-    pub fn run(
+    pub fn run<'a>(
         &mut self,
         progress: Progress,
         evidence: Evidence,
+        uncertified: impl Iterator<Item = &'a Arc<Round>>,
         is_running: bool,
         lanes: Option<&mut Lanes>,
         out: &mut Outbox,
@@ -221,6 +224,7 @@ impl IntakeStage {
             now: out.now(),
             state: evidence.state.cloned(),
             evidence: evidence.with_state(None),
+            uncertified: uncertified.cloned().collect(),
             progress,
             round_size: lanes.as_deref().map(Lanes::round_size).unwrap_or_default(),
         };

@@ -193,7 +193,7 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
     let through = if is_rival { base } else { through };
     let (mut approved, mut uncertified) = (Vec::new(), Vec::new());
     let numbers = base + 1..db.rounds().end.min(through.saturating_add(1));
-    let replayed = recall(db, numbers, |rounds| {
+    let replayed = recall(db, numbers.clone(), |rounds| {
         state.redo(rounds.take((logged_certified - base) as usize))?;
         approved = state.approved();
         for round in rounds {
@@ -209,6 +209,12 @@ fn load_through(from: Source, through: u64) -> io::Result<Loaded> {
         // A log with a hole could not be replayed at the next start either, so all that follows
         // the checkpoint is salvaged or fetched, and logged again.
         drop(state);
+        // A read notes the damage that it meets. So all of it is mended before the next load.
+        for number in numbers.filter(|number| *number >= db.rounds().start) {
+            if found(db.round(number)).is_err() {
+                break;
+            }
+        }
         let mut loaded = load_through(from, base)?;
         troubles.push(Notice::RoundsLost { after: base, why: error.to_string() });
         loaded.troubles.extend(troubles);

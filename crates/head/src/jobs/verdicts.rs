@@ -26,6 +26,8 @@ pub(crate) struct Question {
     /// It may have had an effect, so a lack of history is no answer.
     pub is_owed: bool,
     skipped: Option<Invalid>,
+    /// No round will run it for this member, and the state has one of its inputs unspent.
+    is_unapplied: bool,
     /// Stands unless history has a final answer.
     refusal: Option<Refusal>,
     /// An earlier release logged it then, and refused it if a later round skipped it.
@@ -45,6 +47,10 @@ impl Question {
         Self { logged_at: Some(logged_at), ..Self::ran(bytes, None) }
     }
 
+    pub fn watched(bytes: &[u8], is_unapplied: bool) -> Self {
+        Self { is_unapplied, ..Self::ran(bytes, None) }
+    }
+
     pub fn owed_if(self, is_owed: bool) -> Self {
         Self { is_owed, ..self }
     }
@@ -55,9 +61,14 @@ impl Question {
     }
 
     pub(super) fn judge(&self, db: &Database, at: Horizon) -> Answer {
-        let Ok((id, _)) = Transfer::decode_with_id(&self.bytes) else {
+        let Ok((id, transfer)) = Transfer::decode_with_id(&self.bytes) else {
             return Answer::for_invalid(Flaw::Undecodable.into());
         };
+        if let Some(last) = transfer.body.valid_until.filter(|_| self.is_unapplied && at.saved > 0)
+            && db.saved_header(at.saved).is_ok_and(|it| it.ledger_height > last)
+        {
+            return Answer::Rejected(Rejection::Expired);
+        }
         // History that cannot be read proves nothing either way.
         let verdict = db.verdict(id, Some(&self.bytes), self.skipped, at).and_then(|verdict| {
             let Some(logged_at) = self.logged_at.filter(|_| !verdict.is_final()) else {

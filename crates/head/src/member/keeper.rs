@@ -247,7 +247,8 @@ impl Keeper {
         let Evidence { horizon, final_height, is_state_current, .. } = evidence;
         let state = evidence.state.map(|_| is_state_current);
         let progress = Progress { horizon, saved_us, final_height, state, gives_up };
-        self.intake.run(progress, evidence, self.executor.is_running(), lanes, out);
+        let (uncertified, is_running) = (self.votes.signing().rounds(), self.executor.is_running());
+        self.intake.run(progress, evidence, uncertified, is_running, lanes, out);
     }
 
     /// The reads, with all that they are answered from.

@@ -137,7 +137,7 @@ impl Member {
 
     pub(super) fn on_mended(&mut self, mended: Mended) {
         let Keeper { mending, catch_up, executor, out, .. } = &mut self.keeper;
-        if matches!(mended.kept, Ok(true)) {
+        if mending.lacking().is_some() && mended.lacking.is_none() {
             executor.on_rounds_mended();
         }
         let salvaged = mending.on_mended(mended, catch_up, out);

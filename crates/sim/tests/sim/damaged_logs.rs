@@ -157,7 +157,6 @@ fn members_with_damage_in_different_rounds_mend_each_other_after_the_settlement(
     Ok(())
 }
 
-/// Each load learns of only twice as many damaged rounds as the last.
 #[test]
 fn a_long_stretch_of_damage_is_mended_with_no_waits_between_loads() -> Verdict {
     let mut world = two_members()?;
@@ -311,29 +310,34 @@ fn a_group_with_a_saved_round_damaged_at_every_node_gets_it_from_a_peer() -> Ver
     world.exit(0)
 }
 
-mod known_issues {
-    use super::*;
-
-    /// Each fetch is followed by a whole load of the state.
-    #[test]
-    #[should_panic(expected = "known issue: one fetch for each few rounds")]
-    fn a_stretch_of_damaged_rounds_is_fetched_at_once() {
-        let fetches = || -> Verdict<_> {
-            let mut world = two_members()?;
-            begin_a_segment(&mut world, 0)?;
-            let struck = (0..16).map(|_| save_a_round(&mut world)).collect::<Verdict<Vec<_>>>()?;
-            for _ in 0..3 {
+/// Each fetch is followed by a whole load of the state.
+#[test]
+fn a_stretch_of_damaged_rounds_is_fetched_at_once() -> Verdict {
+    // The second has sound rounds between the damaged ones, which are in several segments.
+    for (rounds, every) in [(16, 1), (48, 3)] {
+        let mut world = two_members()?;
+        let mut struck = Vec::new();
+        for at in 0..rounds {
+            if at % 16 == 0 {
                 begin_a_segment(&mut world, 0)?;
-                save_a_round(&mut world)?;
             }
-            world.crash(0, false);
-            struck.iter().for_each(|mark| rot_every(&world.nodes[0].disk, mark));
-            world.start(0)?;
-            world.run_us(30_000_000)?;
-            assert_eq!(world.status_of(0)?.condition, Condition::Saving);
-            Ok(world.paths.count("damage found while running, and repaired"))
-        };
-        let fetches = fetches().unwrap();
-        assert!(fetches <= 2, "known issue: one fetch for each few rounds, {fetches} in all");
+            struck.push(save_a_round(&mut world)?);
+        }
+        for _ in 0..3 {
+            begin_a_segment(&mut world, 0)?;
+            save_a_round(&mut world)?;
+        }
+        world.crash(0, false);
+        struck.iter().step_by(every).for_each(|mark| rot_every(&world.nodes[0].disk, mark));
+        world.start(0)?;
+        world.run_us(30_000_000)?;
+        assert_eq!(world.status_of(0)?.condition, Condition::Saving);
+        let fetches = world.paths.count("damage found while running, and repaired");
+        let failed_loads = world.paths.count("a load failed");
+        assert!(
+            fetches <= 2 && failed_loads <= 2,
+            "{fetches} fetches, {failed_loads} failed loads"
+        );
     }
+    Ok(())
 }

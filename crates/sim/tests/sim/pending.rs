@@ -1,6 +1,7 @@
 //! A transfer that is in the log is never refused. So every start can offer them all, on any disk.
 
 mod earlier_release;
+mod undone_makers;
 
 use std::sync::Arc;
 
@@ -56,7 +57,11 @@ fn is_saved(world: &World, transfer: &Transfer) -> bool {
 }
 
 fn look_up(world: &mut World, transfer: &Transfer) -> Verdict<Answer> {
-    match world.reply_to(2, Request::Lookup { id: transfer.id() })? {
+    look_up_at(world, 2, transfer)
+}
+
+fn look_up_at(world: &mut World, node: usize, transfer: &Transfer) -> Verdict<Answer> {
+    match world.reply_to(node, Request::Lookup { id: transfer.id() })? {
         Some(Reply::Lookup(answer)) => Ok(answer),
         other => panic!("{other:?}"),
     }
@@ -437,42 +442,4 @@ fn a_copy_that_has_the_very_round_that_skipped_it_gives_the_later_answer() -> Ve
     world.run_blocks(6)?;
     assert_eq!(look_up(&mut world, &early)?, saved);
     world.heal_and_finish()
-}
-
-/// An entry's id does not name its maker, and members do not tell each other what they reject.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "known issue: it still waits")]
-    fn a_child_is_rejected_once_another_member_has_rejected_its_maker() {
-        let story = || {
-            let mut world = funded()?;
-            let (first, _) = parent_and_child(&mut world);
-            let expired = child_of(&mut world, &first, Some(0));
-            let child = child_of(&mut world, &expired, None);
-            world.answer_to(0, &first)?;
-            restart_with(&mut world, std::slice::from_ref(&child))?;
-            assert_eq!(world.answer_to(0, &expired)?, Answer::Rejected(Rejection::Expired));
-            world.run_blocks(20)?;
-            look_up(&mut world, &child)
-        };
-        assert!(story().unwrap() == NEVER_MADE, "known issue: it still waits");
-    }
-
-    /// Nobody sends its maker again, and a rival then spends that one's input.
-    #[test]
-    #[should_panic(expected = "known issue: it still waits")]
-    fn a_child_ends_although_only_a_replaced_round_had_its_maker() {
-        let story = || {
-            let mut world = funded()?;
-            let (_, child) = parent_and_child(&mut world);
-            restart_with(&mut world, std::slice::from_ref(&child))?;
-            let rival = world.withdrawal(&[3]);
-            assert!(matches!(world.answer_to(2, &rival)?, Answer::Saved { .. }));
-            world.run_blocks(20)?;
-            look_up(&mut world, &child)
-        };
-        assert!(story().unwrap() == NEVER_MADE, "known issue: it still waits");
-    }
 }

@@ -106,8 +106,8 @@ impl Signing {
     }
 
     /// Those whose lanes are the present members'. Any earlier one is certified already.
-    pub fn rounds(&self) -> impl Iterator<Item = &Round> {
-        let all = self.rounds.iter().filter_map(|it| it.round.as_deref());
+    pub fn rounds(&self) -> impl Iterator<Item = &Arc<Round>> {
+        let all = self.rounds.iter().filter_map(|it| it.round.as_ref());
         all.filter(|round| round.header.edition() >= self.seat.manifest.edition())
     }
 

@@ -3,6 +3,7 @@
 //! Invariant: none is called `pending` before it is on disk, and none is ever refused. So no disk,
 //! however old, can contradict an answer, and every start may offer all that its log has.
 
+mod makers;
 mod orphans;
 mod review;
 
@@ -13,10 +14,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use headwater_format::{Answer, Chunk, Hash, HeadId, Invalid, Refusal, Rejection, TransferId};
 use headwater_mutants::mutant;
-use headwater_state::Checked;
+use headwater_state::{Checked, recall_shared};
 use headwater_step::{LogPosition, weight};
 use headwater_store::{LoggedAt, Record, Skipped, SkippedTransfer, Summary};
 
+use self::makers::{Makers, WATCHED};
 use self::orphans::Orphans;
 use self::review::Reviews;
 use super::Promised;
@@ -28,6 +30,7 @@ use crate::request::Ticket;
 const SKIPPED_PER_RECORD: usize = 32;
 
 struct Transfer {
+    /// As the log has them.
     bytes: Bytes,
     checked: Checked,
     /// None if its client was connected to an earlier process.
@@ -59,6 +62,9 @@ pub(super) struct Logged {
     /// Those that are not in the lane.
     aside: BTreeSet<u64>,
     aside_weight: usize,
+    /// Those that are only makers of others' inputs. They are neither in the lane, nor aside.
+    watched: BTreeSet<u64>,
+    pub makers: Makers,
     /// Those that have no client.
     unclaimed: HashMap<Bytes, u64>,
     /// By the first of their numbers.
@@ -96,7 +102,10 @@ impl Logged {
             let may_be_refused =
                 earlier.as_mut().is_none_or(take) && !mutant("offer-what-was-refused");
             let at = LoggedAt { member, after, moment: moments.get(&chunk.hash()).copied() };
-            for number in this.insert(chunk, &[], may_be_refused.then_some(at)) {
+            for number in this.insert(chunk, recall(chunk), &[], may_be_refused.then_some(at)) {
+                if this.watched.contains(&number) {
+                    continue;
+                }
                 this.earlier_at_start += usize::from(may_be_refused);
                 this.promise(number);
                 this.set_aside(number);
@@ -131,7 +140,10 @@ impl Logged {
 
     /// Logs a chunk of the lane. Returns the numbers of its transfers.
     pub fn add(&mut self, chunk: &Chunk, tickets: &[Ticket], out: &mut Outbox) -> Vec<u64> {
-        let (logged_at, numbers) = (self.append(chunk, out), self.insert(chunk, tickets, None));
+        let transfers = recall(chunk);
+        self.watch_makers_of(&transfers, out);
+        let logged_at = self.append(chunk, out);
+        let numbers = self.insert(chunk, transfers, tickets, None);
         self.writing.push_back((numbers.clone(), logged_at));
         numbers.collect()
     }
@@ -151,6 +163,7 @@ impl Logged {
     fn insert(
         &mut self,
         chunk: &Chunk,
+        transfers: Vec<Checked>,
         tickets: &[Ticket],
         earlier: Option<LoggedAt>,
     ) -> Range<u64> {
@@ -159,10 +172,15 @@ impl Logged {
         let numbers = record..self.next;
         self.records
             .insert(record, Written { hash: chunk.hash(), numbers: numbers.clone(), count });
-        for (at, bytes) in chunk.transfers().enumerate() {
-            let checked = Checked::recall(bytes);
+        for (at, (bytes, mut checked)) in chunk.transfers().zip(transfers).enumerate() {
+            // One that waits for long must not keep its whole chunk in memory.
+            let bytes = Bytes::copy_from_slice(bytes);
+            checked.move_to(bytes.slice(..checked.bytes().len()));
+            if bytes.len() > checked.bytes().len() {
+                self.watched.insert(record + at as u64);
+            }
             let transfer = Transfer {
-                bytes: checked.bytes().clone(),
+                bytes,
                 checked,
                 ticket: tickets.get(at).copied(),
                 record,
@@ -239,18 +257,25 @@ impl Logged {
         }
     }
 
-    fn end(&mut self, number: u64, answer: Answer) {
+    fn remove(&mut self, number: u64) -> Option<Transfer> {
         self.take_from_aside(number);
-        let Some(Transfer { bytes, checked, ticket, record, .. }) = self.transfers.remove(&number)
-        else {
+        if self.watched.remove(&number) {
+            self.makers.on_unwatched();
+        }
+        self.transfers.remove(&number).inspect(|it| _ = self.outdated.insert(it.record))
+    }
+
+    fn end(&mut self, number: u64, answer: Answer) {
+        let is_watched = self.watched.contains(&number);
+        let Some(Transfer { bytes, checked, ticket, .. }) = self.remove(number) else { return };
+        self.orphans.on_answer(&checked, answer);
+        if is_watched {
             return;
-        };
+        }
         self.answers.extend(ticket.map(|ticket| (ticket, answer)));
-        self.outdated.insert(record);
         if self.unclaimed.get(&bytes) == Some(&number) {
             self.unclaimed.remove(&bytes);
         }
-        self.orphans.on_answer(&checked, answer);
         let unsaved = reason_for(answer)
             .filter(|_| !mutant("forget-skipped"))
             .map(|reason| SkippedTransfer { id: checked.id, reason, bytes: bytes.to_vec() });
@@ -265,6 +290,7 @@ impl Logged {
         if self.outdated.is_empty() {
             return;
         }
+        self.drop_needless_makers();
         // These come before their ends, so that a restart finds one or the other.
         for some in std::mem::take(&mut self.unsaved).chunks(SKIPPED_PER_RECORD) {
             let mut transfers = Skipped::default();
@@ -277,8 +303,9 @@ impl Logged {
         for key in std::mem::take(&mut self.outdated) {
             let Written { hash, numbers, count } = &self.records[&key];
             let (hash, left) = (*hash, || self.transfers.range(numbers.clone()));
+            let is_in_lane = |it| !self.aside.contains(it) && !self.watched.contains(it);
             let must_wait =
-                |(number, it): (_, &Transfer)| !self.aside.contains(number) || it.earlier.is_some();
+                |(number, it): (_, &Transfer)| is_in_lane(number) || it.earlier.is_some();
             if left().count() == *count || left().any(must_wait) {
                 continue;
             }
@@ -306,6 +333,17 @@ impl Logged {
         all.into_values()
             .filter_map(|it| Some((it.ticket?, Question::ran(&it.bytes, it.flaw).owed_if(true))))
     }
+}
+
+/// The transfers of a chunk of the log.
+fn recall(chunk: &Chunk) -> Vec<Checked> {
+    let mut all = recall_shared(chunk.shared_transfers());
+    for one in all.iter_mut().filter(|it| it.fault().is_some()) {
+        if let Some(bytes) = one.bytes().strip_suffix(WATCHED) {
+            *one = Checked::recall(bytes);
+        }
+    }
+    all
 }
 
 /// With this, history gives the same answer to a look-up.

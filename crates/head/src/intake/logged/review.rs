@@ -69,6 +69,7 @@ impl Intake {
             reviews.has_news = false;
             out.wake_by(reviews.rested_us + ASK_AGAIN_US);
             new.extend(failed);
+            new.extend(self.logged.look_at_makers(evidence));
         }
         let questions = new.into_iter().filter_map(|it| self.logged.question(it, evidence));
         self.verdicts.ask_all(Asker::Logged, questions.collect(), evidence, out);
@@ -108,12 +109,31 @@ impl Intake {
 }
 
 impl Logged {
+    /// Returns the watched ones.
+    fn look_at_makers(&mut self, evidence: Evidence) -> Vec<u64> {
+        let state =
+            evidence.state.filter(|_| evidence.is_state_current && !self.watched.is_empty());
+        let Some(state) = state.map(|it| it.read()) else { return Vec::new() };
+        for number in &self.watched {
+            let maker = self.transfers.get_mut(number).expect("it has not ended");
+            let lacks =
+                maker.checked.transfer().is_none_or(|it| !state.has_unspent_input(&it.body));
+            let since = maker.lacks_input_since.unwrap_or(state.header().number);
+            maker.lacks_input_since = lacks.then_some(since);
+        }
+        self.watched.iter().copied().collect()
+    }
+
     fn question(&mut self, number: u64, evidence: Evidence) -> Option<(u64, Question)> {
         let transfer = self.transfers.get_mut(&number).filter(|it| !it.is_asked)?;
         let is_sure = transfer.lacks_input_since.is_some_and(|it| it <= evidence.horizon.saved);
         let question = match transfer.earlier {
             // Only once every round is saved that the earlier release can have answered from.
             Some(at) => is_sure.then(|| Question::earlier(&transfer.bytes, at))?,
+            None if self.watched.contains(&number) => {
+                let is_unapplied = transfer.lacks_input_since.is_none();
+                Question::watched(transfer.checked.bytes(), is_unapplied).owed_if(!is_sure)
+            }
             None => Question::ran(&transfer.bytes, transfer.flaw).owed_if(!is_sure),
         };
         transfer.is_asked = true;
