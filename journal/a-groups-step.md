@@ -22,7 +22,7 @@ That a log may end in a round that has not run gave five rules. We found each by
 | It runs none whose chunks differ from their seals | It would run a liar's unsealed bytes | `a_new_leader_runs_no_committed_round_whose_chunks_are_false` |
 | A follower runs it once it knows its certificate | With the leader dead and a peer closing on that round, nobody can pay the owners | Mutant `follow-without-the-chosen-round` |
 | An image drops a `Chosen` that its leader lacks | A later leader revives a version that its predecessor has replaced | `an_image_leaves_a_follower_with_what_its_leader_has_chosen_and_nothing_else` |
-| A deposed leader logs its held round at once | It would reach the log after the next leader's version, and replace that | None of its own |
+| A deposed leader logs its held round at once | It would reach the log after the next leader's version, and replace that | Mutant `hold-a-round-when-deposed` |
 
 Our first plan for an image was "go back to the leader's last round, then log its `Chosen`". A follower that already had that round would drop it first, and a power cut
 between the two records would lose what a majority had. So a `Chosen` that a logged round fulfils counts as known, and the order is the other way round.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_head::{CloseHold, CloseReason, NodeRole, NodeTrouble};
 
+use crate::leaderless::Waited;
 use crate::pair::NodeId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +37,7 @@ pub(crate) struct Health {
     /// By bit, in the order of the roster: the names under which it has met two nodes.
     pub twins: u8,
     /// What it has counted, while transfers want a leader and it has none.
-    pub waited_us: Option<u64>,
+    pub waited: Option<Waited>,
     pub close_hold: Option<CloseHold>,
     /// Its decision stands, though no leader may have it.
     pub closes_because: Option<CloseReason>,
@@ -50,8 +51,8 @@ impl Health {
     /// Whether it differs in more than the numbers that move all the time.
     pub fn is_news_after(&self, earlier: &Self) -> bool {
         let Self { certified, synced, best, history_from, .. } = *self;
-        let waited_us = earlier.waited_us.map(|it| self.waited_us.unwrap_or(it));
-        *self != Self { certified, synced, best, history_from, waited_us, ..*earlier }
+        let waited = earlier.waited.map(|it| self.waited.unwrap_or(it));
+        *self != Self { certified, synced, best, history_from, waited, ..*earlier }
     }
 
     /// Whether it leads, or gets its leader's entries.

@@ -2,13 +2,16 @@
 //!
 //! Any saved certificate, and any postponement, is on two of the three nodes. So two that have
 //! [heard the peers](crate::replica::hearing) may close where one may not. Each counts for itself: one
-//! that was away knows nothing of the leaders in between.
+//! that was away knows nothing of the leaders in between. One that was restarted takes the count
+//! from the mates through which it hears the peers, as nobody can have led without those.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_head::Tip;
+use headwater_mutants::mutant;
 
 use crate::timing::UNCOUNTED_GAP_US;
 
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Waited {
     pub blocks: u64,
     pub time_us: u64,
@@ -21,15 +24,37 @@ pub(crate) struct Leaderless {
     /// When it last counted, and the highest tip that it has seen.
     counted_us: Option<u64>,
     height: Option<u64>,
+    /// False until a block has come since a gap. The tip before that may be of any age.
+    is_tip_fresh: bool,
+    /// What its mate has counted. This node may see no blocks, and must still hand those back.
+    mates_blocks: u64,
 }
 
 impl Leaderless {
     pub fn new(limit_blocks: u64) -> Self {
-        Self { limit_blocks, waited: None, counted_us: None, height: None }
+        Self {
+            limit_blocks,
+            waited: None,
+            counted_us: None,
+            height: None,
+            is_tip_fresh: false,
+            mates_blocks: 0,
+        }
     }
 
     pub fn waited(&self) -> Option<Waited> {
-        self.waited
+        self.waited.map(|it| Waited { blocks: it.blocks.max(self.mates_blocks), ..it })
+    }
+
+    pub fn keep_for_mate(&mut self, theirs: Waited) {
+        self.mates_blocks = self.mates_blocks.max(theirs.blocks);
+    }
+
+    /// Takes the shortest of these mates' counts, which may be none.
+    pub fn inherit(&mut self, counts: impl Iterator<Item = Option<Waited>>) {
+        if !mutant("count-anew-after-a-restart") {
+            self.waited = counts.min_by_key(|it| it.map(|it| it.time_us)).flatten().or(self.waited);
+        }
     }
 
     pub fn begin(&mut self) {
@@ -37,7 +62,7 @@ impl Leaderless {
     }
 
     pub fn end(&mut self) {
-        (self.waited, self.counted_us) = (None, None);
+        (self.waited, self.counted_us, self.mates_blocks) = (None, None, 0);
     }
 
     /// Only time with a mate counts, and none in which this node was down or held up.
@@ -45,10 +70,16 @@ impl Leaderless {
         let before_us = std::mem::replace(&mut self.counted_us, has_mate.then_some(now_us));
         let highest = self.height.max(tip.map(|it| it.height));
         let before = std::mem::replace(&mut self.height, highest);
-        let gap_us = before_us.map(|at_us| now_us - at_us).filter(|it| *it < UNCOUNTED_GAP_US);
+        let gap_us = before_us
+            .map(|at_us| now_us - at_us)
+            .filter(|it| *it < UNCOUNTED_GAP_US || mutant("count-leaderless-gaps"));
         if let Some((waited, gap_us)) = self.waited.as_mut().zip(gap_us).filter(|_| has_mate) {
             waited.time_us += gap_us;
-            waited.blocks += highest.zip(before).map_or(0, |(now, then)| now - then);
+            let new = highest.zip(before).map_or(0, |(now, then)| now - then);
+            waited.blocks += if self.is_tip_fresh { new } else { new.min(1) };
+            self.is_tip_fresh |= new > 0;
+        } else {
+            self.is_tip_fresh = false;
         }
     }
 

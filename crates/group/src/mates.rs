@@ -383,7 +383,7 @@ mod tests {
         history_from: 1,
         is_filling_in: false,
         lacks_single_copy: false,
-        waited_us: None,
+        waited: None,
         close_hold: None,
         closes_because: None,
         has_heard_peers: false,

@@ -93,7 +93,7 @@ impl Replica {
         }
         if self.calls.has_transfers()
             || !self.log.content().facts().pending.is_empty()
-            || healths().any(|it| it.waited_us.is_some())
+            || healths().any(|it| it.waited.is_some())
         {
             self.leaderless.begin();
         }
@@ -101,6 +101,7 @@ impl Replica {
         let could_close = |it: Health| it.has_heard_peers && self.member.outlook().has_heard_peers;
         let has_mate = mate.is_some_and(could_close) || mutant("close-with-no-mate");
         self.leaderless.count(has_mate, self.member.outlook().tip, self.now.mono_us);
+        mate.and_then(|it| it.waited).into_iter().for_each(|it| self.leaderless.keep_for_mate(it));
         let best = self.member.outlook().best.map(|it| it.number());
         let has_best = best >= mate.and_then(|it| it.best);
         let is_held = self.mates_close_hold().is_some() && !mutant("close-against-a-mate");
@@ -113,12 +114,12 @@ impl Replica {
     /// The linked node that has waited longest for a leader.
     fn fellow_waiter(&self) -> Option<Health> {
         let healths = Seat::BOTH.into_iter().filter_map(|seat| self.mates.health(seat));
-        let waiters = healths.filter(|it| it.waited_us.is_some());
-        waiters.max_by_key(|it| (it.close_hold.is_none(), it.waited_us))
+        let waiters = healths.filter(|it| it.waited.is_some());
+        waiters.max_by_key(|it| (it.close_hold.is_none(), it.waited.map(|it| it.time_us)))
     }
 
     pub(super) fn blocks_until_leaderless_close(&self) -> Option<u64> {
-        let theirs_us = self.fellow_waiter().and_then(|it| it.waited_us);
+        let theirs_us = self.fellow_waiter().and_then(|it| Some(it.waited?.time_us));
         let theirs_us = theirs_us.or(mutant("close-with-no-mate").then_some(u64::MAX))?;
         self.leaderless.blocks_left(theirs_us, self.member.outlook().tip?)
     }

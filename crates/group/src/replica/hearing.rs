@@ -51,7 +51,9 @@ impl Replica {
             .any(|it| it.vouches_for.contains(&Some(me)) || mutant("inherit-from-one-mate"));
         let inherits = is_vouched || witnesses.iter().all(Option::is_some);
         // Until it has started, its mates may be of a group that has gone on with other nodes.
-        if inherits && !has_heard && self.consensus.is_some() && !self.is_fenced() {
+        let inherits = (inherits && self.consensus.is_some()) || mutant("count-a-start-as-heard");
+        if inherits && !has_heard && !self.is_fenced() {
+            self.leaderless.inherit(witnesses.iter().flatten().map(|it| it.waited));
             self.tell(GroupNews::PeersHeard);
         }
         self.tell(GroupNews::HasWitness(witnesses.iter().any(Option::is_some)));

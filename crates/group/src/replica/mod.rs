@@ -232,6 +232,9 @@ impl Replica {
             event => {
                 if matches!(&event, head::Event::Tower(reply) if reply.obstacle.is_none()) {
                     self.reports.on_tower_ready(self.now.mono_us);
+                    if mutant("let-a-tower-vouch") {
+                        self.tell(GroupNews::PeersHeard);
+                    }
                 }
                 match event {
                     head::Event::LogFailed(_) => self.has_log_failed = true,

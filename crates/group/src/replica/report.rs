@@ -91,7 +91,7 @@ impl Replica {
             history_from,
             is_filling_in,
             lacks_single_copy,
-            waited_us: self.leaderless.waited().map(|it| it.time_us),
+            waited: self.leaderless.waited(),
             close_hold: outlook.close_hold,
             closes_because: outlook.close_reason.filter(|_| !is_leading),
             has_heard_peers: outlook.has_heard_peers,

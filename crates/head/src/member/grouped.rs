@@ -179,7 +179,9 @@ impl Member {
             voter.disconnect_all("this node no longer leads its group", keeper);
         }
         // A round that came to the log late could replace the next leader's.
-        keeper.out.release_held();
+        if !mutant("hold-a-round-when-deposed") {
+            keeper.out.release_held();
+        }
         keeper.out.outdate_jobs();
         keeper.out.rules.on_role(keeper.life.is_closing());
         keeper.out.poll_again();

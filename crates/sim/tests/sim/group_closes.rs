@@ -1,7 +1,7 @@
 //! When a group with no leader closes the head, and when it must not.
 
-use headwater_format::{Answer, Phase};
-use headwater_head::{CloseHold, Condition, Failure, NodeRole, RECONNECT_US, Reply, Request};
+use headwater_format::{Answer, Phase, Terms};
+use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
 
@@ -9,6 +9,10 @@ use crate::groups::{GROUP, STALL_LIMIT_BLOCKS, cut_off, grouped, impatient, role
 use crate::hearing::PAIRING_US;
 use crate::mutants::assert_script_catches;
 use crate::script::Script;
+
+fn with_limit(stall_limit_blocks: u64) -> Setup {
+    Setup { terms: Terms { stall_limit_blocks, ..setup().terms }, ..setup() }
+}
 
 fn stays_open(world: &mut World) -> Verdict {
     world.run_blocks(4 * STALL_LIMIT_BLOCKS)?;
@@ -63,6 +67,91 @@ fn an_order_to_close_at_the_one_with_no_ledger_is_carried_out_by_the_other() {
     });
 }
 
+/// Has the nodes run for half the limit at a time, and be `away` in between, until they close.
+fn counts_only_its_runs(
+    world: &mut World,
+    most_runs: u64,
+    away: impl Fn(&mut World) -> Verdict,
+) -> Verdict {
+    let (limit_blocks, mut ran_us) = (world.setup.terms.stall_limit_blocks, 0);
+    for _ in 0..most_runs {
+        let since_us = world.now_us();
+        let is_closed = world.run_until(limit_blocks / 2, |it| it.phase(0) != Some(Phase::Open))?;
+        ran_us += world.now_us() - since_us;
+        if is_closed {
+            // The transfer came a block before the first run.
+            assert!(ran_us >= (limit_blocks - 1) * world.setup.block_us(), "{ran_us}");
+            assert_eq!(world.number_on_ledger(0), world.saved());
+            return Ok(());
+        }
+        away(world)?;
+    }
+    panic!("it never closed");
+}
+
+#[test]
+fn their_count_leaves_out_the_time_that_they_were_held_up() {
+    assert_script_catches("count-leaderless-gaps", || {
+        let (mut world, nodes) = leaderless()?;
+        world.pay(nodes[0], 1)?;
+        counts_only_its_runs(&mut world, 5, |world| {
+            nodes.into_iter().try_for_each(|node| world.inject(Fault::Pause { node }))?;
+            world.run_blocks(2 * STALL_LIMIT_BLOCKS)?;
+            world.heal_all()
+        })
+    });
+}
+
+/// The peers greet each new process, and sign nothing as they have no ledger.
+#[test]
+fn a_groups_count_outlasts_restarts_and_leaves_out_the_time_that_it_was_down() -> Verdict {
+    // A run of 6 blocks is shorter than a start's grace, and all of those end after 40 blocks.
+    for (limit_blocks, most_runs, is_pair) in
+        [(40, 5, false), (40, 5, true), (12, 13, false), (12, 13, true)]
+    {
+        let (mut world, leader, [second, third]) = grouped(with_limit(limit_blocks))?;
+        let nodes = &[leader, second, third][..3 - usize::from(is_pair)];
+        if is_pair {
+            world.vanish(third);
+        }
+        (0..2).try_for_each(|node| world.inject(Fault::LedgerCut { node }))?;
+        world.run_us(PAIRING_US)?;
+        world.pay(leader, 1)?;
+        counts_only_its_runs(&mut world, most_runs, |world| {
+            nodes.iter().for_each(|&node| world.crash(node, true));
+            world.run_blocks(2 * limit_blocks)?;
+            nodes.iter().try_for_each(|&node| world.start(node))
+        })?;
+    }
+    Ok(())
+}
+
+/// As when a supervisor keeps restarting the node whose disk hangs.
+#[test]
+fn the_count_of_a_pair_with_no_leader_outlasts_restarts_of_one() {
+    assert_script_catches("count-anew-after-a-restart", || {
+        // To close by itself, that node needs a run in which it can find its disk hung.
+        for (limit_blocks, is_partner_blind) in [(STALL_LIMIT_BLOCKS, false), (40, true)] {
+            let (mut world, hung, [sound, gone]) = grouped(with_limit(limit_blocks))?;
+            [0, 1, gone].into_iter().for_each(|node| world.vanish(node));
+            world.run_us(PAIRING_US)?;
+            world.inject(Fault::HungDisk { node: hung })?;
+            if is_partner_blind {
+                world.inject(Fault::LedgerCut { node: sound })?;
+            }
+            world.restart(hung)?;
+            world.pay(sound, 1)?;
+            counts_only_its_runs(&mut world, 5, |world| {
+                assert_eq!(world.leader_of(GROUP), None);
+                world.crash(hung, true);
+                world.run_blocks(2 * STALL_LIMIT_BLOCKS)?;
+                world.start(hung)
+            })?;
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn one_node_alone_never_closes() {
     assert_script_catches("close-with-no-mate", || {
@@ -75,7 +164,15 @@ fn one_node_alone_never_closes() {
 }
 
 #[test]
-fn nor_do_two_if_either_knows_of_a_postponement() {
+fn nor_do_two_if_either_knows_of_a_postponement_or_has_lost_its_disk() {
+    assert_script_catches("count-a-start-as-heard", || {
+        let (mut world, [stays, back]) = leaderless()?;
+        world.wipe(back)?;
+        world.pay(stays, 1)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(stays)?.close_held_by, Some(CloseHold::Unvouched));
+        Ok(())
+    });
     assert_script_catches("close-against-a-mate", || {
         let (mut world, [stays, back]) = leaderless()?;
         let reply = world.reply_to(back, Request::Postpone { blocks: 1_000 })?;
@@ -197,20 +294,22 @@ fn a_watchtower_gets_no_certificate_that_peers_first_showed_after_the_close() {
 }
 
 #[test]
-fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() -> Verdict {
-    let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
-    let tower = Fault::TowerDown { node: GROUP };
-    world.inject(tower)?;
-    world.crash(away, false);
-    world.trade(3)?;
-    [0, 1, down].into_iter().for_each(|node| world.crash(node, false));
-    let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
-    world.inject(loss)?;
-    [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
-    world.pay(wiped, 2)?;
-    assert_eq!(world.status_of(wiped)?.close_held_by, Some(CloseHold::Unvouched));
-    world.start(away)?;
-    stays_open(&mut world)
+fn a_watchtower_that_was_away_does_not_vouch_for_a_node_that_has_lost_its_disk() {
+    assert_script_catches("let-a-tower-vouch", || {
+        let (mut world, down, [wiped, away]) = grouped(Setup { towers: 3, ..impatient() })?;
+        let tower = Fault::TowerDown { node: GROUP };
+        world.inject(tower)?;
+        world.crash(away, false);
+        world.trade(3)?;
+        [0, 1, down].into_iter().for_each(|node| world.crash(node, false));
+        let loss = Fault::LoseData { node: wiped, damage: Damage::Wipe };
+        world.inject(loss)?;
+        [tower, loss].into_iter().try_for_each(|fault| world.heal(fault))?;
+        world.pay(wiped, 2)?;
+        assert_eq!(world.status_of(wiped)?.close_held_by, Some(CloseHold::Unvouched));
+        world.start(away)?;
+        stays_open(&mut world)
+    });
 }
 
 #[test]
@@ -277,57 +376,67 @@ fn two_nodes_close_if_a_disk_hangs_as_one_of_them_wins_a_term() {
 
 /// As when a lone member has yet to be restarted as the third node.
 #[test]
-fn a_watchtower_does_not_vouch_for_two_new_nodes() -> Verdict {
-    let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
-    world.crash(old, false);
-    new.into_iter().try_for_each(|node| world.wipe(node))?;
-    world.pay(new[0], 1)?;
-    stays_open(&mut world)
+fn a_watchtower_does_not_vouch_for_two_new_nodes() {
+    assert_script_catches("let-a-tower-vouch", || {
+        let (mut world, old, new) = grouped(Setup { towers: 3, ..impatient() })?;
+        world.crash(old, false);
+        new.into_iter().try_for_each(|node| world.wipe(node))?;
+        world.pay(new[0], 1)?;
+        stays_open(&mut world)
+    });
 }
 
 #[test]
-fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() -> Verdict {
-    let (mut world, leader, [other, away]) = grouped(impatient())?;
-    world.crash(away, false);
-    world.trade(3)?;
-    (0..2).for_each(|peer| world.crash(peer, false));
-    [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
-    world.start(away)?;
-    world.pay(away, 1)?;
-    stays_open(&mut world)?;
-    world.restart(roles(&world).0)?;
-    stays_open(&mut world)?;
-    assert_eq!(world.status_of(away)?.close_held_by, Some(CloseHold::Unvouched));
+fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks() {
+    assert_script_catches("count-a-start-as-heard", || {
+        let (mut world, leader, [other, away]) = grouped(impatient())?;
+        world.crash(away, false);
+        world.trade(3)?;
+        (0..2).for_each(|peer| world.crash(peer, false));
+        [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
+        world.start(away)?;
+        world.pay(away, 1)?;
+        stays_open(&mut world)?;
+        world.restart(roles(&world).0)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(away)?.close_held_by, Some(CloseHold::Unvouched));
 
-    (0..2).try_for_each(|peer| world.start(peer))?;
-    world.run_blocks(10)?;
-    (0..2).for_each(|peer| world.vanish(peer));
-    world.pay(away, 1)?;
-    world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
-    world.finish()
+        (0..2).try_for_each(|peer| world.start(peer))?;
+        world.run_blocks(10)?;
+        (0..2).for_each(|peer| world.vanish(peer));
+        world.pay(away, 1)?;
+        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+        world.finish()
+    });
 }
 
 #[test]
-fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() -> Verdict {
-    let (mut world, gone, [wiped, away]) = grouped(impatient())?;
-    world.crash(away, false);
-    world.trade(3)?;
-    [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
-    world.wipe(wiped)?;
-    world.start(away)?;
-    world.run_blocks(2)?;
-    let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
-    assert_eq!(reply, Some(Reply::Accepted));
-    world.pay(away, 1)?;
-    assert_eq!(world.leader_of(GROUP), Some(away));
-    stays_open(&mut world)
+fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() {
+    assert_script_catches("count-a-start-as-heard", || {
+        let (mut world, gone, [wiped, away]) = grouped(impatient())?;
+        world.crash(away, false);
+        world.trade(3)?;
+        [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
+        world.wipe(wiped)?;
+        world.start(away)?;
+        world.run_blocks(2)?;
+        let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
+        assert_eq!(reply, Some(Reply::Accepted));
+        world.pay(away, 1)?;
+        assert_eq!(world.leader_of(GROUP), Some(away));
+        stays_open(&mut world)
+    });
 }
 
 /// Two nodes are left: one that has missed payments, and one on a snapshot of its volume from before
-/// those.
-fn after_a_restore() -> Verdict<(World, [usize; 3])> {
+/// those. The first saw `later` payments that the snapshot lacks.
+fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {
     let (mut world, down, [restored, away]) = grouped(impatient())?;
     let snapshot = world.nodes[restored].disk.copy();
+    if later > 0 {
+        world.trade(later)?;
+        world.run_blocks(3)?;
+    }
     world.crash(away, false);
     world.trade(3)?;
     [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
@@ -339,8 +448,13 @@ fn after_a_restore() -> Verdict<(World, [usize; 3])> {
 }
 
 #[test]
-fn two_nodes_that_were_restarted_start_no_close_until_they_have_heard_the_peers() -> Verdict {
-    let (mut world, [down, restored, away]) = after_a_restore()?;
+fn two_nodes_that_were_restarted_start_no_close_until_they_have_heard_the_peers() {
+    assert_script_catches("count-a-start-as-heard", || waits_for_the_peers_after_a_restore(0));
+    assert_script_catches("count-a-start-as-heard", || waits_for_the_peers_after_a_restore(1));
+}
+
+fn waits_for_the_peers_after_a_restore(later: usize) -> Verdict {
+    let (mut world, [down, restored, away]) = after_a_restore(later)?;
     stays_open(&mut world)?;
     [away, restored].into_iter().try_for_each(|node| world.restart(node))?;
     stays_open(&mut world)?;
@@ -352,17 +466,69 @@ fn two_nodes_that_were_restarted_start_no_close_until_they_have_heard_the_peers(
     world.require_level_groups(0)?;
     world.run_blocks(2)?;
     [0, 1, down].into_iter().for_each(|node| world.vanish(node));
+    world.run_us(PAIRING_US)?;
+    world.restart(restored)?;
     world.pay(away, 1)?;
     world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
     world.finish()
 }
 
+/// The node that is returned first has recovered from a lost disk. The second saw only the loss, and
+/// is still cut off. All others are gone.
+fn after_a_recovered_wipe() -> Verdict<(World, [usize; 2])> {
+    let (mut world, leader, [wiped, away]) = grouped(impatient())?;
+    world.run_blocks(3)?;
+    cut_off(&mut world, wiped, &[leader])?;
+    world.wipe(wiped)?;
+    world.run_blocks(2)?;
+    world.heal_all()?;
+    cut_off(&mut world, away, &[0, 1, leader, wiped])?;
+    world.trade(1)?;
+    world.run_blocks(10)?;
+    [0, 1, leader].into_iter().for_each(|node| world.vanish(node));
+    [leader, wiped].repeat(20).into_iter().for_each(|node| world.reset_links(away, node));
+    Ok((world, [wiped, away]))
+}
+
+#[test]
+fn a_node_that_has_recovered_from_a_lost_disk_closes_with_a_mate_that_saw_only_the_loss() {
+    assert_script_catches("never-close-without-a-leader", || {
+        let (mut world, [_, away]) = after_a_recovered_wipe()?;
+        world.heal_all()?;
+        world.pay(away, 1)?;
+        world.await_payouts(2 * STALL_LIMIT_BLOCKS)?;
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        world.finish()
+    });
+}
+
+/// No memory is left then, and both disks could be old copies.
+#[test]
+fn if_both_have_restarted_an_order_at_either_closes_on_all_that_was_saved() -> Verdict {
+    for ordered in 0..2 {
+        let (mut world, nodes) = after_a_recovered_wipe()?;
+        nodes.into_iter().try_for_each(|node| world.restart(node))?;
+        world.heal_all()?;
+        world.pay(nodes[1], 1)?;
+        stays_open(&mut world)?;
+        assert_eq!(world.status_of(nodes[ordered])?.close_held_by, Some(CloseHold::Unvouched));
+        world.reply_to(nodes[ordered], Request::Close)?;
+        world.await_payouts(0)?;
+        assert_eq!(world.number_on_ledger(0), world.saved());
+        world.finish()?;
+    }
+    Ok(())
+}
+
+/// A block's length in ms, and whether the peers come back.
+const OUTAGES: [(u64, bool); 4] = [(500, true), (500, false), (1_625, true), (1_625, false)];
+
 /// All lose the ledger for long while a payment waits. Returns the cuts of the group, its leader's
 /// first, and those of its peers.
-fn in_a_long_outage() -> Verdict<(World, [Fault; 3], [Fault; 2])> {
-    let mut setup = setup();
+fn in_a_long_outage(block_ms: u64) -> Verdict<(World, [Fault; 3], [Fault; 2])> {
     // Under this limit, 5 blocks are few enough for the turns before a close.
-    setup.terms.stall_limit_blocks = 40;
+    let mut setup = with_limit(40);
+    setup.ledger.block_ms = block_ms;
     let (mut world, leader, [second, third]) = grouped(setup)?;
     let cut = |node| Fault::LedgerCut { node };
     let (peers, mut group) = ([0, 1].map(cut), [leader, second, third].map(cut));
@@ -380,8 +546,10 @@ fn in_a_long_outage() -> Verdict<(World, [Fault; 3], [Fault; 2])> {
 fn closes_unless_they_return(mut world: World, peers: Option<[Fault; 2]>) -> Verdict {
     let is_closed = |world: &World| world.phase(0) != Some(Phase::Open);
     let Some(peers) = peers else {
-        let grace_blocks = RECONNECT_US / world.setup.block_us();
-        assert!(world.run_until(grace_blocks + 12, is_closed)?, "it never closed");
+        // The grace is 13 s from the first node's return, which was three blocks ago.
+        let grace_blocks = 13_000_000 / world.setup.block_us();
+        assert!(!world.run_until(grace_blocks - 4, is_closed)?, "it closed within the grace");
+        assert!(world.run_until(5, is_closed)?, "it never closed");
         return Ok(());
     };
     peers.iter().try_for_each(|&cut| world.heal(cut))?;
@@ -392,8 +560,8 @@ fn closes_unless_they_return(mut world: World, peers: Option<[Fault; 2]>) -> Ver
 /// The leader is back first, its peers 3 blocks later.
 #[test]
 fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
-    for are_peers_back in [true, false] {
-        let (mut world, group, peers) = in_a_long_outage()?;
+    for (block_ms, are_peers_back) in OUTAGES {
+        let (mut world, group, peers) = in_a_long_outage(block_ms)?;
         for cut in group {
             world.heal(cut)?;
             world.run_blocks(1)?;
@@ -406,8 +574,8 @@ fn a_group_that_is_back_on_the_ledger_waits_for_its_peers() -> Verdict {
 #[test]
 fn so_does_a_next_leader_that_is_not_back_on_the_ledger_yet() {
     assert_script_catches("spare-only-a-seen-jump", || {
-        for are_peers_back in [true, false] {
-            let (mut world, [first, mates @ ..], peers) = in_a_long_outage()?;
+        for (block_ms, are_peers_back) in OUTAGES {
+            let (mut world, [first, mates @ ..], peers) = in_a_long_outage(block_ms)?;
             let leader = roles(&world).0;
             world.heal(first)?;
             world.run_blocks(1)?;

@@ -6,7 +6,7 @@ use headwater_head::{Request, Tuning};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
-use crate::mutants::assert_script_catches;
+use crate::mutants::{assert_race_catches, assert_script_catches};
 use crate::restarts::bulky_chain;
 use crate::script::Script;
 
@@ -84,6 +84,35 @@ fn a_new_leader_runs_no_committed_round_whose_chunks_are_false() -> Verdict {
     world.heal(lie)?;
     world.start(3)?;
     world.require_progress(0)
+}
+
+/// It holds a round's verdicts for up to 50 ms, and the next leader's image may come sooner.
+#[test]
+fn a_round_that_a_deposed_leader_held_back_does_not_outlive_the_next_leaders_image() {
+    assert_race_catches("hold-a-round-when-deposed", |seed| {
+        let mut world = World::funded(setup(), seed)?;
+        world.run_blocks(2)?;
+        let (old, followers) = roles(&world);
+        (0..2).try_for_each(|node| world.inject(Fault::SlowDisk { node }))?;
+        let cuts = followers.map(|to| Fault::Cut { from: old, to });
+        cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
+        let (round, payment) = (world.saved() + 1, world.payment());
+        world.send_transfer(old, &payment);
+        world.run_us(4_000)?;
+        assert!(world.nodes[old].facts.chosen.is_some());
+        // Nobody else keeps that round.
+        (0..2).for_each(|peer| world.crash(peer, true));
+        followers.repeat(20).into_iter().for_each(|node| world.reset_links(old, node));
+        cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
+        world.run_blocks(1)?;
+        let heir = roles(&world).0;
+        assert_ne!(heir, old);
+        for node in [heir, old] {
+            assert_eq!(world.nodes[node].db().unwrap().rounds().end, round, "at node {node}");
+        }
+        (0..2).try_for_each(|peer| world.start(peer))?;
+        world.heal_and_finish()
+    });
 }
 
 /// Every entry is heavy.
