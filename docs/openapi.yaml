@@ -142,6 +142,20 @@ paths:
           description: One page
           content: { application/json: { schema: { $ref: "#/components/schemas/OpenOffers" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/owners/{owner}/offers:
+    get:
+      operationId: ownerOffers
+      summary: List the open offers that any of an owner's addresses has made
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/owner"
+        - $ref: "#/components/parameters/pageAfter"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: One page
+          content: { application/json: { schema: { $ref: "#/components/schemas/OpenOffers" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/payments:
     get:
       operationId: addressPayments
@@ -687,6 +701,11 @@ components:
       properties:
         snapshot: { $ref: "#/components/schemas/Count" }
         offers: { type: array, items: { $ref: "#/components/schemas/OpenOffer" } }
+        returned:
+          description: Once the head has settled, `offers` is empty, and this has those that went back to their makers.
+          type: array
+          items: { $ref: "#/components/schemas/OpenOffer" }
+        returned_ms: { $ref: "#/components/schemas/Count", description: "The settlement's time, if the main ledger answers." }
         next: { type: [string, "null"] }
     HeadAsset:
       type: object

@@ -28,12 +28,17 @@ class Receiver(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def tell(story: Story, webhook_port: int, is_unlisted: bool) -> None:
+def tell(story: Story, webhook_port: int, variant: str | None) -> None:
     net, home = story.net, story.root / "wallet"
     config, old = home / "wallet.toml", story.addresses["desk"]
 
     def pay_in(to: str, reference: str, amount: int = 7) -> None:
         net.run(f"pay {to} {amount} --reference {reference} --key funds.key", "acme")
+
+    def new_address(name: str) -> Any:
+        key = net.run(f"keygen {name}.key", "wallet")["public_key"]
+        owner = config.read_text().split('"')[-2]
+        return net.run(f"address {owner} {key} --plain")["address"]
 
     def cursor(path: str) -> Any:
         return until(path, lambda: (it := net.call("wallet", path)).get("caught_up") and it["next"])
@@ -60,11 +65,23 @@ def tell(story: Story, webhook_port: int, is_unlisted: bool) -> None:
     stop_once_posted("before")
     shutil.copytree(home / "journal", home / "old-journal")
 
-    key = net.run("keygen new.key", "wallet")["public_key"]
-    owner = config.read_text().split('"')[-2]
-    new = net.run(f"address {owner} {key} --plain")["address"]
+    new = new_address("new")
     net.run(f"sweep --from {old} --to {new} --key ../wallet/desk.key", "acme")
-    if is_unlisted:
+    if variant == "late-sweep":
+        net.run(f"sweep --from {new} --to {old} --to-used --key ../wallet/new.key", "acme")
+        third = new_address("third")
+        pay_in(new, "stray")
+        net.run(f"sweep --from {new} --to {third} --key ../wallet/new.key", "acme")
+        pay_in(old, "taken-back", 50_000)
+        thief = f"--from {old} --key ../wallet/desk.key"
+        net.run(f"pay {story.addresses['acme']} 50000 {thief}", "acme")
+        pay_in(old, "between")
+        net.run(f"sweep --from {old} --to {third} --to-used --key ../wallet/desk.key", "acme")
+        pay_in(old, "thief")
+        pay_in(third, "last")
+        formers = f'former = ["{old}", "{new}"]\n'
+        config.write_text(config.read_text().replace("desk.key", "third.key") + formers)
+    if variant == "unlisted":
         config.write_text(config.read_text().replace("desk.key", "new.key"))
         shutil.rmtree(home / "journal")
         net.run("wallet init", "wallet")
@@ -72,6 +89,7 @@ def tell(story: Story, webhook_port: int, is_unlisted: bool) -> None:
         story.order("new-1", 13, "saved")
         pay_in(new, "posted")
         stop_once_posted("posted")
+    if variant:
         net.kill(*FIRMS)
         story.facts |= {"members": []}
         story.keep_ledger("open")
@@ -96,7 +114,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("out", type=Path)
-    parser.add_argument("--unlisted", action="store_true", help="never list the former address")
+    parser.add_argument("--variant", choices=["unlisted", "late-sweep"])
     args = parser.parse_args()
     receiver = HTTPServer(("127.0.0.1", 0), Receiver)
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
@@ -104,7 +122,7 @@ def main() -> None:
         story = Story(Network(args.binary.resolve(), Path(folder)), is_format_2=False)
         try:
             story.open_head(None)
-            tell(story, receiver.server_port, args.unlisted)
+            tell(story, receiver.server_port, args.variant)
         finally:
             story.net.kill()
         Path(folder, "facts.json").write_text(json.dumps(story.facts, indent=1))

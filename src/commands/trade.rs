@@ -130,7 +130,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 let check = |found @ Offered { asset, amount, offer, .. }, manifest: &Manifest| {
                     let is_it = terms.read(manifest)? == (Price { asset, amount }, offer.price);
                     let shown = describe(&ShownOffer::new(found, manifest));
-                    ensure!(is_it, "nothing was paid, as it has other terms: {shown}");
+                    ensure!(is_it, "this run paid nothing, as it has other terms: {shown}");
                     Ok(None)
                 };
                 trader.end(Kind::Accept, entry, check, out).await
@@ -192,7 +192,17 @@ impl Trader {
     ) -> Result<()> {
         let order = async |member: &Member| {
             let offered = self.find(member, entry, out).await?;
-            let part = part(offered, &member.verifier.manifest())?;
+            let part = match part(offered, &member.verifier.manifest()) {
+                Ok(part) => part,
+                // That an earlier run has used the id matters more.
+                Err(why) => match self.earlier_order(member, out).await? {
+                    Some(order) => {
+                        let conflict = Err(Refusal::Conflict(order.into()));
+                        bail!(why_unpaid(self.id(), &conflict, &Unit::coin()))
+                    }
+                    None => return Err(why),
+                },
+            };
             let order =
                 Order::ending(offered, kind, part, self.reference()).map_err(|why| anyhow!(why))?;
             ensure!(order.from == self.payer.address()?, "only {} can do that", order.from);
@@ -216,15 +226,19 @@ impl Trader {
                 .await?;
         let found = match open.offers.first() {
             Some(open) => Some(open.offered()),
-            None => match self.ask(member, Action::Look, out).await? {
-                Ok(Report { order, .. }) => order.and_then(|it| it.offered(None)),
-                Err(Refusal::NotFound) => None,
-                reply => bail!(why_unpaid(self.id(), &reply, &Unit::coin())),
-            },
+            None => self.earlier_order(member, out).await?.and_then(|it| it.offered(None)),
         };
         found.filter(|it| it.entry == entry).with_context(|| {
             format!("this run did nothing: {address} has no such open offer. It may have ended: see `headwater trade list`")
         })
+    }
+
+    async fn earlier_order(&self, member: &Member, out: Output) -> Result<Option<Order>> {
+        match self.ask(member, Action::Look, out).await? {
+            Ok(Report { order, .. }) => Ok(order),
+            Err(Refusal::NotFound) => Ok(None),
+            reply => bail!(why_unpaid(self.id(), &reply, &Unit::coin())),
+        }
     }
 
     async fn place(

@@ -105,7 +105,11 @@ async fn a_file_is_good_only_if_all_that_is_unpaid_can_be_paid() {
     assert_eq!(payroll.paid().await, 0);
 
     payroll.run(&[a], "").unwrap();
-    payroll.assert_refused(&[b, ("a", 7)], "", "line 3: nothing was paid: the id a belongs to");
+    payroll.assert_refused(
+        &[b, ("a", 7)],
+        "",
+        "line 3: this run paid nothing: the id a belongs to",
+    );
     let checked = payroll.run(&[a, b], "--check").unwrap();
     assert_eq!((text(&checked["due"]), text(&checked["available"])), ("400000", "400000"));
     for _ in 0..2 {

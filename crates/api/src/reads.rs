@@ -191,6 +191,12 @@ pub struct OpenOffers {
     pub snapshot: u64,
     /// Oldest first.
     pub offers: Vec<OpenOffer>,
+    /// In their place once the head has settled: those that the settlement gave back to their makers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub returned: Vec<OpenOffer>,
+    /// When it did, if the main ledger says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returned_ms: Option<u64>,
     /// None on the last page.
     #[serde_as(as = "Option<DisplayFromStr>")]
     pub next: Option<u128>,

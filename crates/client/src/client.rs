@@ -191,7 +191,36 @@ impl Client {
         self.json(self.get(&format!("/v1/addresses/{address}/offers")).query(&page)).await
     }
 
-    /// Those of them that are among `entries`.
+    /// The same, with all pages as one.
+    pub async fn all_offers(
+        &self,
+        address: &Address,
+        sub_accounts: bool,
+    ) -> Result<OpenOffers, Error> {
+        self.offers_at(&format!("/v1/addresses/{address}/offers"), sub_accounts).await
+    }
+
+    /// Likewise those that any of the owner's addresses has made.
+    pub async fn owner_offers(&self, owner: &PublicKey) -> Result<OpenOffers, Error> {
+        self.offers_at(&format!("/v1/owners/{owner}/offers"), false).await
+    }
+
+    async fn offers_at(&self, path: &str, sub_accounts: bool) -> Result<OpenOffers, Error> {
+        let read = |after| {
+            let query = OffersQuery { after, limit: Some(MAX_LIMIT), sub_accounts, entries: None };
+            self.json::<OpenOffers>(self.get(path).query(&query))
+        };
+        let mut all = read(None).await?;
+        while all.next.is_some() {
+            let page = read(all.next).await?;
+            all.offers.extend(page.offers);
+            all.returned.extend(page.returned);
+            all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    /// Those of an address's offers that are among `entries`.
     pub async fn named_offers(
         &self,
         address: &Address,

@@ -234,6 +234,14 @@ impl LedgerClient {
         Ok(settled.map(|head| head.certificate.header.clone()))
     }
 
+    /// The time of the block that settled the head. Blocks from before 0.8.0 have 0.
+    pub async fn settled_ms(&self, id: HeadId) -> Answer<Option<u64>> {
+        let Some(height) = self.head(id).await?.and_then(|it| it.settled_height) else {
+            return Ok(None);
+        };
+        Ok(self.blocks(height).await?.first().map(|it| it.time_ms))
+    }
+
     /// See [`HeadStatus::withdrawal_is_final`].
     pub async fn withdrawal_is_final(
         &self,

@@ -113,6 +113,7 @@ pub struct Written {
 #[serde_as]
 #[derive(Deserialize)]
 struct Movement {
+    kind: String,
     snapshot: u64,
     #[serde_as(as = "DisplayFromStr")]
     amount: i128,
@@ -134,9 +135,13 @@ impl Written {
         ensure!(owner.is_none() || address.is_none(), "it names both an owner and an address");
         let unit = unit.clone().unwrap_or_default();
         ensure!(manifest.units().contains(&unit), "its asset is not as that manifest has it");
+        let is_of_settlement = |it: &Movement| {
+            let kind = it.kind.trim_start_matches("others_");
+            it.snapshot == closing.snapshot && matches!(kind, "returned" | "offer_ended")
+        };
         let snapshots = || movements.iter().map(|it| it.snapshot);
         ensure!(
-            snapshots().all(|it| it > opening.snapshot)
+            movements.iter().all(|it| it.snapshot > opening.snapshot || is_of_settlement(it))
                 && [opening.snapshot]
                     .into_iter()
                     .chain(snapshots())

@@ -10,6 +10,7 @@ mod holder;
 mod lines;
 mod period;
 mod render;
+mod returns;
 mod source;
 mod statement;
 mod table;

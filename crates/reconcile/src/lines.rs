@@ -1,6 +1,6 @@
 //! A round's movements as a bookkeeper sees them: one line for each payment, and none for change.
 
-use headwater_format::{Address, AppliedRound, Asset, Output, TransferId};
+use headwater_format::{Address, AppliedRound, Asset, Offered, Output, TransferId};
 use headwater_store::{Lens, Movement, MovementKind, Party};
 
 pub struct Line {
@@ -103,6 +103,23 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
         }
     }
     lines
+}
+
+/// For an offer that the settlement gave back. No transfer did, so they have the offer's own id.
+pub fn lines_at_end(offered: &Offered, party: Party) -> impl Iterator<Item = Line> {
+    let line = |kind, counterparties, amount| Line {
+        kind,
+        id: TransferId(offered.entry.0),
+        address: offered.maker,
+        counterparties,
+        amount,
+        reference: Vec::new(),
+        is_of_offers: amount < 0,
+    };
+    let amount = i128::from(offered.amount);
+    let ended = matches!(party, Party::Owner(_))
+        .then(|| line("offer_ended", vec![offered.offer.taker], -amount));
+    ended.into_iter().chain([line("returned", vec![], amount)])
 }
 
 fn sum<'a>(outputs: impl IntoIterator<Item = &'a Output>) -> i128 {

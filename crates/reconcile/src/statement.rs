@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::Write;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
@@ -17,8 +17,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::edge::{Edge, member_of};
 use crate::holder::{Holder, Holding};
+use crate::lines::{Line, lines_at_end};
 use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
+use crate::returns::Returns;
 use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
 use crate::walk::Feed;
 
@@ -84,6 +86,8 @@ pub struct Statement {
     doubtful_times: Option<RangeInclusive<u64>>,
     opening: (Header, Option<Backing>),
     closing: (Header, Option<Backing>),
+    /// If the head has settled on the closing snapshot: the part of the time since that it covers.
+    aftermath_ms: Option<Range<u64>>,
 }
 
 #[serde_as]
@@ -114,7 +118,12 @@ impl Statement {
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
         let (opening, closing) =
             (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
-        Ok(Self { source, manifest, unit: Unit::coin(), doubtful_times, opening, closing })
+        let ms = |bound: Option<Bound>| bound.and_then(Bound::time).map(ceiling_ms);
+        let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
+        let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
+            .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
+        let unit = Unit::coin();
+        Ok(Self { source, manifest, unit, doubtful_times, opening, closing, aftermath_ms })
     }
 
     /// The head's assets.
@@ -148,7 +157,12 @@ impl Statement {
         given: Given,
         sheet: &mut Sheet<impl Write + Send>,
     ) -> Result<Totals> {
-        let (party, (opening, basis)) = (holder.party(), self.opening(holder, given).await?);
+        let (party, (mut opening, basis)) = (holder.party(), self.opening(holder, given).await?);
+        let (settlement, mut returns) = self.returns(party).await?;
+        if self.aftermath_ms.as_ref().is_some_and(|it| settlement.time_ms < it.start) {
+            let uncounted = returns.drain(..).filter(|_| basis != Basis::Given);
+            uncounted.for_each(|line| opening.add(holder.can_spend(&line), line.amount));
+        }
         for (found, given) in [(opening.own, given.own), (opening.others, given.others)] {
             let given = given.map_or(found, i128::from);
             ensure!(found == given, "the opening balance is {found}, not {given}");
@@ -177,22 +191,18 @@ impl Statement {
             edge(first, first_backing, opening)?,
         )?;
         let (mut balance, mut count) = (opening, 0);
-        let walking = self.source.walk(
-            &self.manifest,
-            (party, self.unit.asset),
-            first,
-            last.number,
-            |header, lines| {
-                for line in lines {
-                    let is_own = holder.can_spend(&line);
-                    balance.add(is_own, line.amount);
-                    count += 1;
-                    sheet.line(header, &line, is_own, balance)?;
-                }
-                check(balance)
-            },
-        );
-        walking.await?;
+        let mut add = |header: &Header, lines: Vec<Line>| {
+            for line in lines {
+                let is_own = holder.can_spend(&line);
+                balance.add(is_own, line.amount);
+                count += 1;
+                sheet.line(header, &line, is_own, balance)?;
+            }
+            check(balance)
+        };
+        let of = (party, self.unit.asset);
+        self.source.walk(&self.manifest, of, first, last.number, &mut add).await?;
+        add(&settlement, returns)?;
         sheet.close(party, last, edge(last, last_backing, balance)?)?;
         Ok(Totals {
             from: first.number,
@@ -203,6 +213,23 @@ impl Statement {
             movements: count,
             unit: self.unit.unless_coin(),
         })
+    }
+
+    /// The lines of the settlement, unless that is after the period. The header has its time.
+    async fn returns(&self, party: Party) -> Result<(Header, Vec<Line>)> {
+        let mut header = self.closing.0.clone();
+        let Some(period_ms) = &self.aftermath_ms else { return Ok((header, Vec::new())) };
+        let Returns { mut offers, time_ms } = self.source.returns(party).await?;
+        offers.retain(|it| it.asset == self.unit.asset && time_ms < Some(period_ms.end));
+        ensure!(
+            offers.is_empty()
+                || time_ms.is_some()
+                || (period_ms.start <= header.time_ms && period_ms.end == u64::MAX),
+            "the main ledger does not say when the head settled, and gave open offers back: try \
+             again, or give snapshot numbers"
+        );
+        header.time_ms = time_ms.unwrap_or(0).max(header.time_ms);
+        Ok((header, offers.iter().flat_map(|it| lines_at_end(it, party)).collect()))
     }
 
     async fn opening(&self, holder: &Holder, given: Given) -> Result<(Holding, Basis)> {

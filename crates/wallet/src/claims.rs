@@ -139,7 +139,7 @@ fn paid_in_cache(folder: &Path) -> Result<Option<(Scope, BTreeSet<IdHash>)>> {
 
 fn damaged(folder: &Path) -> String {
     format!(
-        "nothing was paid, as {} cannot be read. It knows the ids of one account in one head: \
+        "this run paid nothing, as {} cannot be read. It knows the ids of one account in one head: \
          restore it, or move it out of the journal if none of them is to be paid from another",
         folder.display()
     )

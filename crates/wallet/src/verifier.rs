@@ -198,13 +198,16 @@ impl Verifier {
         self.settled.get()?.time_ms
     }
 
+    /// That, or else the time of the snapshot on which it settled.
+    pub(crate) fn ended_ms(&self) -> u64 {
+        self.settled.get().map_or(0, |it| it.time_ms.unwrap_or(it.header.time_ms))
+    }
+
     /// None until it is final.
     pub(crate) async fn settlement_of(&self, head: HeadId) -> Result<Option<Settlement>> {
         let ledger = self.ledger()?;
         let Some(header) = ledger.settled_header(head).await? else { return Ok(None) };
-        let height = ledger.head(head).await?.and_then(|it| it.settled_height);
-        let blocks = ledger.blocks(height.context("the ledger has lost a settlement")?).await?;
-        let time_ms = blocks.first().context("the ledger lacks a final block")?.time_ms;
+        let time_ms = ledger.settled_ms(head).await?.context("the ledger has lost a settlement")?;
         Ok(Some(Settlement { header, time_ms: (time_ms > 0).then_some(time_ms) }))
     }
 

@@ -87,6 +87,7 @@ pub fn saved_by(reply: &Reply) -> Option<(format::TransferId, u64)> {
     }
 }
 
+/// It says "nothing was paid" only where the book shows that of every run with this id.
 pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
     match reply.as_ref().map(|report| report.state) {
         Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
@@ -133,6 +134,6 @@ pub fn why_unpaid(id: &str, reply: &Reply, unit: &Unit) -> String {
                 unit.show(*has)
             )
         }
-        Err(refusal) => format!("nothing was paid: {}", explain_refusal(id, refusal)),
+        Err(refusal) => format!("this run paid nothing: {}", explain_refusal(id, refusal)),
     }
 }

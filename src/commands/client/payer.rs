@@ -322,7 +322,7 @@ impl PayerArgs {
         to: HeadAddress,
         output: impl FnOnce(Address) -> format::Output,
     ) -> Result<Order> {
-        let to = to.in_head(member.verifier.head()).context("nothing was paid")?;
+        let to = to.in_head(member.verifier.head()).context("this run paid nothing")?;
         Ok(Order::new(self.address()?, output(to)))
     }
 

@@ -49,7 +49,7 @@ impl Row {
 
 pub fn read(path: &Path, reading: &Reading, unit: &Unit) -> Result<Vec<Row>> {
     let rows = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit);
-    rows.with_context(|| format!("nothing was paid: {}", path.display()))
+    rows.with_context(|| format!("this run paid nothing: {}", path.display()))
 }
 
 /// `due` is None if no member was asked.
@@ -73,7 +73,7 @@ pub fn show(rows: &[Row], unit: &Unit, due: Option<Due>, out: Output) {
     out.result(
         &naming(unit, report),
         format_args!(
-            "the file has {count} payments, of {total} in all. {verdict}. Nothing was paid"
+            "the file has {count} payments, of {total} in all. {verdict}. This run paid nothing"
         ),
     );
 }
@@ -103,7 +103,7 @@ impl<'a> Batch<'a> {
             let to = row
                 .to
                 .in_head(head)
-                .with_context(|| format!("nothing was paid: line {}", row.line))?;
+                .with_context(|| format!("this run paid nothing: line {}", row.line))?;
             let request =
                 payer.request(&row.id, Action::Pay(Order::new(from, row.output(to, unit.asset))));
             match Journal::details_of(&folder, &row.id)? {

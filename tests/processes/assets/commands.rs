@@ -121,6 +121,7 @@ async fn commands_swap_and_capture_once_however_often_they_run() {
     assert_eq!(offer, again);
     let held = make(format!("trade reserve {taker} 1.00 --asset EUR --until 999999 --id hold"));
     assert_eq!(run(folder, &format!("trade list {taker} {node}"))["offers"][1]["entry"], held);
+    let spare = make(format!("trade offer {taker} {} --id spare", terms("9.00")));
     let error = market.pay(&format!("trade retract {held} --id early")).unwrap_err();
     assert!(error.contains("binds you until"), "{error}");
     for (command, why) in [
@@ -138,6 +139,16 @@ async fn commands_swap_and_capture_once_however_often_they_run() {
     ] {
         assert_eq!(as_taker(command.clone()).unwrap(), as_taker(command).unwrap());
     }
+    for command in [
+        format!("accept {offer} {} --id buy", terms("8.00")),
+        format!("accept {spare} {} --id buy", terms("8.00")),
+        format!("accept {spare} {} --id buy", terms("9.00")),
+        format!("capture {held} 0.50 --id bill"),
+    ] {
+        let error = as_taker(command).unwrap_err();
+        assert!(error.contains("belongs to") && !error.contains("nothing was paid"), "{error}");
+    }
+    as_taker(format!("decline {spare} --id no")).unwrap();
     assert!(as_taker(format!("decline {offer} --id late")).unwrap_err().contains("no such open"));
     market.pay(&format!("pay {taker} 0.05 --asset EUR --id tip")).unwrap();
     assert_eq!(market.balances(0).await, [DEPOSIT, DEPOSIT + 900 - 65, DEPOSIT - 5]);

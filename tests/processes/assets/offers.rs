@@ -159,10 +159,11 @@ async fn what_a_reservation_gives_back_is_never_new_money() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_payout_gives_open_offers_back_to_their_makers_account() {
-    let market @ Market { folder, node, .. } = &Market::new().await;
+async fn the_settlement_gives_open_offers_back_in_the_payout_the_list_and_statements() {
+    let market @ Market { net, folder, node, .. } = &Market::new().await;
     market.offer(100, Asset::COIN, None).await;
     market.offer(5, BOND, Some(Price { asset: EUR, amount: 900 })).await;
+    let before = headwater_wallet::Time(headwater_wallet::Time::now().0 + 1);
     run(folder, &format!("close --yes {node}"));
     let is_written = async || try_run(folder, "payout data").map_err(anyhow::Error::msg);
     headwater_devnet::wait_for(None, is_written).await.unwrap();
@@ -170,4 +171,23 @@ async fn the_payout_gives_open_offers_back_to_their_makers_account() {
         let accounts = &run(folder, &format!("payout data {option}"))["accounts"];
         assert_eq!(json!([accounts[0]["amount"], accounts[1]]), json!([DEPOSIT.to_string(), null]));
     }
+    let [maker, taker] = [0, 1].map(|at| net.address(member(at)));
+    assert_eq!(run(folder, &format!("trade list {taker} {node}"))["offers"], json!([]));
+    run(folder, &format!("archive save kept {node}"));
+    for source in ["", "--archive kept"] {
+        let lines = |whose: String| market.statement(&format!("{whose} {source}"));
+        assert_eq!(lines(maker.to_string())[1..], ["offered -100 0", "returned 100 0"]);
+        assert_eq!(lines(taker.to_string()).len(), 1);
+        assert_eq!(
+            lines(format!("--owner {} --asset BOND", maker.owner))[3..],
+            ["others_offer_ended 0 -5", "returned 5 0"]
+        );
+    }
+    // Periods that meet have it once, in that of the settlement.
+    let after = headwater_wallet::Time::now();
+    assert_eq!(market.statement(&format!("{maker} --to {before}"))[1..], ["offered -100 0"]);
+    let during = format!("{maker} --from {before} --to {after}");
+    assert_eq!(market.statement(&during), ["returned 100 0"]);
+    let later = run(folder, &format!("statement {maker} --from {after} --out later.json {node}"));
+    assert_eq!((text(&later["opening"]), &later["movements"]), ("1000000", &json!(0)));
 }

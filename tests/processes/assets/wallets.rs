@@ -240,6 +240,24 @@ async fn a_reservation_is_captured_or_released_or_comes_back_by_itself() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_settlement_ends_open_offers_and_returns_them_in_the_statement() {
+    let pair @ Pair { maker, taker, firm, takers } = &Pair::new().await;
+    for id in ["a", "b"] {
+        pair.offer(id, FAR).await;
+    }
+    pair.reserve("c", FAR).await;
+    firm.end().await;
+    for (wallet, service) in [(maker, &**firm), (taker, takers)] {
+        service.status_when(|it| it["condition"] == "settled").await;
+        assert_eq!(service.pay("later", 1).await["code"], "head_settled");
+        assert_eq!(wallet.offers(None, None, None).await.unwrap().offers, []);
+    }
+    let lines = ["Offered 5 a", "Offered 5 b", "Returned 5 -", "Returned 5 -"];
+    assert_eq!(statement(maker, "BOND").await, lines);
+    assert_eq!(statement(maker, "EUR").await, ["Offered 100 c", "Returned 100 -"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn trades_are_as_both_openapi_files_say() {
     let Pair { firm, takers, .. } = &Pair::new().await;
     let checker =

@@ -12,7 +12,14 @@ use crate::wallet::liar::{Liar, Lie};
 
 /// `change` gets the wallet's configuration.
 async fn upgrade(change: impl FnOnce(&mut toml::Table)) -> Result<(Upgraded, Shop)> {
-    let old = Upgraded::start_on(Files::unpack_file("f4c8fd9-wallet.tar.xz")?, "open").await?;
+    upgrade_from("f4c8fd9-wallet.tar.xz", change).await
+}
+
+async fn upgrade_from(
+    file: &str,
+    change: impl FnOnce(&mut toml::Table),
+) -> Result<(Upgraded, Shop)> {
+    let old = Upgraded::start_on(Files::unpack_file(file)?, "open").await?;
     old.net.start_members()?;
     old.net.wait_until_all_saving().await?;
     let (shop, url) = Shop::start().await;
@@ -173,5 +180,16 @@ async fn a_journal_that_met_an_unlisted_sweep_vouches_for_no_history_that_is_gon
     assert_eq!(resent["error"]["code"], "pruned", "{resent}");
     assert_eq!(wallet.order(after.order.as_ref().unwrap()).await?["transfer"], json!(after.id));
     assert_eq!(old.net.balance(member(1)).await?, 100_001 + 11 + 13);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn both_readers_get_just_what_a_reused_address_handed_over_in_a_late_sweep() -> Result<()> {
+    let (old, shop) = upgrade_from("f4c8fd9-late-sweep.tar.xz", |_| {}).await?;
+    let wallet = Wallet::start(&old, "journal").await?;
+    assert_eq!(feed(&wallet, "1").await?, "funds before between last");
+    let posts = shop.until("last").await;
+    let credited = posts.iter().filter(|it| it["type"] == "payment.incoming");
+    assert_eq!(names(credited.map(|it| &it["data"])), ["between", "last"]);
     Ok(())
 }

@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 
 use super::desk::Desk;
 use super::feeds::{Shop, listed, names, pay_in};
-use super::firm::{FUNDS, Firm, init};
+use super::firm::{FUNDS, Firm, Service, init};
 use super::liar::{Liar, Lie};
 use super::partners::fixed_url;
 use crate::support::*;
@@ -267,16 +267,54 @@ async fn accounts_with_a_new_owner_take_over_the_old_book_once_it_is_closed() {
         wallet.until(Method::POST, path, &order("b"), has_ended).await["status"],
         "cancelled"
     );
-    assert_eq!(
-        wallet.until(Method::POST, path, &order("a"), has_ended).await["transfer"],
-        withdrawn["transfer"]
-    );
+    let again = wallet.until(Method::POST, path, &order("a"), has_ended).await;
+    let old_owner = json!(Address::owner_only(old.owner));
+    assert_eq!((&again["transfer"], &again["to"]), (&withdrawn["transfer"], &old_owner));
+    let named = json!({ "id": "a", "amount": "7", "to": new });
+    assert_eq!(wallet.call(Method::POST, path, &named).await["error"]["code"], "conflict");
     assert_eq!(wallet.until(Method::POST, path, &order("c"), has_ended).await["to"], json!(new));
     // The book now says all that the file and the old journal did.
     config["accounts"]["desk"] = json!({ "key": "../new.key" });
     let third = firm.serve("third", &config, |home| _ = run(home, "wallet init")).await;
     assert_eq!(third.pay("invoice", 5).await, paid);
     assert_eq!(desk.paid().await, 10);
+}
+
+#[tokio::test]
+async fn a_reader_of_ended_ids_is_sent_back_only_for_an_address_that_ended_some_behind_it() {
+    let firm = Firm::prepare(FUNDS).await;
+    let (desk, payee) = (Desk::new(&firm.net, firm.folder.path()), firm.net.address(member(1)));
+    let old = desk.account("old", 100).await;
+    let paid = desk.run(&format!("pay {payee} 5 --id a --key old.key")).unwrap();
+    let mut config = firm.config.clone();
+    let wallet = firm.serve("first", &config, init).await;
+    let read = async |wallet: &Service, from: &str| {
+        let has_read = |it: &Value| it["caught_up"] == true || it["error"]["code"] == "conflict";
+        let path = format!("/v1/payments?from={from}");
+        wallet.until(Method::GET, &path, &Value::Null, has_read).await
+    };
+    wallet.pay("b", 5).await;
+    let first = read(&wallet, "0").await;
+    assert_eq!(first["payments"].as_array().unwrap().len(), 1);
+
+    // An account that has ended nothing yet brings in no id.
+    desk.account("till", 0).await;
+    config["accounts"]["till"] = json!({ "key": "../till.key" });
+    wallet.restart_with(&config).await;
+    let idle = read(&wallet, text(&first["next"])).await;
+    assert_eq!(idle["payments"], json!([]));
+
+    desk.run(&format!("rekey {old} --book {} --key old.key", firm.account)).unwrap();
+    config["accounts"]["desk"]["former"] = json!([old]);
+    wallet.restart_with(&config).await;
+    for wallet in [&wallet, &firm.serve("second", &config, init).await] {
+        let refusal = read(wallet, text(&idle["next"])).await;
+        assert_eq!(refusal["error"]["code"], "conflict", "{refusal}");
+        let from = text(&refusal["error"]["message"]).split(['=', ',']).nth(1).unwrap();
+        let again = read(wallet, from).await;
+        assert_eq!(again["payments"][0]["transfer"], paid["id"]);
+        assert_eq!(read(wallet, text(&again["next"])).await["payments"], json!([]));
+    }
 }
 
 #[tokio::test]

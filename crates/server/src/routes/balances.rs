@@ -1,6 +1,7 @@
 //! Who has what, behind the read barrier.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
@@ -13,14 +14,17 @@ use headwater_format::PublicKey;
 use headwater_format::limits::MAX_NAMED_OFFERS;
 use headwater_head::{ReadValue, Reply, Request};
 use headwater_store::Party;
+use tokio::time::timeout;
 
 use crate::access::Grant;
 use crate::addresses::PathAddress;
-use crate::app::{Routes, Shared};
+use crate::app::{App, Routes, Shared};
 use crate::assets::InAsset;
 use crate::extract::{self, Path, Query};
 use crate::limited::cursors::Seal;
 use crate::problem::{Problem, Result};
+
+const LEDGER_PATIENCE: Duration = Duration::from_secs(3);
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -31,6 +35,7 @@ pub fn routes() -> Routes {
         .route("/v1/addresses/{address}/offers", get(offers))
         .route("/v1/owners/{owner}/balance", get(owner_balance))
         .route("/v1/owners/{owner}/accounts", get(accounts))
+        .route("/v1/owners/{owner}/offers", get(owner_offers))
         .route("/v1/owners/{owner}/page", get(fanout_page))
 }
 
@@ -97,10 +102,6 @@ async fn offers(
     let seal = grant.accounts().map(|_| Seal { key: &app.backend.cursor_key, address });
     let (after, limit) = (open_cursor(after, seal.as_ref())?, extract::limit(limit)?);
     let sub_accounts = sub_accounts && !address.is_sub_account();
-    let shown = |headwater_state::OpenOffer { id, entry, offer }| {
-        let unit = app.backend.manifest().unit(entry.asset).unless_coin();
-        OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
-    };
     let request = match entries {
         None => Request::Offers { address, after, limit, sub_accounts },
         Some(entries) if entries.len() <= MAX_NAMED_OFFERS => {
@@ -112,12 +113,41 @@ async fn offers(
             )));
         }
     };
-    app.read(request, |snapshot, value| {
+    read_offers(&app, request, seal).await
+}
+
+async fn owner_offers(
+    State(app): Shared,
+    Path(owner): Path<PublicKey>,
+    Query(PageQuery { after, limit }): Query<PageQuery>,
+) -> Result<Json<OpenOffers>> {
+    let (after, limit) = (open_cursor(after, None)?, extract::limit(limit)?);
+    read_offers(&app, Request::OffersMadeBy { owner, after, limit }, None).await
+}
+
+async fn read_offers(
+    app: &App,
+    request: Request,
+    seal: Option<Seal<'_>>,
+) -> Result<Json<OpenOffers>> {
+    let shown = |headwater_state::OpenOffer { id, entry, offer }| {
+        let unit = app.backend.manifest().unit(entry.asset).unless_coin();
+        OpenOffer { entry: id, maker: entry.address, amount: entry.amount, unit, offer }
+    };
+    // Before the read, which is then of the final snapshot.
+    let has_settled = app.backend.db.saved().settled;
+    let read = app.read(request, |snapshot, value| {
         let ReadValue::Offers { offers, next } = value else { return None };
         let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
-        Some(Json(OpenOffers { snapshot, offers: offers.into_iter().map(shown).collect(), next }))
-    })
-    .await
+        let (returned, offers) = offers.into_iter().map(shown).partition(|_| has_settled);
+        Some(OpenOffers { snapshot, offers, returned, returned_ms: None, next })
+    });
+    let mut page = read.await?;
+    if !page.returned.is_empty() {
+        let asked = timeout(LEDGER_PATIENCE, app.backend.ledger.settled_ms(app.head)).await;
+        page.returned_ms = asked.ok().and_then(|it| it.ok()?);
+    }
+    Ok(Json(page))
 }
 
 fn open_cursor(after: Option<u128>, seal: Option<&Seal>) -> Result<Option<u64>> {

@@ -4,14 +4,14 @@ use std::num::NonZeroU32;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use futures_util::future::try_join_all;
-use headwater_client::api::{ErrorCode, OffersQuery};
+use headwater_client::api::{ErrorCode, OffersQuery, OpenOffer};
 use headwater_client::service::{Balances, Offer, Offers};
-use headwater_format::Unit;
+use headwater_format::{Address, Asset, Offered, Unit};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::{Problem, Result};
 use serde::Deserialize;
 
-use super::{Caller, Routes, Shared};
+use super::{Caller, Routes, ServiceState, Shared};
 use crate::incoming::{Part, READS};
 use crate::verifier::address_of;
 use crate::{Node, cursors};
@@ -45,9 +45,7 @@ async fn balances(
     service.require_open(address)?;
     let read = async |unit: Unit| {
         let _turn = READS.acquire().await;
-        let asset = unit.asset;
-        let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
-        service.core.members.ask(ask).await.map(|it| unit.sum(it.amount))
+        service.balance(address, unit.asset).await.map(|it| unit.sum(it))
     };
     let balances = try_join_all(service.manifest().units().into_iter().map(read)).await;
     Ok(Json(Balances { balances: balances.map_err(unanswered)? }))
@@ -66,11 +64,40 @@ async fn offers(
         sub_accounts: part == Part::All,
         entries: None,
     };
+    if service.core.members.verifier.settled().is_some() {
+        return Ok(Json(Offers { offers: Vec::new(), next: None }));
+    }
     let _turn = READS.acquire().await;
     let ask = |it: Node| async move { Ok(it.client.offers(&address, page.clone()).await?) };
     let found = service.core.members.ask(ask).await.map_err(unanswered)?;
     let offers = found.offers.iter().map(|it| Offer::new(it.offered(), &service.manifest()));
     Ok(Json(Offers { offers: offers.collect(), next: found.next.map(|it| it.to_string()) }))
+}
+
+impl ServiceState {
+    async fn balance(&self, address: Address, asset: Asset) -> anyhow::Result<u64> {
+        let returned = self.returned_at_end(address, asset).await?;
+        let ask = |it: Node| async move { Ok(it.client.in_asset(asset).balance(&address).await?) };
+        let found = self.core.members.ask(ask).await?;
+        Ok(returned.iter().fold(found.amount, |sum, it| sum.saturating_add(it.amount)))
+    }
+
+    /// Its offers that the settlement has given back, which no round shows.
+    pub(super) async fn returned_at_end(
+        &self,
+        address: Address,
+        asset: Asset,
+    ) -> anyhow::Result<Vec<Offered>> {
+        let Some(last) = self.core.members.verifier.settled() else { return Ok(Vec::new()) };
+        let ask = |it: Node| async move {
+            let all = it.client.all_offers(&address, false).await?;
+            let knows = all.snapshot == last && all.offers.is_empty();
+            anyhow::ensure!(knows, "it has yet to see the settlement");
+            let returned = all.returned.iter().map(OpenOffer::offered);
+            Ok(returned.filter(|it| (it.maker, it.asset) == (address, asset)).collect())
+        };
+        self.core.members.ask(ask).await
+    }
 }
 
 fn unanswered(error: anyhow::Error) -> Problem {

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_book::IdHash;
-use headwater_format::{Address, TransferId, Unit, reference_text};
+use headwater_format::{Address, Offered, TransferId, Unit, reference_text};
 use headwater_http::extract::{self, Query};
 use headwater_http::problem::Result;
 use headwater_store::{Cursor, Lens, Movement, MovementKind, Party};
@@ -100,6 +100,13 @@ async fn statement(
     }
     let mut lines: Vec<_> =
         feed.movements.chunk_by(|a, b| a.id == b.id).flat_map(lines_of).collect();
+    let mut end = Cursor::start_of(feed.through.saturating_add(1));
+    if feed.end.is_some() && feed.end == members.verifier.settled() {
+        for offered in service.returned_at_end(address, unit.asset).await.map_err(no_feed)? {
+            lines.push(line_at_end(offered, end, members.verifier.ended_ms()));
+            end = end.after();
+        }
+    }
     lines.retain(|line| line.at >= from);
     let left_out = lines.drain(limit.min(lines.len())..).next().map(|line| line.at);
     for line in &mut lines {
@@ -108,7 +115,7 @@ async fn statement(
         line.balance = balance;
     }
     service.name_payments(&mut lines).await?;
-    let next = left_out.unwrap_or(from.max(Cursor::start_of(feed.through.saturating_add(1))));
+    let next = left_out.unwrap_or(from.max(end));
     let carried = balance.map(|it| it.to_string()).unwrap_or_default();
     let next = format!("{}{mark}{carried}", write_incoming(next, members.head));
     Ok(Json(Page {
@@ -118,6 +125,24 @@ async fn statement(
         next,
         caught_up: left_out.is_none() && feed.end.is_some(),
     }))
+}
+
+/// No transfer gave it back, so the line has the offer's own id.
+fn line_at_end(offered: Offered, at: Cursor, time_ms: u64) -> Line {
+    Line {
+        kind: "returned",
+        amount: offered.amount,
+        balance: None,
+        id: None,
+        parties: Vec::new(),
+        reference: None,
+        transfer: TransferId(offered.entry.0),
+        snapshot: at.snapshot - 1,
+        time: Time(time_ms),
+        at,
+        is_out: false,
+        is_ordered: false,
+    }
 }
 
 /// For one address in one transfer. Change is set off against what was spent.
