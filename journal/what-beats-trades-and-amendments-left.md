@@ -50,10 +50,8 @@ It found three bugs, each where a new feature met an old one. Each now has a pro
 | `exit` with a replaced head key waited for ever. | It checked the key against the kit's manifest, and the ledger against its own. |
 | A wallet's statement lost an order's id at the start of a page. | A line depends on all of its transfer's movements, and the page began among them. |
 
-These were awkward, and are not mended:
+Two wrong answers that it found [are mended](offers-after-the-settlement.md). These were awkward, and are not:
 
-- After the settlement, `/v1/offers` still lists offers as open, and a statement has no `returned` line for them.
-- Repeating a paid `trade accept --id` with other terms says that nothing was paid, which is true only of that run.
 - A leaver's node fills its peers' logs with warnings that the manifests differ, and a joiner says that it has lost data.
 - A statement that fails against an old manifest does not suggest `amend fetch`.
 
