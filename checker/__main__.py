@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .checks import judge
 from .harness.cluster import DUST_ENTRIES, Plan
-from .harness.endings import ENDINGS, GROUP_ENDING
+from .harness.endings import ENDINGS, GROUP_ENDING, LIARS_ENDINGS
 from .harness.faults import ALL_FAULTS
 from .harness.hosts import prepare
 from .harness.run import plan_for, run
@@ -61,7 +61,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about two cores")
     running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
     running.add_argument("--least-faults", type=int, default=0, help="go on until so many have struck")
-    running.add_argument("--ending", choices=[*ENDINGS, GROUP_ENDING], help="instead of the seed's")
+    running.add_argument("--ending", choices=[*ENDINGS, GROUP_ENDING, *LIARS_ENDINGS], help="instead of the seed's")
     running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
     running.add_argument("--history-mib", type=int, help="instead of the seed's")
@@ -73,6 +73,9 @@ def parse() -> argparse.Namespace:
     running.add_argument("--tower", action="store_true", help="member 0 has a watchtower, whatever the seed")
     running.add_argument("--wallets", choices=["one", "partners", "rivals"], default="one", help="on the same accounts")
     running.add_argument("--lose-journals", action="store_true", help="mishandle wallets' journals, and change keys")
+    running.add_argument("--market", action="store_true", help="two more firms swap and reserve, in several assets")
+    running.add_argument("--amend", action="store_true", help="members join, leave and get new keys")
+    running.add_argument("--liar", type=Path, metavar="PROGRAM", help="member 1 lies, by this build of checker/liar")
     running.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
@@ -90,6 +93,13 @@ def parse() -> argparse.Namespace:
         parser.error("--relay needs --members 4 or more, and no older release")
     if arguments.command == "run" and arguments.ending == GROUP_ENDING and not arguments.groups:
         parser.error(f"the ending {GROUP_ENDING} needs --groups")
+    if arguments.command == "run":
+        if arguments.upgrade_from and (arguments.market or arguments.amend or arguments.liar):
+            parser.error("an older release takes no --market, --amend or --liar")
+        if (arguments.liar or arguments.ending in LIARS_ENDINGS) and not (arguments.liar and arguments.liar.is_file()):
+            parser.error("give --liar the program from `cargo build --release --example liar`")
+        if arguments.liar and arguments.groups and (arguments.members or 0) < arguments.groups + 2:
+            parser.error("--liar needs two --members that are no groups")
     return arguments
 
 
@@ -109,6 +119,9 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         relays=arguments.relay,
         wallets=arguments.wallets,
         loses_journals=arguments.lose_journals,
+        market=arguments.market,
+        amends=arguments.amend,
+        liar_binary=arguments.liar and str(arguments.liar.resolve()),
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
     )
 

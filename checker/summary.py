@@ -23,6 +23,9 @@ COUNTED = (
     "wallet_fault",
     "history_copy",
     "upgrade",
+    "trade_order",
+    "offers",
+    "incoming",
 )
 
 
@@ -34,6 +37,12 @@ def coverage(record: Record) -> Json:
     per_second = Counter[int]()
     for round_ in record["round"]:
         per_second[round_["header"]["time_ms"] // 1000] += len(round_["transfers"])
+    lies, saved = Counter[str](), {transfer for round_ in record["round"] for transfer in round_["transfers"]}
+    for lie in record["lie"]:
+        lies[lie["name"]] += lie["messages"]
+    kinds = {(event["firm"], event["order"]["id"]): event["order"]["kind"] for event in record["trade_order"]}
+    ended = {(event["firm"], event["id"]): event["reply"] for event in record["trade"] if event["reply"].get("final")}
+    seats = ("edition", "joiner", "leaver", "rekeyed")
     return {
         "events": {kind: len(record[kind]) for kind in COUNTED},
         "saved_transfers": sum(len(round_["transfers"]) for round_ in record["round"]),
@@ -41,6 +50,10 @@ def coverage(record: Record) -> Json:
         "faults": dict(Counter(fault["name"] for fault in record["fault"])),
         "answers": dict(Counter(_outcome(event["answer"]) for event in record["answer"])),
         "commands": dict(Counter(event["status"] for event in record["command"])),
+        "lies": dict(lies),
+        "saved_from_a_false_lane": sum(event["sound"] in saved for event in record["smuggled"]),
+        "amendments": dict(Counter(seat for event in record["amendment"] for seat in seats if event[seat])),
+        "trades": dict(Counter(f"{kinds[name]}:{_outcome(reply)}" for name, reply in ended.items())),
         "new_keys": sum(event["name"] == "new_key" for event in record["wallet_fault"]),
         "wallet": dict(Counter(_outcome(event["reply"].get("error", event["reply"])) for event in record["wallet"])),
     }

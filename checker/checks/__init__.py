@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from ..record import Record
-from . import answers, books, chain, money, operation, reads, wallet
+from . import amendments, answers, books, chain, money, operation, reads, trades, wallet
 from .replay import Truth
 
 CHECKS: list[Callable[[Truth], Iterator[str]]] = [
@@ -27,6 +27,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     answers.left_out_is_rejected,
     answers.chains_need_no_wait,
     answers.saving_needs_everyone,
+    answers.false_votes_save_nothing,
     answers.lease_runs_out,
     reads.reads_are_fresh,
     reads.reads_are_true,
@@ -56,6 +57,12 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     wallet.withdrawals_end_on_the_ledger,
     wallet.wallet_finishes,
     wallet.wallet_remembers,
+    trades.trades_are_as_ordered,
+    trades.trade_reports_are_true,
+    trades.offer_lists_are_true,
+    trades.incoming_is_exact,
+    amendments.amendments_take_every_step,
+    amendments.amendments_need_everyone,
 ]
 
 

@@ -8,13 +8,14 @@ from typing import NamedTuple
 
 from ..client.codec import Json
 from ..client.transfers import MadeBy, entry_id
-from .replay import Truth, flaws_of, is_valid_at
+from .replay import Truth
+from .rules import flaws_of, is_balanced, is_valid_at
 
 LEASE_BLOCKS = 5
 GROUP_DEADLINE_MS = 2500
 LEADERLESS_S = 30
 ADVICE_MS = range(50, 1001)
-NOT_NOW = ("busy", "stalled", "catching_up", "closing", "not_here_yet")
+NOT_NOW = ("busy", "stalled", "catching_up", "closing", "not_here_yet", "amending")
 
 
 class Told(NamedTuple):
@@ -59,8 +60,7 @@ def _is_proven(truth: Truth, told: Told) -> bool:
     if code == "input_spent":
         return any(entry.spent_by == told.answer["spent_by"] for entry in inputs)
     if code == "unbalanced":
-        paid = sum(int(out["amount"]) for out in body["outputs"])
-        return len(inputs) == len(body["inputs"]) and sum(entry.amount for entry in inputs) != paid
+        return len(inputs) == len(body["inputs"]) and not is_balanced(body, inputs)
     if code == "expired":
         return body["valid_until"] is not None and body["valid_until"] < truth.headers[truth.last]["ledger_height"]
     if code == "input_never_made":
@@ -129,7 +129,7 @@ def pending_comes_true(truth: Truth) -> Iterator[str]:
             inputs = [truth.entries.get(each) for each in body["inputs"]]
             if (
                 all(entry and entry.made_in <= known and entry.unspent_at(snapshot) for entry in inputs)
-                and sum(entry.amount for entry in inputs if entry) == sum(int(o["amount"]) for o in body["outputs"])
+                and is_balanced(body, filter(None, inputs))
                 and all(
                     is_valid_at(body, truth.headers[min(n, truth.last)]["ledger_height"]) for n in (known, snapshot)
                 )
@@ -227,12 +227,18 @@ def chains_need_no_wait(truth: Truth) -> Iterator[str]:
 
 
 def _saved_within(truth: Truth, spans: list[tuple[float, float, Json]]) -> Iterator[str]:
+    """By any node, or by a spell's `victims` if it names some."""
     submissions = truth.submissions
-    saved = sorted((submissions[t.id][0]["t"], t.answered, t.id) for t in _told(truth, "saved") if t.id in submissions)
+    known = (told for told in _told(truth, "saved") if told.id in submissions)
+    saved = sorted((submissions[told.id][0]["t"], told.answered, told.id, told.node) for told in known)
     for start, end, spell in spans:
-        for first_sent, answered, transfer in saved[bisect_left(saved, (start,)) : bisect_left(saved, (end,))]:
-            if answered < end:
+        for first_sent, answered, transfer, node in saved[bisect_left(saved, (start,)) : bisect_left(saved, (end,))]:
+            if answered < end and node in spell.get("victims", [node]):
                 yield f"{transfer}, first sent at {first_sent:.3f} s, was saved by {answered:.3f} s, within {spell}"
+
+
+def false_votes_save_nothing(truth: Truth) -> Iterator[str]:
+    return _saved_within(truth, [(lie["t0"], lie["t"], lie) for lie in truth.record["false_votes"]])
 
 
 def saving_needs_everyone(truth: Truth) -> Iterator[str]:

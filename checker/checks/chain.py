@@ -41,8 +41,12 @@ def chain_obeys_rules(truth: Truth) -> Iterator[str]:
 def height_keeps_up(truth: Truth) -> Iterator[str]:
     """A transfer is sealed by a member that it was sent to, at no lower a height than that member had shown."""
     shown: dict[int, list[Highest]] = defaultdict(list)
-    twin = len(truth.funds_keys)
-    members = {event["node"]: event["reply"]["member"] for event in truth.record["status"] if event["node"] != twin}
+    # An amendment can change a member's number, so the first counts. A lone node has its own.
+    members = {
+        event["node"]: event["reply"]["member"] if event["node"] in truth.grouped else event["node"]
+        for event in reversed(truth.record["status"])
+        if event["node"] != truth.twin
+    }
     for node, member in members.items():
         shown[member].append(Highest(truth.final_heights[node]))
     # Older releases let one member hold the height back.
@@ -86,8 +90,20 @@ def each_member_can_enforce(truth: Truth) -> Iterator[str]:
             # A watchtower that has no certificate gives a bare status.
             number = event["reply"]["certificate"]["header"]["number"] if "certificate" in event["reply"] else 0
             told = truth.told.before(event["t0"])
-            if number < told:
+            if number < told and _is_member(truth, event, told):
                 yield f"{where(event)}: it can only enforce snapshot {number}, but clients were told of {told}"
+
+
+def _is_member(truth: Truth, event: Json, snapshot: int) -> bool:
+    """A joiner counts from its own edition. The new members may save a leaver's last snapshots without it."""
+    header = truth.headers.get(min(snapshot, truth.last), {})
+    edition, step = header.get("edition", 0), header.get("changing", {}).get("step")
+    for amendment in truth.record["amendment"]:
+        if amendment["joiner"] == event["node"] and edition < amendment["edition"]:
+            return False
+        if amendment["leaver"] == event["node"] and edition + (step == "turning") >= amendment["edition"]:
+            return False
+    return True
 
 
 def receipts_verify(truth: Truth) -> Iterator[str]:

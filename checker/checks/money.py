@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from ..client.codec import Json, address_of
+from ..client.codec import Json, address_of, asset_of
 from ..client.proofs import head_id
 from ..client.transfers import MadeBy, entry_id
 from .chain import where
@@ -25,27 +25,29 @@ def payouts_are_exact(truth: Truth) -> Iterator[str]:
     if not truth.ledger:
         return
     head, on_ledger = head_id(truth.manifest), truth.ledger["entries"]
-    owed: dict[str, Counter[int]] = defaultdict(Counter)
-    named = [
-        (entry_id(MadeBy.WITHDRAWAL, head, n), out["address"], int(out["amount"]))
-        for n, out in enumerate(truth.withdrawals)
-    ]
-    for place, key in enumerate(truth.funds_keys):
-        named.append((entry_id(MadeBy.MEMBER_PAYOUT, head, place), address_of(key), truth.owner_totals[key]))
+    assets = defaultdict(int, truth.ledger["assets"])
+    owed: dict[str, Counter[tuple[int, int]]] = defaultdict(Counter)
+    named = []
+    for number, out in enumerate(truth.withdrawals):
+        named.append((entry_id(MadeBy.WITHDRAWAL, head, number), out["address"], int(out["amount"])))
+        owed[out["address"]][asset_of(out), int(out["amount"])] += 1
+    for asset, totals in truth.owner_totals.items():
+        for place, key in enumerate(truth.funds_keys(truth.headers[truth.last])):
+            named.append((entry_id(MadeBy.MEMBER_PAYOUT, head, place + (asset << 32)), address_of(key), totals[key]))
+        for owner, total in (+totals).items():
+            owed[address_of(owner)][asset, total] += 1
     for entry, address, amount in named:
         if int(on_ledger.get(address, {}).get(entry, 0)) != amount:
             yield f"{address} lacks the entry {entry} of {amount}"
-    for out in truth.withdrawals:
-        owed[out["address"]][int(out["amount"])] += 1
-    for owner, total in (+truth.owner_totals).items():
-        owed[address_of(owner)][total] += 1
     depositors = {deposit["refund"] for deposit in [*truth.deposits.values(), *truth.record["like_deposits"]]}
     for address in (owed.keys() | on_ledger.keys()) - depositors:
-        if (paid := Counter(map(int, on_ledger.get(address, {}).values()))) != owed[address]:
+        paid = Counter((assets[entry], int(amount)) for entry, amount in on_ledger.get(address, {}).items())
+        if paid != owed[address]:
             yield f"{address} is owed {dict(owed[address])}, but was paid {dict(paid)}"
-    supply = {place: int(amount) for place, amount in truth.ledger["supply"].items()}
-    if supply["in_heads"] or supply["in_deposits"] or supply["granted"] != supply["in_entries"] + supply["fees"]:
-        yield f"the ledger's money does not add up, or is still locked: {supply}"
+    for text in truth.ledger["supplies"]:
+        supply = {place: int(amount) for place, amount in text.items()}
+        if supply["in_heads"] or supply["in_deposits"] or supply["granted"] != supply["in_entries"] + supply["fees"]:
+            yield f"the ledger's money does not add up, or is still locked: {supply}"
 
 
 def _counted_blocks(ledger: Json, after: int, up_to: int) -> int:

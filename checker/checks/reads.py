@@ -2,13 +2,14 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from functools import reduce
+from functools import cache, reduce
 from itertools import pairwise
 
-from ..client.codec import Json, owner_of
+from ..client.codec import COIN, Json, asset_of, is_sub_account, is_within, owner_of
 from ..record import history_digest
 from .chain import where
 from .replay import Highest, Movement, Truth
+from .rules import link_of
 
 
 def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
@@ -20,7 +21,9 @@ def reads_are_fresh(truth: Truth) -> Iterator[str]:
     for event, status in _replies(truth, "status"):
         timed[event["node"], event["start"]].append((event["t"], status["signed"]))
     signed = {process: Highest(numbers) for process, numbers in timed.items()}
-    for event, reply in _replies(truth, "balance", "entries", "owner_balance", "accounts", "barrier", "latest"):
+    for event, reply in _replies(
+        truth, "balance", "entries", "owner_balance", "accounts", "barrier", "latest", "offers"
+    ):
         snapshot = reply["header"]["number"] if event["kind"] == "latest" else reply["snapshot"]
         own = signed.get((event["node"], event["start"]), Highest([])).before(event["t0"])
         # What a member signed after the final snapshot never counts.
@@ -29,33 +32,37 @@ def reads_are_fresh(truth: Truth) -> Iterator[str]:
             yield f"{where(event)}: snapshot {snapshot}, after {floor} was signed there or told to a client"
 
 
-def _is_true(truth: Truth, kind: str, subject: str, reply: Json) -> bool:
+def _is_true(truth: Truth, kind: str, subject: str, asset: int, reply: Json) -> bool:
     snapshot = reply["snapshot"]
     if kind == "balance":
-        return (int(reply["amount"]), reply["entries"]) == truth.holding(subject, snapshot)
+        return (int(reply["amount"]), reply["entries"]) == truth.holding(subject, snapshot, asset)
     if kind == "owner_balance":
-        return int(reply["amount"]) == sum(truth.accounts(subject, snapshot).values())
+        offered = truth.holding(subject, snapshot, asset)[0]
+        return int(reply["amount"]) == sum(truth.accounts(subject, snapshot, asset).values()) + offered
     if kind == "accounts":
-        return {each["address"]: int(each["amount"]) for each in reply["accounts"]} == truth.accounts(subject, snapshot)
+        accounts = {a: it for a, it in truth.accounts(subject, snapshot, asset).items() if not is_sub_account(a)}
+        return {each["address"]: int(each["amount"]) for each in reply["accounts"]} == accounts
     made_in = []
     for listed in reply["entries"]:
         entry = truth.entries.get(listed["id"])
         if (
             not entry
             or not entry.unspent_at(snapshot)
-            or (entry.address, entry.amount) != (subject, int(listed["amount"]))
+            or (entry.address, entry.amount, entry.asset, entry.offer) != (subject, int(listed["amount"]), asset, None)
         ):
             return False
         made_in.append(entry.made_in)
     distinct = len({listed["id"] for listed in reply["entries"]})
     return made_in == sorted(made_in) and distinct == (
-        len(made_in) if reply["next"] else truth.holding(subject, snapshot)[1]
+        len(made_in) if reply["next"] else truth.holding(subject, snapshot, asset)[1]
     )
 
 
 def reads_are_true(truth: Truth) -> Iterator[str]:
     for event, reply in _replies(truth, "balance", "entries", "owner_balance", "accounts"):
-        if reply["snapshot"] <= truth.last and not _is_true(truth, event["kind"], event["subject"], reply):
+        if reply["snapshot"] <= truth.last and not _is_true(
+            truth, event["kind"], event["subject"], asset_of(event), reply
+        ):
             yield f"{where(event)}: not what snapshot {reply['snapshot']} holds"
 
 
@@ -72,7 +79,7 @@ def snapshots_rise(truth: Truth) -> Iterator[str]:
 
 def _movement(item: Json) -> Movement:
     known = (item["snapshot"], item["id"], item["kind"], item["address"], int(item["amount"]))
-    return Movement(*known, item.get("entry", ""), item.get("reference", ""))
+    return Movement(*known, item.get("entry", ""), item.get("reference", ""), asset_of(item))
 
 
 def _place(cursor: str) -> tuple[int, ...]:
@@ -91,14 +98,27 @@ def _may_be_old(truth: Truth, page: Json) -> bool:
     return all(page["t0"] < kept["t"] for kept in truth.record["history_kept"])
 
 
-def _expected(truth: Truth, scope: str, subject: str) -> dict[int, list[Movement]]:
-    def concerns(address: str) -> bool:
-        return scope == "all" or subject == (address if scope == "addresses" else owner_of(address))
+def _as_of_old(move: Movement) -> list[Movement]:
+    """What a reader sees that has asked for no assets, offers or sub-accounts."""
+    is_hidden = move.asset != COIN or move.kind in ("offered", "offer_ended") or is_sub_account(move.address)
+    return [] if is_hidden else [move._replace(kind="change") if move.kind == "returned" else move]
 
-    paid_from = {move.id for move in truth.movements if move.kind == "spent" and concerns(move.address)}
+
+def _expected(truth: Truth, scope: str, subject: str, is_wide: bool) -> dict[int, list[Movement]]:
+    @cache
+    def concerns(address: str) -> bool:
+        return scope == "all" or (is_within(address, subject) if scope == "addresses" else subject == owner_of(address))
+
+    def is_taker(move: Movement) -> bool:
+        if move.kind == "offer_ended":
+            return concerns(link_of(truth.bodies[move.id])["takes"]["offer"]["taker"])
+        return move.kind == "offered" and concerns((truth.entries[move.entry].offer or {})["taker"])
+
+    moves = truth.movements if is_wide else [seen for move in truth.movements for seen in _as_of_old(move)]
+    paid_from = {move.id for move in moves if move.kind == "spent" and concerns(move.address)}
     by_snapshot = defaultdict(list)
-    for move in truth.movements:
-        if concerns(move.address) or (move.kind == "withdrawal" and move.id in paid_from):
+    for move in moves:
+        if concerns(move.address) or (move.kind == "withdrawal" and move.id in paid_from) or is_taker(move):
             by_snapshot[move.snapshot].append(move)
     return by_snapshot
 
@@ -107,10 +127,10 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
     """Pages that one reader took from many members must join up to each movement once, in order."""
     readers = defaultdict(list)
     for event, _ in _replies(truth, "feed"):
-        readers[event["scope"], event["subject"], event["reader"]].append(event)
-    expected = {feed: _expected(truth, *feed) for feed in {reader[:2] for reader in readers}}
+        readers[event["scope"], event["subject"], event.get("is_wide", False), event["reader"]].append(event)
+    expected = {feed: _expected(truth, *feed) for feed in {reader[:3] for reader in readers}}
     split_anew = _split_anew(truth)
-    for (scope, subject, reader), pages in readers.items():
+    for (scope, subject, is_wide, reader), pages in readers.items():
         items = [item for page in pages for item in page["reply"]["payments"]]
         if any(_place(a["cursor"]) >= _place(b["cursor"]) for a, b in pairwise(items)):
             yield f"the cursors of feed {reader} do not rise"
@@ -123,7 +143,7 @@ def feed_is_exact(truth: Truth) -> Iterator[str]:
             excused = split_anew if (snapshot, 0) < old_until else set()
             wanted, listed = (
                 [move for move in moves if move.kind == "spent" or move.id not in excused]
-                for moves in (expected[scope, subject].get(snapshot, []), got[snapshot])
+                for moves in (expected[scope, subject, is_wide].get(snapshot, []), got[snapshot])
             )
             extra, missing = Counter(listed) - Counter(wanted), Counter(wanted) - Counter(listed)
             is_in_order = [move.id for move in listed] == [move.id for move in wanted[: len(listed)]]
@@ -176,6 +196,7 @@ def statements_are_true(truth: Truth) -> Iterator[str]:
                 yield f"{where(event)}: its lines do not add up"
         for snapshot, it in {it["snapshot"]: it for it in [opening, *lines, closing]}.items():
             balance = int(it["balance"]) + int(it.get("others_balance", 0))
-            held = truth.accounts(subject, snapshot).values() if is_owner else truth.holding(subject, snapshot)[:1]
+            place = (subject, snapshot, asset_of(event))
+            held = truth.accounts(*place).values() if is_owner else truth.holding(*place)[:1]
             if balance != sum(held):
                 yield f"{where(event)}: {balance} after snapshot {snapshot}, which holds {sum(held)}"

@@ -2,14 +2,15 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
-from dataclasses import dataclass
 from itertools import accumulate
 from typing import NamedTuple
 
-from ..client.codec import ZERO_HASH, Json, address_of, owner_of
-from ..client.proofs import head_id
+from ..client.codec import COIN, ZERO_HASH, Json, address_of, asset_of, owner_of
+from ..client.headers import Totals, totals_of
+from ..client.proofs import editions, funds_keys, head_id
 from ..client.transfers import MadeBy, entry_id, rekey_body, tip_id, transfer_id
 from ..record import Record
+from .rules import Entry, flaws_of, is_balanced, is_valid_at, offer_flaw
 
 FINAL_DEPTH = 10
 
@@ -22,18 +23,7 @@ class Movement(NamedTuple):
     amount: int
     entry: str
     reference: str
-
-
-@dataclass
-class Entry:
-    amount: int
-    address: str
-    made_in: int
-    spent_in: int | None = None
-    spent_by: str | None = None
-
-    def unspent_at(self, snapshot: int) -> bool:
-        return self.made_in <= snapshot and (self.spent_in is None or self.spent_in > snapshot)
+    asset: int = COIN
 
 
 class Highest:
@@ -48,27 +38,13 @@ class Highest:
         return self._highest[bisect_right(self._times, time)]
 
 
-def flaws_of(body: Json) -> set[str]:
-    """Those that the traders can make."""
-    found = {
-        "zero_amount": any(int(out["amount"]) == 0 for out in body["outputs"]),
-        "repeated_input": len(set(body["inputs"])) < len(body["inputs"]),
-        "not_for_head": int(body.get("fee", 0)) > 0,
-    }
-    return {flaw for flaw, present in found.items() if present}
-
-
-def is_valid_at(body: Json, height: int) -> bool:
-    until = body.get("valid_until")
-    return bool((body.get("valid_from") or 0) <= height and (until is None or height <= until))
-
-
 class Truth:
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.manifest: Json = record["setup"][0]["manifest"]
+        self.manifest: Json = [*record["setup"], *record["manifest"]][-1]["manifest"]
         self.head = head_id(self.manifest)
-        self.funds_keys = [card["keys"]["funds"] for card in self.manifest["members"]]
+        self._funds_keys = list(map(funds_keys, editions(self.manifest)))
+        self.twin = len(self._funds_keys[0])
         self.grouped: list[int] = record["setup"][0]["grouped"]
         self.ledger: Json | None = record["ledger"][0] if record["ledger"] else None
         self.headers: dict[int, Json] = {round_["header"]["number"]: round_["header"] for round_ in record["round"]}
@@ -92,11 +68,12 @@ class Truth:
         self.books: dict[str, list[str]] = defaultdict(list)
         self.rekeys: dict[str, list[str]] = defaultdict(list)
         self.movements: list[Movement] = []
-        self.owner_totals: Counter[str] = Counter()
+        self.owner_totals: dict[int, Counter[str]] = defaultdict(Counter)
         self.broken_rules: list[str] = []
-        self._holdings: dict[str, list[tuple[int, int, int]]] = defaultdict(lambda: [(0, 0, 0)])
+        self._holdings: dict[tuple[str, int], list[tuple[int, int, int]]] = defaultdict(lambda: [(0, 0, 0)])
         self._addresses: dict[str, set[str]] = defaultdict(set)
-        self._deposited = self._withdrawn = self._held = self._owners = 0
+        self._deposited, self._withdrawn, self._held = Counter[int](), Counter[int](), Counter[int]()
+        self._leaves = 0
         self._learn_wallet_transfers()
         self._deposit_ids = {
             next(iter(state.values()))["number"]: deposit
@@ -116,7 +93,7 @@ class Truth:
             bodies.append(rekey_body(self.head, event["account"], event["key"], counts[event["account"]]))
             counts[event["account"]] += 1
         self.bodies |= {transfer_id(body): body for body in bodies}
-        for page in self.record["feed"]:
+        for page in sorted(self.record["feed"], key=lambda page: not page.get("is_wide")):
             for item in page["reply"].get("payments", []):
                 if item["kind"] == "spent":
                     self.bodies.setdefault(item["id"], {"inputs": item["inputs"], "outputs": item["outputs"]})
@@ -124,47 +101,60 @@ class Truth:
     def _snapshots_told(self) -> list[tuple[float, int]]:
         record = self.record
         told = [(e["t"], e["answer"].get("snapshot", 0)) for e in record["answer"]]
-        for kind in ("balance", "entries", "owner_balance", "accounts", "barrier", "lookup", "wallet"):
+        for kind in (
+            "balance",
+            "entries",
+            "owner_balance",
+            "accounts",
+            "barrier",
+            "lookup",
+            "wallet",
+            "offers",
+            "trade",
+        ):
             told += [(e["t"], e["reply"].get("snapshot", 0)) for e in record[kind]]
         told += [(e["t"], e["reply"]["header"]["number"]) for e in record["latest"] if "header" in e["reply"]]
         told += [(e["t"], e["header"]["number"]) for e in record["round"]]
         told += [(e["t"], number) for e in record["followed"] for number, _ in e["snapshots"]]
         return told + [(e["t"], item["snapshot"]) for e in record["feed"] for item in e["reply"].get("payments", [])]
 
-    def holding(self, address: str, snapshot: int) -> tuple[int, int]:
-        """The amount, and the number of entries."""
-        steps = self._holdings[address]
+    def funds_keys(self, header: Json) -> list[str]:
+        return self._funds_keys[min(int(header.get("edition", 0)), len(self._funds_keys) - 1)]
+
+    def holding(self, address: str, snapshot: int, asset: int = COIN) -> tuple[int, int]:
+        """The amount, and the number of entries. Offers count for neither."""
+        steps = self._holdings[address, asset]
         return steps[bisect_right(steps, snapshot, key=lambda step: step[0]) - 1][1:]
 
-    def accounts(self, owner: str, snapshot: int) -> dict[str, int]:
-        held = {a: self.holding(a, snapshot)[0] for a in self._addresses[owner]}
+    def accounts(self, owner: str, snapshot: int, asset: int = COIN) -> dict[str, int]:
+        held = {a: self.holding(a, snapshot, asset)[0] for a in self._addresses[owner]}
         return {address: amount for address, amount in held.items() if amount}
 
-    def _change(self, number: int, address: str, amount: int, entries: int) -> None:
-        _, held, count = self._holdings[address][-1]
-        self._holdings[address].append((number, held + amount, count + entries))
-        owner = owner_of(address)
-        self._addresses[owner].add(address)
-        self._owners -= self.owner_totals[owner] > 0
-        self.owner_totals[owner] += amount
-        self._owners += self.owner_totals[owner] > 0
-        self._held += amount
+    def _change(self, number: int, entry: Entry, sign: int) -> None:
+        owner, totals, amount = owner_of(entry.address), self.owner_totals[entry.asset], sign * entry.amount
+        # An owner's offers are kept under its key.
+        steps = self._holdings[owner if entry.offer else entry.address, entry.asset]
+        steps.append((number, steps[-1][1] + amount, steps[-1][2] + sign))
+        self._addresses[owner].add(entry.address)
+        self._leaves -= totals[owner] > 0
+        totals[owner] += amount
+        self._leaves += totals[owner] > 0
+        self._held[entry.asset] += amount
 
-    def _make(self, number: int, source: str, kind: str, entry: str, out: Json, change: int = 0) -> None:
-        amount, address = int(out["amount"]), out["address"]
-        self.entries[entry] = Entry(amount, address, number)
-        self._change(number, address, amount, 1)
-        for its_kind, part in (("change", change), (kind, amount - change)):
-            if part:
-                self.movements.append(
-                    Movement(number, source, its_kind, address, part, entry, out.get("reference", ""))
-                )
+    def _make(self, number: int, source: str, entry: str, out: Json, parts: dict[str, int]) -> None:
+        made = self.entries[entry] = Entry(int(out["amount"]), out["address"], number, asset_of(out), out.get("offer"))
+        self._change(number, made, 1)
+        self.movements += [
+            Movement(number, source, kind, made.address, part, entry, out.get("reference", ""), made.asset)
+            for kind, part in parts.items()
+            if part
+        ]
 
     def _credit(self, number: int, deposit: str) -> None:
         self.credited_in[deposit] = number
         for at, entry in enumerate((self.deposits.get(deposit) or self._like_deposits[deposit])["entries"]):
-            self._make(number, deposit, "deposit", entry_id(MadeBy.DEPOSIT, deposit, at), entry)
-            self._deposited += int(entry["amount"])
+            self._make(number, deposit, entry_id(MadeBy.DEPOSIT, deposit, at), entry, {"deposit": int(entry["amount"])})
+            self._deposited[asset_of(entry)] += int(entry["amount"])
 
     def _extend_chain(self, transfer: str, spent: str, operation: Json) -> bool:
         if link := operation.get("link"):
@@ -197,28 +187,45 @@ class Truth:
         inputs = [self.entries[each] for each in spent if each in self.entries]
         if len(inputs) < len(spent) or any(entry.spent_by for entry in inputs):
             return "an input is missing or spent"
-        if flaws_of(body) or sum(e.amount for e in inputs) != sum(int(out["amount"]) for out in body["outputs"]):
+        if flaws_of(body) or not is_balanced(body, inputs):
             return "it is malformed or unbalanced"
-        payers: Counter[str] = Counter()
+        self._pay_out(number, transfer, body["outputs"], self._take_in(number, transfer, inputs))
+        if not is_valid_at(body, header["ledger_height"]):
+            return "it is outside its interval"
+        return offer_flaw(body, dict(zip(spent, inputs, strict=True)))
+
+    def _take_in(self, number: int, transfer: str, inputs: list[Entry]) -> dict[str, Counter[tuple[str, int]]]:
+        """What each address has put in of each asset, under the name that it has if it comes back."""
+        put_in = {kind: Counter[tuple[str, int]]() for kind in ("returned", "change")}
         for entry in inputs:
             entry.spent_in, entry.spent_by = number, transfer
-            payers[entry.address] += entry.amount
-            self._change(number, entry.address, -entry.amount, -1)
-        self.movements += [Movement(number, transfer, "spent", payer, taken, "", "") for payer, taken in payers.items()]
+            put_in["returned" if entry.offer else "change"][entry.address, entry.asset] += entry.amount
+            self._change(number, entry, -1)
+        for kind, sums in (("spent", put_in["change"]), ("offer_ended", put_in["returned"])):
+            for (address, asset), amount in sums.items():
+                self.movements.append(Movement(number, transfer, kind, address, amount, "", "", asset))
+        return put_in
+
+    def _pay_out(
+        self, number: int, transfer: str, outputs: list[Json], put_in: dict[str, Counter[tuple[str, int]]]
+    ) -> None:
         # Of several outputs to a payer, the last are its change.
-        change = {}
-        for at, out in reversed(list(enumerate(body["outputs"]))):
-            change[at] = 0 if out.get("to_main_ledger") else min(payers[out["address"]], int(out["amount"]))
-            payers[out["address"]] -= change[at]
-        for at, out in enumerate(body["outputs"]):
+        parts = [dict[str, int]() for _ in outputs]
+        for out, its in zip(outputs[::-1], parts[::-1], strict=True):
+            left, place = int(out["amount"]), (out["address"], asset_of(out))
+            for kind, sums in () if out.get("to_main_ledger") or out.get("offer") else put_in.items():
+                its[kind] = min(sums[place], left)
+                sums[place] -= its[kind]
+                left -= its[kind]
+            its["offered" if out.get("offer") else "received"] = left
+        for at, out in enumerate(outputs):
             if out.get("to_main_ledger"):
-                amount, reference = int(out["amount"]), out.get("reference", "")
+                move = (out["address"], int(out["amount"]), "", out.get("reference", ""), asset_of(out))
                 self.withdrawals.append(out | {"address": self._payable(out["address"])})
-                self._withdrawn += amount
-                self.movements.append(Movement(number, transfer, "withdrawal", out["address"], amount, "", reference))
+                self._withdrawn[asset_of(out)] += int(out["amount"])
+                self.movements.append(Movement(number, transfer, "withdrawal", *move))
             else:
-                self._make(number, transfer, "received", entry_id(MadeBy.TRANSFER, transfer, at), out, change[at])
-        return None if is_valid_at(body, header["ledger_height"]) else "it is outside its interval"
+                self._make(number, transfer, entry_id(MadeBy.TRANSFER, transfer, at), out, parts[at])
 
     def _run(self, header: Json, transfers: list[str]) -> None:
         number = header["number"]
@@ -228,13 +235,14 @@ class Truth:
         for transfer in transfers:
             if why := self._apply(header, transfer):
                 self.broken_rules.append(f"snapshot {number} applies {transfer}, though {why}")
-        members = [self.owner_totals[key] for key in self.funds_keys]
-        others = (self._held - sum(members), self._owners - sum(total > 0 for total in members))
-        replayed = (members, others, (self._deposited, len(self.credited_in)), (self._withdrawn, len(self.withdrawals)))
-        sums = [
-            (int(header[part]["total"]), header[part]["count"]) for part in ("other_owners", "deposits", "withdrawals")
-        ]
-        if replayed != (signed := ([int(total) for total in header["member_totals"]], *sums)):
+        rows, leaves, totals = {}, self._leaves, totals_of(header)
+        for asset in totals.keys() | self._held.keys():
+            members = [self.owner_totals[asset][key] for key in self.funds_keys(header)]
+            others = self._held[asset] - sum(members)
+            rows[asset] = Totals(members, others, self._deposited[asset], self._withdrawn[asset])
+            leaves -= sum(total > 0 for total in members)
+        counts = [header[part]["count"] for part in ("other_owners", "deposits", "withdrawals")]
+        if (replayed := (rows, [leaves, len(self.credited_in), len(self.withdrawals)])) != (signed := (totals, counts)):
             self.broken_rules.append(f"snapshot {number} has the totals {signed}, but its transfers give {replayed}")
 
     def is_kept(self, snapshot: int, time: float) -> bool:
@@ -243,7 +251,7 @@ class Truth:
 
     def lost_data(self, node: int, since: float, until: float) -> bool:
         """Whether the member's disk may lack, at `until`, something that it had at `since`."""
-        return node == len(self.funds_keys) or any(
+        return node == self.twin or any(
             loss["node"] == node and since <= self._recovered_after(loss["t"]) and loss["t"] <= until
             for loss in self.record["data_lost"]
         )

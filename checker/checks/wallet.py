@@ -12,7 +12,8 @@ from .replay import Movement, Truth
 
 def _made(truth: Truth) -> dict[str, list[Movement]]:
     made, own = defaultdict(list), {each for event in truth.record["wallet_accounts"] for each in event["accounts"]}
-    for move in truth.movements:
+    traded = {link for firm in truth.record["firm"] for link in truth.books[firm["book"]]}
+    for move in (move for move in truth.movements if move.id not in traded):
         if move.id not in truth.built and move.kind in ("received", "withdrawal") and move.address not in own:
             made[bytes.fromhex(move.reference).decode(errors="replace")].append(move)
     return made

@@ -12,6 +12,7 @@ Json = dict[str, Any]
 ZERO_HASH = "00" * 32
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 BECH32M_CONSTANT = 0x2BC830A3
+COIN = 0
 raw = bytes.fromhex
 
 
@@ -101,7 +102,15 @@ def _bech32_residue(groups: list[int]) -> int:
 
 @cache
 def address_of(owner: str, account: str | None = None) -> str:
-    bits = "".join(f"{byte:08b}" for byte in u8(0) + raw(owner) + optional(raw(account) if account else None))
+    return _address_text(u8(0) + raw(owner) + optional(raw(account) if account else None))
+
+
+def sub_account(account: str, number: int) -> str:
+    return _address_text(u8(2) + address_bytes(account)[1:] + u32(number))
+
+
+def _address_text(data: bytes) -> str:
+    bits = "".join(f"{byte:08b}" for byte in data)
     groups = [int(bits[at : at + 5].ljust(5, "0"), 2) for at in range(0, len(bits), 5)]
     checksum = _bech32_residue(groups + [0] * 6) ^ BECH32M_CONSTANT
     groups += [checksum >> shift & 31 for shift in range(25, -1, -5)]
@@ -121,5 +130,19 @@ def owner_of(address: str) -> str:
     return address_bytes(address)[1:33].hex()
 
 
+def is_sub_account(address: str) -> bool:
+    return address_bytes(address)[0] == 2
+
+
+def is_within(address: str, account: str) -> bool:
+    """Whether it is that account, or one of its sub-accounts."""
+    return address_bytes(address)[1:].startswith(address_bytes(account)[1:])
+
+
+def asset_of(money: Json) -> int:
+    return int(money.get("asset", COIN))
+
+
 def entry_bytes(entry: Json) -> bytes:
-    return u64(entry["amount"]) + address_bytes(entry["address"])
+    asset = u8(4) + u32(asset_of(entry)) if asset_of(entry) != COIN else b""
+    return u64(entry["amount"]) + asset + address_bytes(entry["address"])

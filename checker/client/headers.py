@@ -1,12 +1,29 @@
 """Headers of every version: their bytes, their JSON form and their hashes."""
 
+from typing import NamedTuple
+
 from blake3 import blake3
 
-from .codec import Json, Reader, counted, digest, optional, raw, u8, u32, u64, u128
+from .codec import COIN, Json, Reader, counted, digest, optional, raw, u8, u32, u64, u128
 from .merkle import merkle_root, parent
 
-# A header's `edition` of 0, and no `changing`.
-NEVER_AMENDED = bytes(5)
+# An amendment's steps in the order of their tags, each with its fields.
+STEPS = {"agreed": ["manifest", "round"], "announcing": ["next"], "turning": ["next", "round"], "retiring": []}
+
+
+class Totals(NamedTuple):
+    members: list[int]
+    others: int
+    deposited: int
+    withdrawn: int
+
+
+def totals_of(header: Json) -> dict[int, Totals]:
+    sums = [header[part]["total"] for part in ("other_owners", "deposits", "withdrawals")]
+    rows = {COIN: (header["member_totals"], sums)}
+    for row in header.get("assets", []):
+        rows[row["asset"]] = (row["member_totals"], [row["other_total"], row["deposited"], row["withdrawn"]])
+    return {asset: Totals(list(map(int, members)), *map(int, sums)) for asset, (members, sums) in rows.items()}
 
 
 def _sums_bytes(header: Json) -> bytes:
@@ -37,10 +54,17 @@ def _assets_bytes(header: Json) -> bytes:
     )
 
 
+def _amendment_bytes(header: Json) -> bytes:
+    if not (changing := header.get("changing")):
+        return u32(header.get("edition", 0)) + optional(None)
+    fields = (u64(changing[name]) if name == "round" else raw(changing[name]) for name in STEPS[changing["step"]])
+    return u32(header.get("edition", 0)) + optional(u8(list(STEPS).index(changing["step"])) + b"".join(fields))
+
+
 def _version_bytes(header: Json) -> bytes:
     if header["version"] == 1:
         return b""
-    rest = raw(header["accounts"]) + _assets_bytes(header) + NEVER_AMENDED if header["version"] == 3 else b""
+    rest = raw(header["accounts"]) + _assets_bytes(header) + _amendment_bytes(header) if header["version"] == 3 else b""
     return raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) + rest
 
 
@@ -74,8 +98,11 @@ def read_header(reader: Reader) -> Json:
         header["time_fall"] = {"number": number(8), "peak_ms": number(8)} if number(1) else None
     if header["version"] == 3:
         header |= {"accounts": hashed(), "assets": [_read_asset(reader) for _ in range(number(4))]}
-        if number(len(NEVER_AMENDED)):
-            raise ValueError("the checker does not follow an amended head")
+        header["edition"] = number(4)
+        if number(1):
+            step = list(STEPS)[number(1)]
+            fields = {name: number(8) if name == "round" else hashed() for name in STEPS[step]}
+            header["changing"] = {"step": step, **fields}
     return header | {
         "head": hashed(),
         "number": number(8),
@@ -109,11 +136,12 @@ def public_header(header: Json) -> Json:
     inputs = raw(header["inputs"])
     hidden = inputs + raw(header["record"]) + _time_fall_bytes(header) + u64(header["ledger_height"])
     hidden += _sums_bytes(header) + (_assets_bytes(header) if header["version"] == 3 else b"")
+    hidden += _amendment_bytes(header) if header.get("edition") or header.get("changing") else b""
     shown = ("head", "number", "previous", "manifest", "time_ms", "transfer_count", "transfers_root")
     layers = {"totals_root": _totals_root(header), "hidden": digest("hidden", hidden)}
     if header["version"] == 3:
         layers["accounts"] = digest("accounts", raw(digest("accounts salt", inputs) + header["accounts"]))
-    return {field: header[field] for field in shown} | layers
+    return {field: header[field] for field in shown} | layers | ({"changing": True} if header.get("changing") else {})
 
 
 def outer_hash(head: str, number: int, previous: str, summary: str) -> str:
@@ -126,8 +154,13 @@ def header_hash(header: Json) -> str:
         return digest("header", header_bytes(header))
     public = header if "hidden" in header else public_header(header)
     summary = raw(public["manifest"]) + u64(public["time_ms"]) + u32(public["transfer_count"])
-    summary += raw(public["transfers_root"] + public["totals_root"] + public["hidden"] + public.get("accounts", ""))
-    return outer_hash(public["head"], public["number"], public["previous"], digest("summary", summary))
+    summary += raw(public["transfers_root"] + public["totals_root"] + public["hidden"])
+    accounts = raw(public.get("accounts", ""))
+    if public.get("changing"):
+        hashed = digest("changing summary", summary + optional(accounts or None))
+    else:
+        hashed = digest("summary", summary + accounts)
+    return outer_hash(public["head"], public["number"], public["previous"], hashed)
 
 
 def salts(header: Json, count: int) -> list[str]:

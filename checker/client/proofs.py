@@ -1,10 +1,12 @@
 """Manifests and certificates, in their JSON form."""
 
-from .codec import Json, Reader, counted, digest, entry_bytes, raw, signed_by, u8, u64
-from .headers import header_bytes, header_hash, read_header
+from itertools import dropwhile
+
+from .codec import Json, Reader, counted, digest, entry_bytes, optional, raw, signed_by, sized, u8, u32, u64
+from .headers import header_bytes, header_hash, read_header, totals_of
 
 
-def head_id(manifest: Json) -> str:
+def manifest_hash(manifest: Json) -> str:
     terms = ("window_blocks", "dispute_fee", "stall_limit_blocks", "min_deposit", "max_entries", "checkpoint_transfers")
     data = u8(manifest["version"]) + raw(manifest["ledger"] + manifest["nonce"])
     data += b"".join(u64(manifest["terms"][term]) for term in terms)
@@ -12,7 +14,31 @@ def head_id(manifest: Json) -> str:
         raw("".join([*(card["keys"][role] for role in ("head", "fuel", "funds")), *card["proofs"]]))
         for card in manifest["members"]
     )
+    if manifest["version"] > 1:
+        data += optional(_amends_bytes(manifest["amends"]) if "amends" in manifest else None)
+        data += counted(
+            u32(each["asset"]) + sized(each["code"].encode()) + u8(each["decimals"]) + u64(each["min_deposit"])
+            for each in manifest.get("assets", [])
+        )
     return digest("head", data)
+
+
+def _amends_bytes(amends: Json) -> bytes:
+    return raw(amends["head"] + amends["previous"]) + u32(amends["edition"]) + counted(map(raw, amends["founders"]))
+
+
+def editions(manifest: Json) -> list[Json]:
+    return [*manifest.get("earlier", []), manifest]
+
+
+def head_id(manifest: Json) -> str:
+    return manifest_hash(editions(manifest)[0])
+
+
+def editions_from(manifest: Json, header: Json) -> list[Json]:
+    """The one that the header names, and those after it. The header may be a public one."""
+    named = header.get("manifest", header["head"])
+    return list(dropwhile(lambda edition: manifest_hash(edition) != named, editions(manifest)))
 
 
 def beat_signed_by(key: str, parts: str, signature: str) -> bool:
@@ -30,7 +56,8 @@ def skim_certificate(reader: Reader) -> tuple[int, str]:
     header = read_header(reader)
     reader.take((96 if header["version"] >= 3 else 64) * reader.number(4))
     for _ in range(reader.number(4)):
-        reader.take(8 + 1 + 32)
+        reader.take(8)
+        reader.take(4 + 1 + 32 if reader.number(1) == 4 else 32)
         reader.take(32 * reader.number(1))
     return header["number"], header_hash(header)
 
@@ -39,11 +66,16 @@ def head_keys(manifest: Json) -> list[str]:
     return [card["keys"]["head"] for card in manifest["members"]]
 
 
+def funds_keys(manifest: Json) -> list[str]:
+    return [card["keys"]["funds"] for card in manifest["members"]]
+
+
 def signatures_flaw(manifest: Json, certificate: Json) -> str | None:
     """The header may be a public one."""
-    header, keys = certificate["header"], head_keys(manifest)
-    if {header["head"], header.get("manifest", header["head"])} != {head_id(manifest)}:
+    header = certificate["header"]
+    if header["head"] != head_id(manifest) or not (since := editions_from(manifest, header)):
         return "it is of another head"
+    keys = head_keys(since[0])
     if len(keys) != len(certificate["signatures"]):
         return "it lacks one signature for each member"
     hashed = header_hash(header)
@@ -60,13 +92,12 @@ def signatures_flaw(manifest: Json, certificate: Json) -> str | None:
 def certificate_flaw(manifest: Json, certificate: Json) -> str | None:
     header, unpaid = certificate["header"], certificate["unpaid"]
     withdrawals = header["withdrawals"]
-    if header["version"] not in (1, 2, 3) or len(header["member_totals"]) != len(manifest["members"]):
+    if header["version"] not in (1, 2, 3) or len(header["member_totals"]) != len(certificate["signatures"]):
         return "it is of another version, or lacks one total for each member"
     if len(unpaid) > 64 or len(unpaid) != withdrawals["count"] - withdrawals["first_unpaid"]:
         return "its unpaid list has the wrong length"
     if digest("unpaid", counted(map(entry_bytes, unpaid))) != withdrawals["unpaid"]:
         return "its unpaid list is not the header's"
-    held = sum(map(int, header["member_totals"])) + int(header["other_owners"]["total"])
-    if held + int(withdrawals["total"]) != int(header["deposits"]["total"]):
+    if any(sum(row.members) + row.others + row.withdrawn != row.deposited for row in totals_of(header).values()):
         return "its sums do not add up"
     return signatures_flaw(manifest, certificate)

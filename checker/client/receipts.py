@@ -3,7 +3,7 @@
 from .codec import Json, digest, raw, signed_by, u64
 from .headers import header_hash, outer_hash
 from .merkle import parent, proves
-from .proofs import beat_signed_by, head_keys, signatures_flaw
+from .proofs import beat_signed_by, editions_from, head_keys, signatures_flaw
 from .transfers import transfer_id
 
 OPEN_ROUNDS = 64
@@ -48,7 +48,7 @@ def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | N
     """`settled` is the head's final header, if the verifier has seen it settle."""
     if flaw := signatures_flaw(manifest, receipt["certificate"]):
         return flaw
-    own, certified, keys = receipt_header(receipt), receipt["certificate"]["header"], head_keys(manifest)
+    own, certified = receipt_header(receipt), receipt["certificate"]["header"]
     if (chain := chain_of(receipt)) is None:
         return "its links are broken"
     if receipt.get("transfer") and transfer_id(receipt["transfer"]) != receipt["id"]:
@@ -64,8 +64,9 @@ def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | N
         and (certified.get("version") == 1 or chain.get(settled["number"]) == header_hash(settled))
     ):
         return None
-    if len(receipt["holds"]) != len(keys):
-        return "it lacks one hold for each member"
-    if not all(_is_valid_hold(key, hold, certified, chain) for key, hold in zip(keys, receipt["holds"], strict=True)):
-        return "a hold is too low, false, or for another header"
-    return None
+    # The last snapshots before a turn may be saved by the next manifest's members.
+    for keys in map(head_keys, editions_from(manifest, certified)[: 2 if certified.get("changing") else 1]):
+        holds = zip(keys, receipt["holds"], strict=True)
+        if len(keys) == len(receipt["holds"]) and all(_is_valid_hold(*each, certified, chain) for each in holds):
+            return None
+    return "a member's hold is missing, too low, false, or for another header"

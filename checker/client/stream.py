@@ -22,6 +22,10 @@ REASONS = {
     10: "other_book",
     11: "not_at_from",
     12: "too_many_records",
+    14: "offer_needs_link",
+    15: "offer_interval",
+    16: "wrong_price",
+    17: "other_terms",
 }
 
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import IntEnum
 
-from .codec import Json, Key, address_bytes, counted, digest, entry_bytes, optional, raw, sized, u8, u32, u64
+from .codec import Json, Key, address_bytes, asset_of, counted, digest, entry_bytes, optional, raw, sized, u8, u32, u64
 from .proofs import certificate_bytes
 
 
@@ -30,8 +30,29 @@ def rekey_body(head: str, account: str, key: str, rekeys: int) -> Json:
     return {"version": 1, "inputs": [spent], "outputs": [], "fee": "0", "operation": {"rekey": rekey}}
 
 
-def output(amount: int, address: str, reference: bytes = b"", withdraw: bool = False) -> Json:
-    return {"amount": str(amount), "address": address, "reference": reference.hex(), "to_main_ledger": withdraw}
+def money(amount: int, asset: int) -> Json:
+    return {"amount": str(amount)} | ({"asset": asset} if asset else {})
+
+
+def output(amount: int, address: str, reference: bytes = b"", withdraw: bool = False, asset: int = 0) -> Json:
+    return money(amount, asset) | {"address": address, "reference": reference.hex(), "to_main_ledger": withdraw}
+
+
+def _offer_bytes(offer: Json) -> bytes:
+    price, until = offer.get("price"), offer.get("until")
+    priced = optional(u32(asset_of(price)) + u64(price["amount"]) if price else None)
+    return address_bytes(offer["taker"]) + priced + optional(None if until is None else u64(until))
+
+
+def _offered_bytes(takes: Json) -> bytes:
+    entry = raw(takes["entry"]) + address_bytes(takes["maker"])
+    return entry + u32(asset_of(takes)) + u64(takes["amount"]) + _offer_bytes(takes["offer"])
+
+
+def _output_bytes(out: Json) -> bytes:
+    offer = _offer_bytes(out["offer"]) if out.get("offer") else b""
+    flags = u8(out.get("to_main_ledger", False) + 2 * bool(offer))
+    return entry_bytes(out) + sized(raw(out.get("reference", ""))) + flags + offer
 
 
 def _operation_bytes(operation: Json) -> bytes:
@@ -44,19 +65,19 @@ def _operation_bytes(operation: Json) -> bytes:
         key, book = rekey["key"] and raw(rekey["key"]), rekey["book"] and address_bytes(rekey["book"])
         return u8(8) + address_bytes(rekey["account"]) + optional(key) + optional(book)
     if link := operation.get("link"):
-        if "takes" in link:
-            raise ValueError("the checker takes no offers")
         sides = address_bytes(link["book"]) + address_bytes(link["from"])
-        return u8(9) + sides + sized(raw(link["note"])) + optional(None)
+        return (
+            u8(9)
+            + sides
+            + sized(raw(link["note"]))
+            + optional(_offered_bytes(link["takes"]) if "takes" in link else None)
+        )
     close = operation["close"]
     return u8(4) + raw(close["head"] + close["by"]) + optional(certificate_bytes(close["certificate"]))
 
 
 def body_bytes(body: Json) -> bytes:
-    outputs = counted(
-        entry_bytes(out) + sized(raw(out.get("reference", ""))) + u8(out.get("to_main_ledger", False))
-        for out in body["outputs"]
-    )
+    outputs = counted(map(_output_bytes, body["outputs"]))
     ends = (body.get("valid_from"), body.get("valid_until"))
     interval = b"".join(optional(None if end is None else u64(end)) for end in ends)
     operation = optional(_operation_bytes(body["operation"]) if body.get("operation") else None)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from ..client.codec import Json, address_of, owner_of
 from ..client.transfers import sign
@@ -34,6 +35,8 @@ async def question_survivor(survivor: Node, traders: Traders, readers: Readers) 
 async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
     """Lets the survivor pay the pages, and takes back the deposits that are still locked."""
     ledger = cluster.ledger
+    if cluster.plan.amends:
+        await cluster.fetch_manifest()
     await ledger.insist("/v1/admin/config", {"block_ms": 100})
     payer = traders.new_key()
     for deposit in cluster.deposits:
@@ -42,8 +45,8 @@ async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
             await cluster.offer(sign(body | {"operation": {"recover": {"deposit": deposit}}}, [payer]))
 
     async def all_paid() -> bool:
-        supply = await ledger.insist("/v1/supply")
-        return supply["in_heads"] == supply["in_deposits"] == "0" and not (await ledger.insist("/v1/info"))["queued"]
+        is_free = all(supply["in_heads"] == supply["in_deposits"] == "0" for supply in await _supplies(cluster))
+        return is_free and not (await ledger.insist("/v1/info"))["queued"]
 
     # If money stays behind, the checks say whose it is.
     with contextlib.suppress(Stuck):
@@ -51,11 +54,15 @@ async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
     await asyncio.gather(*(node.stop() for node in cluster.machines))
 
 
-async def _entries(cluster: Cluster, address: str) -> dict[str, str]:
+async def _supplies(cluster: Cluster) -> list[Json]:
+    return [await cluster.ledger.insist(f"/v1/supply?asset={asset}") for asset in cluster.assets]
+
+
+async def _entries(cluster: Cluster, address: str, asset: int) -> dict[str, str]:
     found: dict[str, str] = {}
     after = ""
     while True:
-        page = await cluster.ledger.insist(f"/v1/addresses/{address}/entries?limit=1000{after}")
+        page = await cluster.ledger.insist(f"/v1/addresses/{address}/entries?limit=1000&asset={asset}{after}")
         found |= {item["id"]: item["entry"]["amount"] for item in page["entries"]}
         if not page["next"]:
             return found
@@ -63,7 +70,10 @@ async def _entries(cluster: Cluster, address: str) -> dict[str, str]:
 
 
 async def record_deposits(cluster: Cluster) -> None:
-    """Also after a run that got stuck, because the replay needs the deposits' numbers."""
+    """Also after a run that got stuck, because the replay needs the deposits' numbers, and the newest manifest."""
+    if cluster.plan.amends:
+        with contextlib.suppress(Stuck):
+            await cluster.fetch_manifest()
     found = {each: await cluster.ledger.get(f"/v1/deposits/{each}") or {} for each in cluster.deposits}
     cluster.recorder.write("deposit_states", states={each: reply.get("state") for each, reply in found.items()})
 
@@ -84,11 +94,16 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
         height = blocks[-1]["height"] + 1
     owners = {address_of(owner_of(address)) for address in traders.paid}
     addresses = [*owners, *(key.address for key in cluster.deposits.values())]
+    entries, assets = {address: dict[str, str]() for address in addresses}, dict[str, int]()
+    for address, asset in itertools.product(entries, cluster.assets):
+        entries[address] |= (found := await _entries(cluster, address, asset))
+        assets |= dict.fromkeys(found, asset)
     cluster.recorder.write(
         "ledger",
         head=await ledger.insist(f"/v1/heads/{cluster.head}"),
-        supply=await ledger.insist("/v1/supply"),
+        supplies=await _supplies(cluster),
         operations=operations,
         congested=congested,
-        entries={address: await _entries(cluster, address) for address in addresses},
+        entries=entries,
+        assets=assets,
     )

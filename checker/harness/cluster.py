@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import shutil
 from dataclasses import dataclass, field
@@ -9,9 +10,9 @@ from pathlib import Path
 
 import aiohttp
 
-from ..client.codec import Json, Key
+from ..client.codec import COIN, Json, Key
 from ..client.proofs import head_id
-from ..client.transfers import Transfer
+from ..client.transfers import Transfer, money
 from ..record import Recorder
 from .proxy import Proxy
 from .service import Port, Service, Stuck, child_environment, until
@@ -24,6 +25,9 @@ WINDOW_BLOCKS = 44
 STALL_LIMIT_BLOCKS = 1500
 DISPUTE_FEE = 10_000
 DUST_ENTRIES = 12_000
+# Numbered from 1. An amendment brings in the last.
+ASSETS = {"EUR": 2, "BOND": 0, "GOLD": 3}
+FIRST_JOINER = 100
 # One Python process cannot carry every link of a large head.
 PROXIED_MEMBERS = 5
 PROXIED_MEMBERS_OF_LARGE_HEAD = 3
@@ -47,6 +51,9 @@ class Plan:
     relays: bool = False
     wallets: str = "one"
     loses_journals: bool = False
+    market: bool = False
+    amends: bool = False
+    liar_binary: str | None = None
     old_binary: str | None = None
     hosts: list[str] = field(default_factory=list)
 
@@ -66,6 +73,9 @@ class Node(Service):
         self.token_file = folder / "admin.token"
         self.keys: dict[str, Key] = {}
         self.group, self.name = [self], GROUP_NAMES[0]
+        # It is joining, leaving or getting new keys.
+        self.is_changing = False
+        self.wallets_url: str | None = None
 
     @property
     def is_lone(self) -> bool:
@@ -87,6 +97,9 @@ class Cluster:
         self.members = [Node(n, n, folder / f"member-{n}", http, recorder) for n in range(plan.members)]
         self.twin = Node(plan.members, -1, folder / "twin", http, recorder)
         self.machines = list(self.members)
+        self.leavers: list[Node] = []
+        self.helpers: list[Service] = []
+        self.liar = self.members[1] if plan.liar_binary else None
         for member in self.members[plan.members - plan.groups :]:
             for name in GROUP_NAMES[1:]:
                 node = Node(
@@ -97,15 +110,11 @@ class Cluster:
                 self.machines.append(node)
         reach = plan.members if plan.members <= PROXIED_MEMBERS else PROXIED_MEMBERS_OF_LARGE_HEAD
         self.proxied = [node for node in self.machines if node.member >= plan.members - reach]
-        self.links = {
-            (a.index, b.index): Proxy((b.group_port if a.member == b.member else b.peer_port).number)
-            for a in self.proxied
-            for b in self.proxied
-            if a is not b
-        }
-        self.ledger_links = {node.index: Proxy(self.ledger.port.number) for node in self.machines}
+        self.links: dict[tuple[int, int], Proxy] = {}
+        self.ledger_links: dict[int, Proxy] = {}
         self.servers: list[asyncio.Server] = []
         self.manifest: Json = {}
+        self.manifest_file = folder / "manifest.json"
         self.head = ""
         self.deposits: dict[str, Key] = {}
         self.is_on_0_4 = self.began_before_0_6 = False
@@ -113,8 +122,22 @@ class Cluster:
         self.kept_from = 1
 
     def nodes(self) -> list[Node]:
-        """Whom clients try: every node, dead or alive, and the twin while it runs."""
-        return [*self.machines, self.twin] if self.twin.running else self.machines
+        """Whom clients try: every node, dead or alive, and the twin and leavers while they run."""
+        return [*self.machines, *(node for node in [self.twin, *self.leavers] if node.running)]
+
+    @property
+    def assets(self) -> list[int]:
+        return [COIN, *(each["asset"] for each in self.manifest.get("assets", []))]
+
+    async def lay_links(self) -> None:
+        """Those that are missing."""
+        for a, b in itertools.permutations(self.machines, 2):
+            if (a.index, b.index) not in self.links and ({a, b} <= {*self.proxied} or self.liar in (a, b)):
+                self.links[a.index, b.index] = Proxy((b.group_port if a.member == b.member else b.peer_port).number)
+        for node in self.machines:
+            self.ledger_links.setdefault(node.index, Proxy(self.ledger.port.number))
+        proxies = [*self.links.values(), *self.ledger_links.values()]
+        self.servers += [await proxy.start() for proxy in proxies if not proxy.port]
 
     async def try_cli(self, folder: Path, *arguments: object, binary: str | None = None) -> tuple[int, str, str]:
         """The exit status, standard output and standard error."""
@@ -143,12 +166,32 @@ class Cluster:
         result: Json = json.loads(printed or "{}")
         return result
 
+    async def insist_on_cli(self, what: str, *arguments: object) -> None:
+        errors = ""
+
+        async def succeeded() -> bool:
+            nonlocal errors
+            status, _, errors = await self.try_cli(self.folder, *arguments)
+            return status == 0
+
+        try:
+            await until(what, succeeded)
+        except Stuck as stuck:
+            raise Stuck(f"{stuck}: {errors}") from None
+
+    async def fetch_manifest(self) -> None:
+        """Nodes, wallets and the watchtower keep the file that they began with."""
+        file = self.folder / f"manifest-at-{self.recorder.now():.3f}.json"
+        await self.insist_on_cli("the manifest was fetched", "amend", "fetch", file, "--ledger", self.ledger.url)
+        self.manifest_file, self.manifest = file, json.loads(file.read_text())
+        self.recorder.write("manifest", manifest=self.manifest)
+
     async def keygen(self, file: Path) -> Key:
         await self.cli(file.parent, "keygen", file.name)
         return read_key(file)
 
-    async def faucet(self, address: str, amounts: list[int]) -> list[str]:
-        reply = await self.ledger.insist("/v1/admin/faucet", [{"amount": str(a), "address": address} for a in amounts])
+    async def faucet(self, address: str, amounts: list[int], asset: int = COIN) -> list[str]:
+        reply = await self.ledger.insist("/v1/admin/faucet", [money(a, asset) | {"address": address} for a in amounts])
         return list(reply["entries"] if isinstance(reply, dict) else reply)
 
     async def fuel(self, key: Key) -> None:
@@ -161,7 +204,7 @@ class Cluster:
         version = (await self.try_cli(self.folder, "--version"))[1]
         self.is_on_0_4 = " 0.4." in version
         self.began_before_0_6 = self.is_on_0_4 or " 0.5." in version
-        self.servers = [await proxy.start() for proxy in [*self.links.values(), *self.ledger_links.values()]]
+        await self.lay_links()
         await self.start_ledger()
         await self.make_head()
         for node in self.machines:
@@ -176,12 +219,15 @@ class Cluster:
         self.ledger.token = (self.ledger.folder / "data/admin.token").read_text().strip()
 
     async def make_head(self) -> None:
-        cards = await asyncio.gather(*map(self._make_card, self.members))
+        cards = await asyncio.gather(*map(self.make_card, self.members))
+        for code, decimals in ASSETS.items() if self.plan.market else ():
+            await self.ledger.insist("/v1/admin/assets", {"code": code, "decimals": decimals})
         await self.cli(
             self.folder,
             "manifest",
             "new",
             *cards,
+            *(f"--asset={code}" for code in list(ASSETS)[:-1] if self.plan.market),
             "--ledger",
             self.ledger.url,
             "--window-blocks",
@@ -203,13 +249,18 @@ class Cluster:
         for node in self.machines:
             self.configure(node, self.members[node.member])
 
-    async def _make_card(self, member: Node) -> Path:
-        for role in ("head", "fuel", "funds"):
-            member.keys[role] = await self.keygen(member.folder / f"{role}.key")
-        card, funds = member.folder / "card.json", member.keys["funds"].public
-        await self.cli(member.folder, "card", "new", card, "--funds", funds, "--address", member.peer_port.address)
-        await self.cli(member.folder, "card", "sign", card)
-        await self.fuel(member.keys["fuel"])
+    async def make_card(self, member: Node, folder: Path | None = None) -> Path:
+        """In a `folder` of its own, it has new keys but for the funds key."""
+        home = folder or member.folder
+        if folder:
+            shutil.copy(member.folder / "funds.key", folder)
+        files = {role: home / f"{role}.key" for role in ("head", "fuel", "funds")}
+        keys = {role: read_key(file) if file.exists() else await self.keygen(file) for role, file in files.items()}
+        member.keys = member.keys or keys
+        card, funds = home / "card.json", keys["funds"].public
+        await self.cli(home, "card", "new", card, "--funds", funds, "--address", member.peer_port.address)
+        await self.cli(home, "card", "sign", card)
+        await self.fuel(keys["fuel"])
         return card
 
     async def _start_tower(self) -> None:
@@ -242,13 +293,16 @@ class Cluster:
         """Makes `node` run with the keys of `identity`. Only member 0 has the watchtower."""
         home, source = f"../{identity.folder.name}", identity if node is self.twin else node
         lines = [f'manifest = "{home}/manifest.json"', f'head_key = "{home}/head.key"', f'fuel_key = "{home}/fuel.key"']
+        if (identity.folder / "next").exists():
+            lines += [f'next_{role}_key = "{home}/next/{role}.key"' for role in ("head", "fuel")]
         lines += ['data = "data"', "cores = 2", f"history_mib = {self.plan.history_mib}"]
         lines += [f'ledger = "{self.ledger_url(source)}"']
         lines += [f'listen = "{node.peer_port.listen}"', "[peers]"]
-        for peer in self.members:
+        for peer in [*self.members, *self.leavers]:
             if peer is not identity:
                 addresses = [self._address(source, target) for target in peer.group]
-                lines.append(f"{peer.index} = {json.dumps(addresses[0] if peer.is_lone else addresses)}")
+                name = peer.keys["funds"].public if self.plan.amends else peer.index
+                lines.append(f"{name} = {json.dumps(addresses[0] if peer.is_lone else addresses)}")
         if not node.is_lone:
             lines += ["[group]", f'name = "{node.name}"', f'listen = "{node.group_port.listen}"', "[group.nodes]"]
             lines += [f'{mate.name} = "{self._address(node, mate)}"' for mate in node.group]
@@ -307,8 +361,8 @@ class Cluster:
         await until(f"the head saved again {when}", saved_more)
 
     async def stop(self) -> None:
-        nodes = [*self.machines, self.twin]
-        for service in [*nodes, *self.wallets, self.tower, self.exit, self.bad_ledger, self.ledger]:
+        nodes = [*self.machines, *self.leavers, self.twin]
+        for service in [*nodes, *self.wallets, *self.helpers, self.tower, self.exit, self.bad_ledger, self.ledger]:
             await service.stop()
             service.port.socket.close()
         for node in nodes:

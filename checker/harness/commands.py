@@ -36,7 +36,7 @@ class Commands:
         if self.rng.random() < 0.1:
             shutil.rmtree(journal, ignore_errors=True)
         options = ["--id", order["id"], "--reference", order["id"], "--journal", journal, "--timeout", 3]
-        options += ["--manifest", self.cluster.folder / "manifest.json"]
+        options += ["--manifest", self.cluster.manifest_file]
         options += ["--url", node.url, "--token-file", node.token_file, *(payer or ["--key", "till.key"])]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(self.rng.choice([self.rng.uniform(0.02, 0.3), 20, 20])):

@@ -13,6 +13,7 @@ from ..client.codec import Json
 from ..client.transfers import sign
 from .cluster import DISPUTE_FEE, NO_BLOCKS_MS, WINDOW_BLOCKS, Cluster, Node
 from .ledger_faults import roll_back
+from .liar import Liar
 from .readers import Readers
 from .service import Stuck, until
 
@@ -27,14 +28,19 @@ ENDINGS = [
     "tower",
 ]
 GROUP_ENDING = "two_nodes"
+LIARS_ENDINGS = ["hidden_close", "smuggle", "two_lanes", "babble"]
 
 
 class Ending:
-    def __init__(self, cluster: Cluster, readers: Readers, rng: random.Random, old_certificate: Json) -> None:
+    def __init__(
+        self, cluster: Cluster, readers: Readers, liar: Liar, rng: random.Random, old_certificate: Json
+    ) -> None:
         self.cluster, self.readers, self.rng, self.old_certificate = cluster, readers, rng, old_certificate
-        self.ledger = cluster.ledger
-        candidates = {"tower": cluster.members[:1], GROUP_ENDING: cluster.members[-1:]}
-        member = rng.choice(candidates.get(cluster.plan.ending, cluster.members))
+        self.ledger, self.liar = cluster.ledger, liar
+        steady = [member for member in cluster.members if not member.is_changing]
+        candidates = {"tower": steady[:1], GROUP_ENDING: [member for member in steady if not member.is_lone][-1:]}
+        member = rng.choice(candidates.get(cluster.plan.ending, [it for it in steady if it is not cluster.liar]))
+        self.cheat = next(other for other in steady if other is not member)
         self.others = [node for node in cluster.machines if node.member != member.index]
         # Of a group, only two nodes see the exit through.
         self.survivors = rng.sample(member.group, min(2, len(member.group)))
@@ -57,7 +63,7 @@ class Ending:
         await self.ledger.insist("/v1/admin/mine", {"blocks": blocks})
 
     async def _close_stale(self) -> None:
-        cheat = self.others[0].keys["head"]
+        cheat = self.cheat.keys["head"]
         close = {"head": self.cluster.head, "by": cheat.public, "certificate": self.old_certificate}
         inputs = await self.cluster.faucet(cheat.address, [DISPUTE_FEE])
         transfer = sign(
@@ -91,6 +97,38 @@ class Ending:
         await self._stop_the_clock()
         for node in self.survivor.group:
             self.cluster.ledger_links[node.index].heal()
+
+    async def hidden_close(self) -> None:
+        """The liar keeps its signatures back, and closes with a certificate that nobody else has seen."""
+        assert self.cluster.liar
+        async with self.liar.telling("hide_certificates", to_all=True):
+            await asyncio.sleep(self.rng.choice([0.1, 0.3, 3]))
+            self.old_certificate = (await self.cluster.liar.insist("/v1/exit-kit"))["certificate"]
+            await self._vanish(self.rng.choice([self.others, self.cluster.machines]))
+        await self._close_stale()
+        await self._stop_the_clock()
+        for node in self.survivors:
+            await node.start()
+
+    async def smuggle(self, lie: str = "own_lane") -> None:
+        """The liar fills its lane itself, and signs whatever the others sign."""
+        async with self.liar.telling(lie, to_all=True):
+            for _ in range(60):
+                await self.liar.smuggle()
+                await asyncio.sleep(0.05)
+            await self._vanish(self.others)
+        await self.vanish()
+
+    async def two_lanes(self) -> None:
+        await self.smuggle("two_lanes")
+
+    async def babble(self) -> None:
+        async with self.liar.telling("babble", to_all=True):
+            for _ in range(20):
+                await asyncio.sleep(0.5)
+                self.liar.relink()
+            await self._vanish(self.others)
+        await self.vanish()
 
     async def tower(self) -> None:
         await self._vanish(self.cluster.machines)

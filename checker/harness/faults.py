@@ -9,9 +9,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 from ..client.codec import Json
 from . import disks
+from .amender import Amender
 from .audit import audit
 from .cluster import Node
 from .ledger_faults import bad_endpoint
+from .liar import Liar
 from .traders import Traders
 from .upgrade import Upgrade
 
@@ -22,9 +24,14 @@ OF_ENDPOINTS = ("ledger_stuck", "ledger_behind", "ledger_wrong")
 LOSSY = ("old_disk", "empty_disk", "rot_log", "rot_checkpoint", "rot_index", "rot_history", "rot_while_running")
 TWINS = ("twin", "twin_from_copy", "twin_while_paused")
 OF_GROUPS = ("hand_over", "kill_group", "freeze_group", "lose_group", "kill_leaders", "replace_node", "go_on_with_two")
+AMENDMENTS = ("join", "leave", "rekey", "new_terms")
+# What strikes during one.
+MID_AMENDMENT = (*BRIEF, "empty_disk", "old_disk", "rot_log", "kill_all", "storm")
+FALSE_VOTES = ("hide_certificates", "withhold_holds", "false_holds", "forged_votes")
+LIES = ("false_votes", "odd_messages", "false_recovery")
 ALONE = (
     *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
-    *("tower_old_disk", *TWINS, *OF_GROUPS),
+    *("tower_old_disk", *TWINS, *OF_GROUPS, *AMENDMENTS, *LIES),
 )
 ALL_FAULTS = [*MILD, *OF_ENDPOINTS, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
@@ -33,9 +40,9 @@ PAIRING_S = 2
 
 
 class Faults:
-    def __init__(self, traders: Traders, rng: random.Random) -> None:
+    def __init__(self, traders: Traders, amender: Amender, liar: Liar, rng: random.Random) -> None:
         self.traders, self.cluster, self.readers, self.rng = traders, traders.cluster, traders.readers, rng
-        self.recorder = traders.recorder
+        self.recorder, self.amender, self.liar = traders.recorder, amender, liar
         self._struck = 0
 
     async def _a_while(self) -> None:
@@ -51,7 +58,7 @@ class Faults:
         """Records a time during all of which a lone member was `silent` or `cut_off` from the ledger."""
         t0 = self.recorder.now()
         yield
-        if node.is_lone:
+        if node.is_lone and not node.is_changing:
             self.recorder.write(kind, t0=t0, node=node.index)
         await self._group_goes_on(node)
 
@@ -410,6 +417,52 @@ class Faults:
         """The first process wakes to reads that it could answer from a state long gone."""
         await self.twin(node, paused=True)
 
+    async def _amend(self, *changes: str) -> None:
+        """At one of its steps another fault strikes, often the member whose seat is changing."""
+        await self.amender.begin(*changes)
+        await self.amender.until_any_step()
+        name = self.rng.choice(MID_AMENDMENT)
+        members = self._open_to(name)
+        (member,) = self.rng.choices(members, [len(members) if each.is_changing else 1 for each in members])
+        await self._strike(name, await self._node_of(member))
+        await self.amender.finish()
+        self.liar.relink()
+
+    async def join(self, _: Node) -> None:
+        await self._amend("join")
+
+    async def leave(self, _: Node) -> None:
+        await self._amend("leave")
+
+    async def rekey(self, _: Node) -> None:
+        await self._amend("rekey")
+
+    async def new_terms(self, _: Node) -> None:
+        await self._amend()
+
+    async def false_votes(self, _: Node) -> None:
+        """Meanwhile a victim may lose power."""
+        async with self.liar.telling(self.rng.choice(FALSE_VOTES)) as victims:
+            t0 = self.recorder.now()
+            await asyncio.sleep(1)
+            if self.rng.random() < 0.5:
+                await (victim := self.rng.choice(victims)).stop()
+                await victim.start()
+            await self._a_while()
+            self.recorder.write("false_votes", t0=t0, victims=[node.index for node in victims])
+
+    async def odd_messages(self, _: Node) -> None:
+        async with self.liar.telling(self.rng.choice(["split_beats", "old_votes", "false_blame"])):
+            await asyncio.sleep(3)
+
+    async def false_recovery(self, _: Node) -> None:
+        """A victim loses data, and is given old certificates and damaged rounds."""
+        async with self.liar.telling("false_recovery") as victims:
+            await (victim := self.rng.choice(victims)).stop()
+            self._damage(victim)
+            await victim.start()
+            await asyncio.sleep(5)
+
     async def _strike(self, name: str, node: Node) -> None:
         t0 = self.recorder.now()
         with (self.cluster.folder / "faults.txt").open("a") as log:
@@ -424,6 +477,8 @@ class Faults:
         cluster = self.cluster
         if name.startswith("tower"):
             return cluster.members[:1] if cluster.plan.tower else []
+        if (name in AMENDMENTS and not cluster.plan.amends) or (name in LIES and not cluster.liar):
+            return []
         if name in TWINS or name in OF_GROUPS:
             return [member for member in cluster.members if member.is_lone == (name in TWINS)]
         return [member for member in cluster.members if name not in OF_LINKS or member in cluster.proxied]

@@ -23,7 +23,6 @@ class HostedCluster(Cluster):
 
     def __init__(self, binary: Path, folder: Path, plan: Plan, http: aiohttp.ClientSession, recorder: Recorder) -> None:
         super().__init__(binary, folder, plan, http, recorder)
-        self.links.clear()
         self.hosts = dict(zip((node for member in self.members for node in member.group), plan.hosts[1:], strict=True))
         for node, host in self.hosts.items():
             _move(node, host, API_PORT)

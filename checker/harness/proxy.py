@@ -7,6 +7,8 @@ import contextlib
 class Proxy:
     def __init__(self, target_port: int) -> None:
         self.target_port, self.port = target_port, 0
+        # A port to go through, and what to tell it first.
+        self.detour: tuple[int, bytes] | None = None
         self._flowing = {"up": asyncio.Event(), "down": asyncio.Event()}
         self._refusing = False
         self._writers: set[asyncio.StreamWriter] = set()
@@ -41,7 +43,9 @@ class Proxy:
         pair = [writer]
         # Cancellation only comes when the run is over, and asyncio would log it as an error.
         with contextlib.suppress(OSError, asyncio.CancelledError):
-            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.target_port)
+            port, opening = self.detour or (self.target_port, b"")
+            far_reader, far_writer = await asyncio.open_connection("127.0.0.1", port)
+            far_writer.write(opening)
             pair.append(far_writer)
             if not self._refusing:
                 self._writers.update(pair)

@@ -8,11 +8,13 @@ from functools import partial
 
 import aiohttp
 
-from ..client.codec import ZERO_HASH, Json, owner_of
+from ..client.codec import COIN, ZERO_HASH, Json, owner_of
 from ..client.stream import follow_frame, snapshots_in
 from ..client.transfers import transfer_id
 from .cluster import Cluster, Node
 from .service import NETWORK_ERRORS, Service, Stuck, until
+
+WIDE = "&all_assets=true&offers=true"
 
 
 class Readers:
@@ -56,26 +58,33 @@ class Readers:
                 self.old_ids += round_["transfers"][:1]
             await asyncio.sleep(0.03)
 
-    async def follow_feed(self, scope: str, subject: str) -> None:
+    async def follow_feed(self, scope: str, subject: str, is_wide: bool = False) -> None:
         """Reads one feed from the head's start, each page from another member."""
-        feed, cursor = f"{scope}/{subject}", "0"
+        feed, cursor = f"{scope}/{subject}/{is_wide}", "0"
         self.feeds_at[feed] = 0
         while True:
-            page = await self.feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]))
+            page = await self.feed_page(feed, scope, subject, cursor, self.rng.choice([7, 1000, 1000]), is_wide=is_wide)
             if "error" not in page:
                 cursor = page["next"]
                 self.feeds_at[feed] = int(cursor.split(".")[0]) - 1
             await asyncio.sleep(0.03)
 
     async def feed_page(
-        self, reader: str, scope: str, subject: str, cursor: str, limit: int, node: Node | None = None
+        self,
+        reader: str,
+        scope: str,
+        subject: str,
+        cursor: str,
+        limit: int,
+        node: Node | None = None,
+        is_wide: bool = False,
     ) -> Json:
+        """A wide one has every asset, offers and sub-accounts."""
         node, t0 = node or self._any_node(), self.recorder.now()
         path = "/v1/payments" if scope == "all" else f"/v1/{scope}/{subject}/payments"
-        page = await node.get(f"{path}?from={cursor}&limit={limit}", 1.5)
-        self.recorder.write(
-            "feed", t0=t0, node=node.index, reader=reader, scope=scope, subject=subject, cursor=cursor, reply=page
-        )
+        page = await node.get(f"{path}?from={cursor}&limit={limit}" + f"{WIDE}&sub_accounts=true" * is_wide, 1.5)
+        asked = {"reader": reader, "scope": scope, "subject": subject, "cursor": cursor, "is_wide": is_wide}
+        self.recorder.write("feed", t0=t0, node=node.index, reply=page, **asked)
         return page
 
     async def follow_book(self, book: str) -> None:
@@ -110,16 +119,18 @@ class Readers:
                     cursor = page.get("next", cursor)
             await asyncio.sleep(0.3)
 
-    async def take_statements(self, addresses: list[str]) -> None:
+    async def take_statements(self, addresses: list[str], of_owners: bool = True) -> None:
         while True:
             await asyncio.sleep(3)
             node, address, end = self._any_node(), self.rng.choice(addresses), self.header["number"]
-            subject = self.rng.choice([[address], ["--owner", owner_of(address)]])
+            subject = ["--owner", owner_of(address)] if of_owners and self.rng.random() < 0.5 else [address]
+            asset = self.rng.choice(self.cluster.assets)
+            subject = [f"--asset={asset}"] * (asset != COIN) + subject
             period = ["--from", max(0, end - self.rng.choice([1, 100])), "--to", end]
             access = ["--url", node.url, "--token-file", node.token_file]
             with contextlib.suppress(Stuck):
                 statement = await self.cluster.cli(node.folder, "statement", *subject, *period, *access)
-                self.recorder.write("statement", node=node.index, subject=subject[-1], reply=statement)
+                self.recorder.write("statement", node=node.index, subject=subject[-1], asset=asset, reply=statement)
 
     async def follow_snapshots(self, node: Node) -> None:
         while True:
@@ -139,26 +150,28 @@ class Readers:
                         self.newest_told = max([self.newest_told, *(number for number, _ in seen)])
             await asyncio.sleep(0.1)
 
-    async def read(self, node: Service, what: str, subject: str, path: str) -> Json:
+    async def read(self, node: Service, what: str, subject: str, path: str, asset: int = COIN) -> Json:
         t0, starts = self.recorder.now(), node.starts
-        reply = await node.get(path, 7)
-        self.recorder.write(what, t0=t0, node=node.index, start=starts, subject=subject, reply=reply)
+        reply = await node.get(path + f"{'&' if '?' in path else '?'}asset={asset}" * (asset != COIN), 7)
+        self.recorder.write(what, t0=t0, node=node.index, start=starts, subject=subject, asset=asset, reply=reply)
         return reply
 
     async def read_state(self, node: Node, addresses: list[str]) -> None:
         """Status comes first, so that each read can be held against what the member had signed."""
         address = self.rng.choice(addresses)
-        owner = owner_of(address)
+        owner, asset, limit = owner_of(address), self.rng.choice(self.cluster.assets), self.rng.choice([3, 1000])
         reads = [
-            ("balance", address, f"/v1/addresses/{address}/balance"),
-            ("balance", address, f"/v1/addresses/{address}/balance"),
-            ("entries", address, f"/v1/addresses/{address}/entries?limit={self.rng.choice([3, 1000])}"),
-            ("owner_balance", owner, f"/v1/owners/{owner}/balance"),
-            ("accounts", owner, f"/v1/owners/{owner}/accounts"),
-            ("barrier", "", "/v1/barrier"),
-            ("latest", "", "/v1/snapshots/latest"),
-            ("exit_kit", "", "/v1/exit-kit"),
+            ("balance", address, f"/v1/addresses/{address}/balance", asset),
+            ("balance", address, f"/v1/addresses/{address}/balance", asset),
+            ("entries", address, f"/v1/addresses/{address}/entries?limit={limit}", asset),
+            ("owner_balance", owner, f"/v1/owners/{owner}/balance", asset),
+            ("accounts", owner, f"/v1/owners/{owner}/accounts", asset),
+            ("barrier", "", "/v1/barrier", COIN),
+            ("latest", "", "/v1/snapshots/latest", COIN),
+            ("exit_kit", "", "/v1/exit-kit", COIN),
         ]
+        if self.cluster.plan.market:
+            reads.append(("offers", address, f"/v1/addresses/{address}/offers?sub_accounts=true&limit={limit}", COIN))
         await self.cluster.status(node)
         await self.read(node, *self.rng.choice(reads))
 

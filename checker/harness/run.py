@@ -13,15 +13,19 @@ import aiohttp
 from ..client.codec import owner_of
 from ..record import Recorder
 from .aftermath import finish_payouts, question_survivor, record_deposits, record_ledger
+from .amender import Amender
 from .audit import audit, audit_all
-from .cluster import BLOCK_MS, Cluster, Plan
+from .cluster import BLOCK_MS, Cluster, Node, Plan
 from .commands import Commands
 from .crowd import Crowd
 from .depositors import make_like_deposits
 from .endings import ENDINGS, Ending
+from .false_api import FalseApi
 from .faults import ALL_FAULTS, Faults
 from .hosts import HostedCluster, HostedEnding
 from .ledger_faults import shake_ledger
+from .liar import Liar
+from .market import Market
 from .readers import Readers
 from .service import Stuck
 from .traders import Traders
@@ -31,6 +35,7 @@ from .wallet_faults import WalletFaults
 
 # Beyond the time for faults.
 LONGEST_OVERRUN_S = 3600
+MID_AMENDMENT_ENDINGS = set(ENDINGS) - {"cooperative", "stall"}
 
 
 def plan_for(seed: int, seconds: float, ending: str | None = None, faults: list[str] | None = None) -> Plan:
@@ -63,7 +68,13 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
             crowd.pace(traders),
             commands.call(),
             *(wallet.call() for _ in range(8)),
+            *(market.trade() for _ in range(4 * len(market.firms))),
         )
+
+    def watch(node: Node) -> None:
+        reading.extend(spawn(readers.probe(node, [*traders.addresses, *market.addresses]), readers.probe(node, None)))
+        if node is not cluster.twin:
+            reading.extend(spawn(readers.follow_snapshots(node)))
 
     async def stop_load() -> None:
         traders.active = False
@@ -80,38 +91,47 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     traders = Traders(cluster, readers, rng("traders"))
     wallet = WalletCallers(traders, rng("wallet"))
     commands = Commands(wallet, rng("commands"))
-    await asyncio.gather(wallet.set_up(), commands.set_up())
+    market, amender = Market(traders, rng("market")), Amender(traders, rng("amendments"), watch)
+    liar, false_apis = Liar(traders, rng("liar")), [FalseApi(cluster.liar, rng("api"))] if cluster.liar else []
+    reading = spawn(*(api.serve() for api in false_apis))
+    await asyncio.gather(wallet.set_up(), commands.set_up(), liar.start(), *(firm.set_up() for firm in market.firms))
     payers = [*wallet.accounts.values(), commands.address]
-    reading = spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
-    reading += spawn(*(readers.follow_feed("addresses", address) for address in payers))
-    reading += spawn(*map(readers.follow_book, payers))
+    reading += spawn(readers.keep_history(), readers.sample_feed(), readers.probe_tower())
+    reading += spawn(*(readers.follow_feed("addresses", address) for address in payers + market.accounts[:1]))
+    reading += spawn(*(readers.follow_feed("addresses", address, is_wide=True) for address in market.accounts))
+    reading += spawn(*map(readers.follow_book, payers + market.accounts))
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
+    for firm in market.firms:
+        reading += spawn(*map(firm.follow_incoming, firm.accounts))
+        reading += spawn(readers.take_statements(market.addresses, of_owners=False))
     for node in [*cluster.machines, cluster.twin]:
-        reading += spawn(readers.probe(node, traders.addresses), readers.probe(node, None))
-    reading += spawn(*map(readers.follow_snapshots, cluster.machines))
-    await asyncio.gather(traders.start(), traders.fund(payers), crowd.start(traders))
+        watch(node)
+    await asyncio.gather(traders.start(), traders.fund(payers), crowd.start(traders), market.fund())
     load = start_load()
     await asyncio.sleep(1)
     old_certificate = await cluster.members[0].insist("/v1/snapshots/latest")
 
     calm = asyncio.Event()
     wallet_faults = WalletFaults(wallet, rng("wallet faults"), calm)
-    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet_faults.run())
+    shaking = spawn(shake_ledger(cluster, rng("ledger"), calm), wallet_faults.run(), wallet_faults.empty_and_refill())
+    shaking += spawn(*(WalletFaults(firm, rng(f"{firm.name}'s faults"), calm).run() for firm in market.firms))
+    shaking += spawn(*(api.lie(calm) for api in false_apis))
     if plan.hosts:
         print(f"The head is under load. Break its machines for the next {plan.seconds:.0f} s.", flush=True)
         await asyncio.sleep(plan.seconds)
     else:
-        await Faults(traders, rng("faults")).run(plan.seconds, Upgrade(cluster, rng("upgrade")))
+        await Faults(traders, amender, liar, rng("faults")).run(plan.seconds, Upgrade(cluster, rng("upgrade")))
     calm.set()
     await asyncio.gather(*shaking)
     await stop_load()
     await cluster.until_saving()
     await asyncio.gather(traders.submitter.drain(60), crowd.drain())
-    await wallet.until_one_pays()
-    await wallet.take_last_look()
-    await wallet.look_at_all_finished()
+    for callers in [wallet, *market.firms]:
+        await callers.until_one_pays()
+        await callers.take_last_look()
+        await callers.look_at_all_finished()
     await readers.catch_up(readers.newest_told)
     recorder.write("healthy", t0=recorder.now())
     recorder.write("quiet")
@@ -119,13 +139,17 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
 
     load = start_load()
     await asyncio.sleep(3)
-    ending = (HostedEnding if plan.hosts else Ending)(cluster, readers, rng("ending"), old_certificate)
+    if plan.amends and plan.ending in MID_AMENDMENT_ENDINGS:
+        await amender.begin(rng("last amendment").choice(["join", "leave", "rekey"]))
+        await amender.until_any_step()
+    ending = (HostedEnding if plan.hosts else Ending)(cluster, readers, liar, rng("ending"), old_certificate)
     await ending.run()
     await stop_load()
     await question_survivor(ending.survivor, traders, readers)
     await audit(ending.survivor, traders, rng("last audit"))
     await crowd.drain()
-    await wallet.take_last_look()
+    for callers in [wallet, *market.firms]:
+        await callers.take_last_look()
     await readers.finish_books(ending.survivor)
     for task in reading:
         task.cancel()

@@ -33,7 +33,7 @@ class Submitter:
         self._streams: dict[int, Stream] = {}
         self._dialling = defaultdict[int, asyncio.Lock](asyncio.Lock)
 
-    def _note(self, node: Api, transfer: Transfer, good_witness: bool, stream: int | None, wait_ms: int | None) -> int:
+    def note(self, node: Api, transfer: Transfer, good_witness: bool, stream: int | None, wait_ms: int | None) -> int:
         tag = next(self._numbers)
         self.recorder.write(
             "sent", tag=tag, node=node.index, id=transfer.id, stream=stream, good_witness=good_witness, wait_ms=wait_ms
@@ -49,7 +49,7 @@ class Submitter:
             {"data": transfer.encode(), "headers": {"Content-Type": "application/octet-stream"}},
         ]
         wait_ms = self.rng.choice([0, 20, 2000, 2000, 2000])
-        tag = self._note(node, transfer, good_witness, None, wait_ms)
+        tag = self.note(node, transfer, good_witness, None, wait_ms)
         answer: Json = await node.request("POST", f"/v1/transfers?wait_ms={wait_ms}", 4, **self.rng.choice(forms))
         if "error" in answer:
             return NO_ANSWER
@@ -62,7 +62,7 @@ class Submitter:
         stream = await self._stream_to(node)
         if stream is None:
             return [NO_ANSWER] * len(transfers)
-        tagged = [(self._note(node, each, good_witness, stream.number, None), each.encode()) for each in transfers]
+        tagged = [(self.note(node, each, good_witness, stream.number, None), each.encode()) for each in transfers]
         futures = [stream.unanswered.setdefault(tag, asyncio.Future()) for tag, _ in tagged]
         with contextlib.suppress(*NETWORK_ERRORS):
             await stream.socket.send_bytes(submit_frame(tagged))

@@ -2,12 +2,12 @@
 
 import asyncio
 import random
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from ..client.codec import Json, Key, address_of
-from ..client.transfers import MadeBy, Transfer, entry_id, output, sign
+from ..client.codec import COIN, Json, Key, address_of, asset_of
+from ..client.transfers import MadeBy, Transfer, entry_id, money, output, sign
 from .cluster import Cluster, Node
 from .readers import Readers
 from .service import until
@@ -36,14 +36,19 @@ class Traders:
         self.spenders: dict[str, list[Key]] = {}
         self.abandoned: list[Transfer] = []
         self.made: list[Transfer] = []
-        outsiders = [self.new_key() for _ in range(4)]
-        for owner in [*(member.keys["funds"] for member in cluster.members), *outsiders]:
-            account = self.new_key()
-            self.spenders[owner.address] = [owner]
-            self.spenders[address_of(owner.public, account.public)] = [owner, account]
-        self.addresses = list(self.spenders)
+        self.addresses: list[str] = []
+        self.paid: set[str] = set()
+        for owner in [*(member.keys["funds"] for member in cluster.members), *(self.new_key() for _ in range(4))]:
+            self.add_owner(owner)
         self.payees_on_ledger = [self.new_key().address for _ in range(3)]
-        self.paid = {*self.addresses, *self.payees_on_ledger}
+        self.paid.update(self.payees_on_ledger)
+
+    def add_owner(self, owner: Key) -> None:
+        account = self.new_key()
+        spenders = {owner.address: [owner], address_of(owner.public, account.public): [owner, account]}
+        self.spenders |= spenders
+        self.addresses += spenders
+        self.paid.update(spenders)
 
     def new_key(self) -> Key:
         return Key(self.rng.randbytes(32))
@@ -51,17 +56,21 @@ class Traders:
     def _any_node(self) -> Node:
         return self.rng.choice(self.cluster.nodes())
 
-    async def _key_with(self, amount: int) -> tuple[Key, list[str]]:
+    async def _key_with(self, amounts: Counter[int]) -> tuple[Key, list[str]]:
         """A grant that the ledger's crash left unanswered may have counted, so each try has a new key."""
         while True:
-            key = self.new_key()
-            inputs = await self.cluster.faucet(key.address, [amount])
-            if len((await self.cluster.ledger.insist(f"/v1/addresses/{key.address}/entries"))["entries"]) == 1:
+            key, inputs, held = self.new_key(), [], 0
+            for asset, amount in amounts.items():
+                inputs += await self.cluster.faucet(key.address, [amount], asset)
+                path = f"/v1/addresses/{key.address}/entries" + f"?asset={asset}" * (asset != COIN)
+                held += len((await self.cluster.ledger.insist(path))["entries"])
+            if held == len(inputs):
                 return key, inputs
 
     async def deposit(self, entries: list[Json], deadline_blocks: int) -> Transfer:
         """Each deposit has a key of its own, so that the key's balance at the end shows what became of it."""
-        key, inputs = await self._key_with(sum(int(entry["amount"]) for entry in entries) + 1)
+        total = Counter({asset_of(entries[0]): sum(int(entry["amount"]) for entry in entries)})
+        key, inputs = await self._key_with(total + Counter({COIN: 1}))
         deadline = (await self.cluster.ledger.insist("/v1/info"))["height"] + deadline_blocks
         operation = {"head": self.cluster.head, "entries": entries, "refund": key.address, "deadline": deadline}
         transfer = sign(
@@ -72,8 +81,8 @@ class Traders:
         await self.cluster.offer(transfer)
         return transfer
 
-    async def fund(self, addresses: list[str]) -> list[Coin]:
-        entries = [{"amount": str(COIN_AMOUNT), "address": address} for address in addresses]
+    async def fund(self, addresses: list[str], asset: int = COIN) -> list[Coin]:
+        entries = [money(COIN_AMOUNT, asset) | {"address": address} for address in addresses]
         deposit = await self.deposit(entries, 10_000)
 
         async def credited() -> bool:
@@ -106,9 +115,8 @@ class Traders:
 
     async def keep_depositing(self) -> None:
         while self.active:
-            entries = [
-                {"amount": str(self.rng.randint(100, 999)), "address": a} for a in self.rng.choices(self.addresses, k=2)
-            ]
+            asset, addresses = self.rng.choice(self.cluster.assets), self.rng.choices(self.addresses, k=2)
+            entries = [money(self.rng.randint(100, 999), asset) | {"address": address} for address in addresses]
             await self.deposit(entries, self.rng.choice([2, 3, 6, 15, 60, 1000]))
             for _ in range(5):
                 deposit = self.rng.choice(list(self.cluster.deposits)[-30:])

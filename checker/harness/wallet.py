@@ -6,6 +6,7 @@ import random
 from pathlib import Path
 
 from ..client.codec import Json, address_of
+from .cluster import read_key
 from .service import Service, until
 from .traders import Traders
 
@@ -16,6 +17,7 @@ class WalletCallers:
     def __init__(self, traders: Traders, rng: random.Random) -> None:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.services = self.cluster.wallets
+        self.owner_file = self.cluster.members[0].folder / "funds.key"
         self.accounts: dict[str, str] = {}
         self.key_files: dict[str, Path] = {}
         self.paid: list[Json] = []
@@ -28,7 +30,7 @@ class WalletCallers:
         cluster, home = self.cluster, self.services[0].folder
         for name in ACCOUNTS:
             self.key_files[name], key = await self.new_key(name)
-            self.accounts[name] = address_of(cluster.members[0].keys["funds"].public, key)
+            self.accounts[name] = address_of(read_key(self.owner_file).public, key)
         self.recorder.write("wallet_accounts", accounts=list(self.accounts.values()))
         (home / "token").touch(0o600)
         (home / "token").write_text(self.rng.randbytes(24).hex())
@@ -51,9 +53,14 @@ class WalletCallers:
         for name in ACCOUNTS:
             lines += [f"[accounts.{name}]", f'key = "{self.key_files[name]}"']
             lines += [f'address = "{self.accounts[name]}"'] if service.command[0] == cluster.new_binary else []
-            lines += [f'owner = "{cluster.members[0].keys["funds"].public}"']
-        for node in self.rng.sample(cluster.machines, len(cluster.machines)):
-            lines += ["[[members]]", f'url = "{node.url}"', f'token_file = "{node.token_file.parent}/pay.token"']
+            lines += [f'owner = "{read_key(self.owner_file).public}"']
+        nodes = self.rng.sample(cluster.machines, len(cluster.machines))
+        for node in sorted(nodes, key=lambda node: node is not cluster.liar):
+            lines += [
+                "[[members]]",
+                f'url = "{node.wallets_url or node.url}"',
+                f'token_file = "{node.token_file.parent}/pay.token"',
+            ]
         if cluster.plan.wallets == "partners":
             partner = next(other for other in self.services if other is not service)
             lines += ["[partner]", f'url = "{partner.url}"', f'token_file = "{home}/token"']

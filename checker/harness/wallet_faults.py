@@ -22,7 +22,7 @@ class WalletFaults:
 
     async def run(self) -> None:
         """Leaves every wallet running."""
-        await asyncio.gather(self._empty_and_refill(), self._change_keys(), *map(self._strike, self.cluster.wallets))
+        await asyncio.gather(self._change_keys(), *map(self._strike, self.callers.services))
 
     async def _strike(self, service: Service) -> None:
         while not await passes(self.calm, self.rng.uniform(2, 10)):
@@ -34,9 +34,9 @@ class WalletFaults:
 
     async def _change_keys(self) -> None:
         while self.cluster.plan.loses_journals and not await passes(self.calm, self.rng.uniform(20, 70)):
-            if all(service.command[0] == self.cluster.new_binary for service in self.cluster.wallets):
+            if all(service.command[0] == self.cluster.new_binary for service in self.callers.services):
                 async with contextlib.AsyncExitStack() as turns:
-                    for service in self.cluster.wallets:
+                    for service in self.callers.services:
                         await turns.enter_async_context(service.turn)
                     await self._change_key(self.rng.choice(ACCOUNTS))
                 await asyncio.sleep(0.5)
@@ -47,18 +47,17 @@ class WalletFaults:
         callers, cluster = self.callers, self.cluster
         file, key = await callers.new_key(account)
         cluster.recorder.write("rekey", account=callers.accounts[account], key=key)
-        owner = cluster.members[0].folder / "funds.key"
 
         async def changed() -> bool:
             node = self.rng.choice(cluster.machines)
-            options = [callers.accounts[account], "--new-key", key, "--key", owner, "--timeout", 3]
+            options = [callers.accounts[account], "--new-key", key, "--key", callers.owner_file, "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
             return (await cluster.try_cli(file.parent, "rekey", *options))[0] == 0
 
         await until("an account had its new key", changed, REKEY_PATIENCE_S)
         callers.key_files[account] = file
         cluster.recorder.write("wallet_fault", name="new_key")
-        for service in cluster.wallets:
+        for service in callers.services:
             callers.configure(service)
             how = self.rng.choice(["runs_on", "restarts", "deleted"])
             if how != "runs_on":
@@ -110,7 +109,7 @@ class WalletFaults:
         self.cluster.recorder.write("journal_lost", wallet=service.folder.name, how=how)
         return True
 
-    async def _empty_and_refill(self) -> None:
+    async def empty_and_refill(self) -> None:
         """An empty account must still end ids, and must notice new money."""
         callers = self.callers
         while self.cluster.plan.loses_journals and not await passes(self.calm, 0.3):

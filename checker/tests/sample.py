@@ -225,7 +225,8 @@ def sample() -> Record:
             {"height": 101, "name": "close", "withdrawals": 1},
             {"height": 156, "name": "fanout", "withdrawals": 0},
         ],
-        supply={"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"},
+        supplies=[{"granted": "310", "in_entries": "307", "in_deposits": "0", "in_heads": "0", "fees": "3"}],
+        assets={},
         entries={
             ACME: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 0): "100"},
             BOLT: {entry_id(MadeBy.MEMBER_PAYOUT, HEAD, 1): "170"},

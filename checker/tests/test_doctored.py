@@ -152,7 +152,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("settles_on_all_told", "a stale close won", {"ledger/0/head/certificate": OLD_CERTIFICATE}),
     ("payouts_are_exact", "a member unpaid", {f"ledger/0/entries/{ACME}": {}}),
     ("payouts_are_exact", "a withdrawal paid twice", {f"ledger/0/entries/{PAYEE}/again": "30"}),
-    ("payouts_are_exact", "money left in the head", {"ledger/0/supply/in_heads": "1"}),
+    ("payouts_are_exact", "money left in the head", {"ledger/0/supplies/0/in_heads": "1"}),
     ("exit_is_bounded", "late", {"ledger/0/head/settled_height": 147}),
     ("exit_is_bounded", "within the window", {"ledger/0/head/settled_height": 145}),
     ("exit_is_bounded", "a flood ate the window", {"ledger/0/congested": [120]}),

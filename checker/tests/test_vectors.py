@@ -7,12 +7,13 @@ import pytest
 
 from ..client.codec import Json, Reader
 from ..client.headers import header_bytes, header_hash, read_header
+from ..client.proofs import certificate_bytes, certificate_flaw, head_id, manifest_hash, skim_certificate
 from ..client.receipts import receipt_flaw
 from ..client.transfers import transfer_id
 
-VECTORS, HEAD_V3, ACCOUNTS = (
+VECTORS, HEAD_V3, ACCOUNTS, TRADES, AMENDMENTS = (
     json.loads((Path(__file__).parents[2] / f"vectors/{name}.json").read_text())
-    for name in ("receipts", "head_v3", "accounts")
+    for name in ("receipts", "head_v3", "accounts", "trades", "amendments")
 )
 
 
@@ -30,3 +31,20 @@ def test_it_reads_version_3() -> None:
     for case in ACCOUNTS["valid"]:
         if "operation" in (body := case["transfer"]["body"]):
             assert transfer_id(body) == case["id"]
+
+
+def test_it_reads_assets_and_offers() -> None:
+    for case in TRADES["valid"]:
+        assert transfer_id(case["transfer"]["body"]) == case["id"]
+    for case in TRADES["manifests"]:
+        assert case["error"] or head_id(case["manifest"]) == case["head_id"]
+
+
+def test_it_follows_amendments() -> None:
+    manifest = AMENDMENTS["manifest"]
+    assert (manifest_hash(manifest), head_id(manifest)) == (AMENDMENTS["hash"], AMENDMENTS["head_id"])
+    for certificate in AMENDMENTS["certificates"]:
+        assert certificate_flaw(manifest, certificate) is None
+        assert skim_certificate(Reader(certificate_bytes(certificate)))[1] == header_hash(certificate["header"])
+    for case in AMENDMENTS["receipts"]:
+        assert (receipt_flaw(manifest, case["receipt"], None) is None) == (case["error"] is None), case["name"]
