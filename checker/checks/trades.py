@@ -66,7 +66,8 @@ def trades_are_as_ordered(truth: Truth) -> Iterator[str]:
         link, takes = link_of(body), link_of(body).get("takes")
         legs = [_leg(out["address"], out, out.get("offer"), out["to_main_ledger"]) for out in body["outputs"]]
         if order:
-            due = order["from"], _legs(order["kind"], order), order.get("offer") and _offered(order["offer"])
+            source = order.get("from") or order["offer"]["maker" if order["kind"] == "retract" else "taker"]
+            due = source, _legs(order["kind"], order), order.get("offer") and _offered(order["offer"])
         elif takes and takes["offer"]["until"] is not None:
             due = takes["maker"], [_leg(takes["maker"], takes)], takes
         else:
