@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use headwater_format::{Chunk, Parcel, Seal, SealVersion, decode, encode};
-use headwater_fuzz::{HEAD, edit, sample_transfer};
+use headwater_fuzz::{HEAD, edit, edited, sample_transfer};
 use headwater_state::{State, check_transfers};
-use headwater_store::{Disk, FakeDisk, Record, StoreConfig, open};
+use headwater_store::{Chosen, Disk, FakeDisk, Record, StoreConfig, Verdicts, open};
 
 const CONFIG: StoreConfig = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 13 };
 
@@ -34,6 +34,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let parcel = Parcel { seal, signature: Default::default(), chunks: chunks.clone() };
         let round = Arc::new(state.execute(vec![parcel; 2], Vec::new(), &[&checked[0]; 2]));
         let certificate = Arc::new(HEAD.sign(round.header.clone(), Vec::new()));
+        let (previous, parcels) = (round.header.previous, round.inputs.parcels.clone());
+        let chosen = Arc::new(Chosen { previous, parcels, events: Vec::new() });
+        let _ = edited(&Verdicts::of(&round), bytes).map(|it| it.into_round(&chosen));
+        if round.header.number % 2 == 0 {
+            log.append(&[Record::Chosen(chosen)]).unwrap();
+        }
         log.append(&[Record::Round(round.clone()), Record::Certified(certificate)]).unwrap();
         rounds.push(round);
     }

@@ -9,7 +9,6 @@ from ..client.codec import COIN, Json, asset_of, is_sub_account, is_within, owne
 from ..record import history_digest
 from .chain import where
 from .replay import Highest, Movement, Truth
-from .rules import link_of
 
 
 def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
@@ -109,16 +108,11 @@ def _expected(truth: Truth, scope: str, subject: str, is_wide: bool) -> dict[int
     def concerns(address: str) -> bool:
         return scope == "all" or (is_within(address, subject) if scope == "addresses" else subject == owner_of(address))
 
-    def is_taker(move: Movement) -> bool:
-        if move.kind == "offer_ended":
-            return concerns(link_of(truth.bodies[move.id])["takes"]["offer"]["taker"])
-        return move.kind == "offered" and concerns((truth.entries[move.entry].offer or {})["taker"])
-
     moves = truth.movements if is_wide else [seen for move in truth.movements for seen in _as_of_old(move)]
     paid_from = {move.id for move in moves if move.kind == "spent" and concerns(move.address)}
     by_snapshot = defaultdict(list)
     for move in moves:
-        if concerns(move.address) or (move.kind == "withdrawal" and move.id in paid_from) or is_taker(move):
+        if concerns(move.address) or (move.kind == "withdrawal" and move.id in paid_from):
             by_snapshot[move.snapshot].append(move)
     return by_snapshot
 

@@ -145,8 +145,9 @@ class Truth:
         made = self.entries[entry] = Entry(int(out["amount"]), out["address"], number, asset_of(out), out.get("offer"))
         self._change(number, made, 1)
         self.movements += [
-            Movement(number, source, kind, made.address, part, entry, out.get("reference", ""), made.asset)
+            Movement(number, source, kind, side, part, entry, out.get("reference", ""), made.asset)
             for kind, part in parts.items()
+            for side in made.sides
             if part
         ]
 
@@ -184,26 +185,28 @@ class Truth:
             if not self._extend_chain(transfer, spent[0], operation):
                 return "it does not follow its account's last link or change of key"
             spent = spent[1:]
-        inputs = [self.entries[each] for each in spent if each in self.entries]
-        if len(inputs) < len(spent) or any(entry.spent_by for entry in inputs):
+        inputs = {each: self.entries[each] for each in spent if each in self.entries}
+        if len(inputs) < len(spent) or any(entry.spent_by for entry in inputs.values()):
             return "an input is missing or spent"
-        if flaws_of(body) or not is_balanced(body, inputs):
+        if flaws_of(body) or not is_balanced(body, inputs.values()):
             return "it is malformed or unbalanced"
         self._pay_out(number, transfer, body["outputs"], self._take_in(number, transfer, inputs))
         if not is_valid_at(body, header["ledger_height"]):
             return "it is outside its interval"
-        return offer_flaw(body, dict(zip(spent, inputs, strict=True)))
+        return offer_flaw(body, inputs)
 
-    def _take_in(self, number: int, transfer: str, inputs: list[Entry]) -> dict[str, Counter[tuple[str, int]]]:
+    def _take_in(self, number: int, transfer: str, inputs: dict[str, Entry]) -> dict[str, Counter[tuple[str, int]]]:
         """What each address has put in of each asset, under the name that it has if it comes back."""
         put_in = {kind: Counter[tuple[str, int]]() for kind in ("returned", "change")}
-        for entry in inputs:
+        for each, entry in inputs.items():
+            for side in entry.sides if entry.offer else ():
+                ended = Movement(number, transfer, "offer_ended", side, entry.amount, each, "", entry.asset)
+                self.movements.append(ended)
             entry.spent_in, entry.spent_by = number, transfer
             put_in["returned" if entry.offer else "change"][entry.address, entry.asset] += entry.amount
             self._change(number, entry, -1)
-        for kind, sums in (("spent", put_in["change"]), ("offer_ended", put_in["returned"])):
-            for (address, asset), amount in sums.items():
-                self.movements.append(Movement(number, transfer, kind, address, amount, "", "", asset))
+        for (address, asset), amount in put_in["change"].items():
+            self.movements.append(Movement(number, transfer, "spent", address, amount, "", "", asset))
         return put_in
 
     def _pay_out(

@@ -18,6 +18,10 @@ class Entry:
     spent_in: int | None = None
     spent_by: str | None = None
 
+    @property
+    def sides(self) -> list[str]:
+        return [self.address, self.offer["taker"]] if self.offer else [self.address]
+
     def unspent_at(self, snapshot: int) -> bool:
         return self.made_in <= snapshot and (self.spent_in is None or self.spent_in > snapshot)
 

@@ -126,8 +126,7 @@ def offer_lists_are_true(truth: Truth) -> Iterator[str]:
         due = [
             offered
             for entry, offered in offers
-            if entry.unspent_at(reply["snapshot"])
-            and any(is_within(side, event["subject"]) for side in (entry.address, offered["offer"]["taker"]))
+            if entry.unspent_at(reply["snapshot"]) and any(is_within(side, event["subject"]) for side in entry.sides)
         ]
         listed = [{field: it[field] for field in it.keys() - {"code", "decimals"}} for it in reply["offers"]]
         if listed != (due[: len(listed)] if reply["next"] else due):
@@ -142,15 +141,15 @@ def incoming_is_exact(truth: Truth) -> Iterator[str]:
             pages[event["subject"]].append(event)
     for account, read in pages.items() if truth.ledger else ():
         due = [
-            (move.snapshot, move.entry, move.amount, move.asset)
+            (move.snapshot, move.entry, move.kind, move.amount, move.asset)
             for move in truth.movements
             if move.kind in ("received", "deposit") and is_within(move.address, account)
         ]
-        got: list[tuple[int, str, int, int]] = []
+        got: list[tuple[int, str, str, int, int]] = []
         for event in read:
             items = (item for item in event["reply"]["payments"] if int(item["amount"]))
             start = len(got)
-            got += [(item["snapshot"], item["entry"], int(item["amount"]), asset_of(item)) for item in items]
+            got += [(it["snapshot"], it["entry"], it["kind"], int(it["amount"]), asset_of(it)) for it in items]
             left_out = [each for each in due[len(got) : len(got) + 1] if each[0] <= truth.told.before(event["t0"])]
             if got[start:] != due[start : len(got)] or (event["reply"]["caught_up"] and left_out):
                 yield f"{where(event)}: it lists {got[start:]}, and the chain has {due[start : len(got) + 1]}"

@@ -44,6 +44,8 @@ pub struct Plot {
     last_true_round: u64,
     first_votes: Option<Beat>,
     first_certificates: Option<Message>,
+    /// Each connection is two TLS sessions. This gives the binding of one for that of the other.
+    pub other_halves: BTreeMap<[u8; 32], [u8; 32]>,
     pub smuggled: Vec<Vec<u8>>,
     parcels: BTreeMap<u64, (Seal, Vec<Chunk>)>,
 }

@@ -95,8 +95,12 @@ async fn stand_between(
     ensure!(!shared.plot().has_own_lane(), "the liar's node would give away its other lane");
     let mut callee = securer.dial(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?).await?;
     let mut caller = securer.accept(socket).await?;
-    let (hello, callers_key) =
-        sign_again(caller.receive().await?, [caller.binding, callee.binding], &folder)?;
+    let bindings = [caller.binding, callee.binding];
+    let mut hello: Hello = caller.receive().await?;
+    let ((.., joins), _) = &mut hello;
+    *joins = joins.and_then(|first| shared.plot().other_halves.get(&first).copied());
+    shared.plot().other_halves.extend([bindings.into(), (callee.binding, caller.binding)]);
+    let (hello, callers_key) = sign_again(hello, bindings, &folder)?;
     callee.send(&hello).await?;
     let reply = callee.receive::<Result<Hello, String>>().await?.map_err(|why| anyhow!(why))?;
     let (reply, callees_key) = sign_again(reply, [callee.binding, caller.binding], &folder)?;

@@ -2,12 +2,14 @@
 
 import json
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from ..checks import CHECKS, judge
+from ..checks.replay import Truth
 from ..client.transfers import output
 from ..record import Record
 from .sample import (
@@ -27,6 +29,7 @@ from .sample import (
     rounds,
     sample,
 )
+from .trade_sample import trade_sample
 
 REMOVE = object()
 ITEMS = feed_of_acme()["payments"]
@@ -118,6 +121,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ),
     ("chains_need_no_wait", "overtaken", {"answer/1/answer": {"outcome": "refused", "code": "input_missing"}}),
     ("saving_needs_everyone", "saved without one", {"silent/+": {"t0": 1.9, "t": 3, "node": 1}}),
+    ("false_votes_save_nothing", "a false hold counted", {"false_votes/+": {"t0": 1.9, "t": 3, "victims": [0]}}),
     ("lease_runs_out", "saved while cut off", {"cut_off/+": {"t0": 1.4, "t": 3, "node": 1}}),
     ("reads_are_fresh", "behind another client", {"barrier/0/reply/snapshot": 1}),
     ("reads_are_fresh", "behind what was signed", {"status/0/reply/signed": 3}),
@@ -216,10 +220,37 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("wallet_remembers", "forgotten with the journal", {"journal_lost/+": JOURNAL_LOST, "wallet/1/reply": NOT_FOUND}),
     ("wallet_remembers", "other details", {"wallet/0/reply": PENDING, "wallet/1/action": "alter"}),
 ]
+TAKES = "built/1/body/operation/link"
+TRADE_LIES: list[tuple[str, str, dict[str, Any]]] = [
+    ("chain_obeys_rules", "one asset for another", {"built/1/body/outputs/1/asset": 1}),
+    ("chain_obeys_rules", "an asset's total", {"round/1/header/assets/0/member_totals": [5, 0]}),
+    ("chain_obeys_rules", "totals that stay in their places", {"round/132/header/member_totals": [100, 0]}),
+    ("chain_obeys_rules", "taken after it lapsed", {"built/1/body/valid_until": 10}),
+    ("chain_obeys_rules", "taken on other terms", {f"{TAKES}/takes/amount": "6"}),
+    (
+        "chain_obeys_rules",
+        "taken below its price",
+        {f"{offer}/offer/price/amount": "101" for offer in ("built/0/body/outputs/0", f"{TAKES}/takes")},
+    ),
+    ("trades_are_as_ordered", "one leg", {"built/1/body/outputs/1/address": PAYEE}),
+    ("trades_are_as_ordered", "another price", {"trade_order/0/order/price/amount": "101"}),
+    ("trades_are_as_ordered", "no order", {"trade_order/1/order/id": "trade-1"}),
+    ("trade_reports_are_true", "cancelled yet swapped", {"trade/1/reply": {"status": "cancelled"}}),
+    ("trade_reports_are_true", "other terms shown", {"trade/0/reply/offer/until": 10}),
+    ("trade_reports_are_true", "other details taken", {"trade/1/action": "alter"}),
+    ("trade_reports_are_true", "pending for ever", {"trade/1/action": "last_look", "trade/1/reply": PENDING}),
+    ("offer_lists_are_true", "one left out", {"offers/0/reply/offers": []}),
+    ("offer_lists_are_true", "one that is taken", {"offers/0/reply/snapshot": 2}),
+    ("incoming_is_exact", "bonds as coins", {"incoming/0/reply/payments/0/asset": REMOVE}),
+    ("incoming_is_exact", "the price left out", {"incoming/0/reply/payments/1": REMOVE}),
+    ("amendments_take_every_step", "unannounced", {"round/66/header/changing/step": "turning"}),
+    ("amendments_take_every_step", "hurried", {"round/65/header/changing/step": "announcing"}),
+    ("amendments_need_everyone", "one never approved", {"approval/1": REMOVE}),
+]
 
 
-def doctored(edits: dict[str, Any]) -> Record:
-    record: Record = defaultdict(list, json.loads(json.dumps(sample())))
+def doctored(edits: dict[str, Any], true: Callable[[], Record] = sample) -> Record:
+    record: Record = defaultdict(list, json.loads(json.dumps(true())))
     for path, value in edits.items():
         *steps, last = (int(step) if step.isdigit() else step for step in path.split("/"))
         place: Any = record
@@ -245,8 +276,17 @@ def test_a_lie_is_caught(check: str, edits: dict[str, Any]) -> None:
     assert check in judge(doctored(edits))
 
 
+@pytest.mark.parametrize(
+    ("name", "edits"), [pytest.param(name, edits, id=f"{name}: {lie}") for name, lie, edits in TRADE_LIES]
+)
+def test_a_lie_about_a_trade_or_an_amendment_is_caught(name: str, edits: dict[str, Any]) -> None:
+    (check,) = (check for check in CHECKS if check.__name__ == name)
+    assert not list(check(Truth(doctored({}, trade_sample))))
+    assert list(check(Truth(doctored(edits, trade_sample))))
+
+
 def test_every_check_has_a_lie_and_a_promise() -> None:
     readme = (Path(__file__).parents[1] / "README.md").read_text()
     for check in CHECKS:
-        assert check.__name__ in {name for name, _, _ in LIES}
+        assert check.__name__ in {name for name, _, _ in LIES + TRADE_LIES}
         assert f"`{check.__name__}`" in readme
