@@ -67,9 +67,16 @@ async fn main() -> Result<()> {
 }
 
 /// The same hello for another session, and the key that has signed it.
-fn sign_again(hello: Hello, bindings: [[u8; 32]; 2], folder: &Path) -> Result<(Hello, SecretKey)> {
-    let (introduction, signature) = hello;
-    let [old, new] = bindings.map(|it| hash_of("link", &(LINK_VERSION, it, introduction)));
+fn sign_again(
+    hello: Hello,
+    bindings: [[u8; 32]; 2],
+    folder: &Path,
+    shared: &Shared,
+) -> Result<(Hello, SecretKey)> {
+    let (mut introduction, signature) = hello;
+    let old = hash_of("link", &(LINK_VERSION, bindings[0], introduction));
+    introduction.4 = introduction.4.and_then(|it| shared.plot().other_halves.get(&it).copied());
+    let new = hash_of("link", &(LINK_VERSION, bindings[1], introduction));
     let homes = folder.read_dir()?.flatten().map(|it| it.path());
     let files = homes.flat_map(|home| ["head.key", "next/head.key"].map(|it| home.join(it)));
     let mut keys = files.filter_map(|file| read_key(&file).ok());
@@ -96,14 +103,12 @@ async fn stand_between(
     let mut callee = securer.dial(TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?).await?;
     let mut caller = securer.accept(socket).await?;
     let bindings = [caller.binding, callee.binding];
-    let mut hello: Hello = caller.receive().await?;
-    let ((.., joins), _) = &mut hello;
-    *joins = joins.and_then(|first| shared.plot().other_halves.get(&first).copied());
     shared.plot().other_halves.extend([bindings.into(), (callee.binding, caller.binding)]);
-    let (hello, callers_key) = sign_again(hello, bindings, &folder)?;
+    let (hello, callers_key) = sign_again(caller.receive().await?, bindings, &folder, &shared)?;
     callee.send(&hello).await?;
     let reply = callee.receive::<Result<Hello, String>>().await?.map_err(|why| anyhow!(why))?;
-    let (reply, callees_key) = sign_again(reply, [callee.binding, caller.binding], &folder)?;
+    let (reply, callees_key) =
+        sign_again(reply, [callee.binding, caller.binding], &folder, &shared)?;
     caller.send(&Ok::<_, String>(reply)).await?;
 
     let (liar, peer, key, ((_, _, place, ..), _)) = match liar_dials {
