@@ -132,6 +132,7 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
         await callers.until_one_pays()
         await callers.take_last_look()
         await callers.look_at_all_finished()
+        await callers.list_present_members()
     await readers.catch_up(readers.newest_told)
     recorder.write("healthy", t0=recorder.now())
     recorder.write("quiet")

@@ -68,6 +68,13 @@ class WalletCallers:
         if service.command[0] == cluster.new_binary or not cluster.began_before_0_6:
             cluster.give_ledger_to(service)
 
+    async def list_present_members(self) -> None:
+        """The one that is left in the end may be a joiner."""
+        for service in self.services if self.cluster.plan.amends else ():
+            self.configure(service)
+            await service.stop()
+            await service.start()
+
     async def make_journal(self, service: Service) -> None:
         first = ["--first"] if service.command[0] == self.cluster.new_binary else []
         await self.cluster.cli(service.folder, "wallet", "init", *first, binary=service.command[0])

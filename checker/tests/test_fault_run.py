@@ -1,4 +1,4 @@
-"""One short run on real processes."""
+"""Short runs on real processes."""
 
 import asyncio
 import os
@@ -6,6 +6,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from ..checks import judge
+from ..client.codec import Json
+from ..harness.cluster import Plan
 from ..harness.run import plan_for, run
 from ..record import load
 from ..summary import coverage
@@ -14,15 +16,27 @@ FAULTS = ["kill_all", "pause", "partition", "ledger_cut", "old_disk", "empty_dis
 FAULTS += ["kill_leaders", "lose_each_in_turn", "lose_group", "go_on_with_two"]
 
 
-def test_promises_hold_under_faults(tmp_path: Path) -> None:
+def checked(folder: Path, plan: Plan) -> Json:
+    """What the run has covered."""
     binary = Path(os.environ.get("HEADWATER_BIN", Path(__file__).parents[2] / "target/release/headwater"))
     assert binary.is_file(), "run `cargo build --release`, or set HEADWATER_BIN"
+    asyncio.run(run(binary, folder, plan))
+    record = load(folder)
+    assert judge(record) == {}
+    return coverage(record)
+
+
+def test_promises_hold_under_faults(tmp_path: Path) -> None:
     # With no time given, each fault strikes once.
     plan = replace(plan_for(0, 0, "stale_close", FAULTS), members=3, groups=1, history_mib=16, traders=12)
-    asyncio.run(run(binary, tmp_path, plan))
-    record = load(tmp_path)
-    assert judge(record) == {}
-    covered = coverage(record)
+    covered = checked(tmp_path, plan)
     assert covered["faults"].keys() == set(FAULTS)
     assert covered["answers"].keys() >= {"saved", "rejected:input_spent", "refused:bad_witness", "pending"}
     assert covered["wallet"].keys() >= {"saved", "cancelled"}
+
+
+def test_trades_hold_while_a_firm_joins(tmp_path: Path) -> None:
+    plan = replace(plan_for(0, 0, "stale_close", ["join"]), members=2, traders=4, market=True, amends=True)
+    covered = checked(tmp_path, plan)
+    assert covered["amendments"]["joiner"] >= 1
+    assert covered["trades"].keys() >= {"offer:saved", "reservation:saved"}
