@@ -358,6 +358,19 @@ paths:
           description: Its certificate
           content: { application/json: { schema: { $ref: "#/components/schemas/Certificate" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/snapshots/{number}/ancestors:
+    get:
+      operationId: ancestors
+      summary: Show that a snapshot descends from an earlier one
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/number"
+        - { name: to, in: query, description: The earlier snapshot. The default is 0., schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: The way down, or its first 512 steps
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ancestors" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/history:
     get:
       operationId: history
@@ -1010,6 +1023,9 @@ components:
         checkpoint: { $ref: "#/components/schemas/Checkpoint" }
         last: { type: boolean }
         assets: { type: array, items: { $ref: "#/components/schemas/AssetTotals" }, description: All but the coin. }
+        edition: { $ref: "#/components/schemas/Count", description: That of its manifest. }
+        changing: { type: object, description: How far an amendment has come. }
+        landmarks: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
     OtherOwners:
       type: object
       required: [total, count, root]
@@ -1049,8 +1065,27 @@ components:
         proof: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
         links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         certificate: { $ref: "#/components/schemas/SignedHeader" }
+        descent: { $ref: "#/components/schemas/Descent" }
         later: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+    Descent:
+      description: Ties a header from before a firm joined or replaced its keys to one that the present members signed.
+      type: object
+      required: [certificate, ancestors]
+      properties:
+        certificate: { $ref: "#/components/schemas/SignedHeader" }
+        ancestors: { $ref: "#/components/schemas/Ancestors" }
+    Ancestors:
+      type: array
+      items:
+        oneOf:
+          - type: object
+            required: [previous, landmarks, rest]
+            properties:
+              previous: { $ref: "#/components/schemas/Bytes32" }
+              landmarks: { type: array, items: { $ref: "#/components/schemas/Bytes32" } }
+              rest: { $ref: "#/components/schemas/Bytes32" }
+          - $ref: "#/components/schemas/Header"
     SignedHeader:
       type: object
       required: [header, signatures]
@@ -1065,6 +1100,7 @@ components:
         account: { $ref: "#/components/schemas/AccountProof" }
         links: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         certificate: { $ref: "#/components/schemas/SignedHeader" }
+        descent: { $ref: "#/components/schemas/Descent" }
         later: { type: array, items: { $ref: "#/components/schemas/HeaderLink" } }
         holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
     AccountProof:
@@ -1132,6 +1168,8 @@ components:
         totals_root: { $ref: "#/components/schemas/Bytes32" }
         hidden: { $ref: "#/components/schemas/Bytes32" }
         accounts: { $ref: "#/components/schemas/Bytes32" }
+        changing: { type: boolean }
+        landmarks: { $ref: "#/components/schemas/Bytes32" }
     Hold:
       type: object
       required: [number, signature]

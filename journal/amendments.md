@@ -15,7 +15,7 @@ About 60 places check a certificate, a receipt or a round against one `&Manifest
 | Each manifest has the one before in its bytes | An `Amend` of 16 members passes the ledger's 16 KB at the third amendment. |
 | **A manifest carries the earlier ones outside its bytes** | `amends.previous` pins them. No signature changed, and an operator has one file. |
 
-The price is that `verify` now accepts old keys, so whoever keeps a best certificate must rank by edition. Views and kits also grow by up to 4.7 KB for each amendment, which is why there are at most 256.
+The price was that `verify` accepted old keys, which [let them make up history](former-members.md). Whoever keeps a best certificate must still rank by edition. Views and kits also grow by up to 4.7 KB for each amendment, which is why there are at most 256.
 
 `/v1/manifest` still gives the first manifest. Programs compare its hash with a head id that they trust, and an amended one would pass that test whoever wrote it.
 
@@ -72,7 +72,6 @@ In the other two, links and recovery took a member 56 and 37 ms. The last had a 
 
 ## What is left
 
-1. A wallet or an archive believes any certificate of an old manifest. So liars who get all head keys of one, for example from firms that have all left, could show it a false payment. It should check old rounds backwards from a certificate of the newest manifest.
 2. A group cannot replace its keys, because its nodes know each other by the head key. Its approval is refused.
 3. A joiner does not check the state for account records of its funds key. Its operator is told to.
 4. Nothing checks a watchtower's fuel for a higher fee in advance, or that a leaver has no deposit under way. A member that joins, leaves or changes its key refuses transfers, but still answers reads.

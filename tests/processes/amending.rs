@@ -12,6 +12,7 @@ use headwater_format::{Address, Answer, Entry, Output, Refusal, TransferId, enco
 use headwater_guard::fuel_plan;
 use serde_json::Value;
 
+use crate::former_members;
 use crate::support::*;
 
 fn node(net: &Net, index: usize) -> String {
@@ -117,11 +118,16 @@ async fn check_papers(net: &Net, paid: &[TransferId]) {
         client.receipt(id).await.unwrap().verify(&manifest, None).unwrap();
     }
     let owner = net.address(member(1)).owner;
-    let statement = at(net, 0, &format!("statement --owner {owner}")).unwrap();
-    std::fs::write(net.root().join("statement.json"), statement.to_string()).unwrap();
-    run(net.root(), "statement --verify statement.json --manifest newest.json");
+    let from = client.receipt(paid[0]).await.unwrap().verify(&manifest, None).unwrap();
     at(net, 0, "archive save archive").unwrap();
     run(net.root(), "archive verify archive --manifest newest.json");
+    for options in
+        [String::new(), format!("--from {from}"), format!("--from {from} --archive archive")]
+    {
+        let statement = at(net, 0, &format!("statement --owner {owner} {options}")).unwrap();
+        std::fs::write(net.root().join("statement.json"), statement.to_string()).unwrap();
+        run(net.root(), "statement --verify statement.json --manifest newest.json");
+    }
 }
 
 #[tokio::test]
@@ -198,6 +204,7 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
     let paid = finish(&net, &approve, 0, 1).await;
     replace_disk(&net, 1).await;
     check_papers(&net, &paid).await;
+    former_members::cannot_make_up_history(&net, paid[0]).await;
 
     net.members().for_each(|(_, process)| process.kill());
     let kit = net.root().join("old-kit.json");

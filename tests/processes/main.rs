@@ -9,6 +9,7 @@ mod commands;
 mod deposits;
 mod endpoints;
 mod exit;
+mod former_members;
 mod group;
 mod history;
 mod hosting;

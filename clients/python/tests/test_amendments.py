@@ -20,7 +20,10 @@ def test_an_amended_manifest_keeps_the_heads_id_and_needs_those_before_it():
 def test_certificates_of_every_step_verify():
     for given in VECTORS["certificates"]:
         certificate = Certificate.model_validate_json(json.dumps(given))
-        certificate.verify(MANIFEST)
+        certificate.verify(MANIFEST if certificate.header.edition else MANIFEST.earlier[0])
+        if not certificate.header.edition:
+            with pytest.raises(Invalid, match="before a firm joined"):
+                certificate.verify(MANIFEST)
     with pytest.raises(Invalid, match="a later manifest"):
         certificate.verify(MANIFEST.earlier[0])
 

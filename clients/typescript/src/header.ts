@@ -55,6 +55,7 @@ export const Header = z.discriminatedUnion("version", [
     assets: z.array(AssetTotals).optional(),
     edition: U32.optional(),
     changing: Changing.optional(),
+    landmarks: z.array(Hex32).optional(),
   }),
 ]);
 export type Header = z.output<typeof Header>;
@@ -76,6 +77,7 @@ const PublicHeader = z.object({
   accounts: Hex32.optional(),
   /** An amendment was under way, so the header is only as good as a member that stays. */
   changing: z.boolean().optional(),
+  landmarks: Hex32.optional(),
 });
 
 export const ShownHeader = z.union([Header, PublicHeader]);
@@ -144,8 +146,15 @@ export function headerHash(header: ShownHeader): string {
     : accounts === undefined
       ? hashOf("summary", SUMMARY, shown)
       : hashOf("summary", SUMMARY_V3, [shown, accounts]);
-  return chainedHash(header.head, header.number, header.previous, summary);
+  const digest = withLandmarks(summary, shown.landmarks);
+  return chainedHash(header.head, header.number, header.previous, digest);
 }
+
+export const landmarksHash = (landmarks: string[] = []): string | undefined =>
+  landmarks.length === 0 ? undefined : hashOf("landmarks", list(HASH), landmarks);
+
+export const withLandmarks = (rest: string, landmarks: string | undefined): string =>
+  landmarks === undefined ? rest : hashOf("landmarked", PAIR, [rest, landmarks]);
 
 export const isChanging = (header: ShownHeader): boolean =>
   "changing" in header && Boolean(header.changing);
@@ -197,7 +206,8 @@ function hiddenHash(header: Extract<Header, { version: 2 | 3 }>): string {
 }
 
 function summarize(header: Extract<Header, { version: 2 | 3 }>) {
-  return { ...header, totals_root: totalsRoot(header), hidden: hiddenHash(header) };
+  const landmarks = landmarksHash(header.version === 3 ? header.landmarks : []);
+  return { ...header, totals_root: totalsRoot(header), hidden: hiddenHash(header), landmarks };
 }
 
 export function chainedHash(head: string, number: bigint, previous: string, summary: string) {

@@ -189,6 +189,7 @@ export function verifyCertificate(certificate: Certificate, newest: Manifest): v
   const [manifest] = manifestsOf(header, newest);
   const { withdrawals, member_totals } = header;
   verifySigned(header, signatures, manifest);
+  ensurePresent(manifest, newest);
   const fits = member_totals.length === manifest.members.length;
   ensure(fits, "MemberCount", "it needs one total for each member");
   const isListed =
@@ -203,6 +204,19 @@ export function verifyCertificate(certificate: Certificate, newest: Manifest): v
     const isNamed = manifest.assets?.some(({ asset }) => asset === row.asset) ?? false;
     ensure(addsUp && isNamed, "Unbalanced", "an asset does not add up");
   }
+}
+
+/** Whether all members of `later` sign under `signers` too, with the same head keys. */
+export const speaksFor = (signers: Manifest, later: Manifest): boolean =>
+  later.members.every(({ keys }) => signers.members.some((it) => it.keys.head === keys.head));
+
+export function ensurePresent(signers: Manifest, manifest: Manifest): void {
+  ensure(
+    speaksFor(signers, manifest),
+    "FormerMembers",
+    "it is from before a firm joined or replaced its keys: get it again from a member, " +
+      "or check it with the manifest of its time if you trust those keys",
+  );
 }
 
 export function verifySigned(header: ShownHeader, signatures: string[], newest: Manifest): void {

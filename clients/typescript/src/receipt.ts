@@ -4,11 +4,20 @@ import * as P from "micro-packed";
 import { z } from "zod";
 
 import { signsHold } from "./beat.js";
+import { Descent, SignedHeader, verifyDescent } from "./descent.js";
 import { ensure } from "./errors.js";
 import { chainedHash, type Header, headerHash, isChanging, ShownHeader } from "./header.js";
-import { fromJson, HeaderSignature, Hex32, HoldSignature, toJson, U32, U64 } from "./json.js";
+import { fromJson, Hex32, HoldSignature, toJson, U32, U64 } from "./json.js";
 import { merkleRoot, parent } from "./merkle.js";
-import { checkManifest, everyPair, type Manifest, manifestsOf, verifySigned } from "./proofs.js";
+import {
+  checkManifest,
+  ensurePresent,
+  everyPair,
+  type Manifest,
+  manifestsOf,
+  speaksFor,
+  verifySigned,
+} from "./proofs.js";
 import { Body, bodyId } from "./transfer.js";
 import { HASH, hashOf } from "./wire.js";
 
@@ -25,7 +34,8 @@ type HeaderLink = z.output<typeof HeaderLink>;
 /** The part of a receipt which shows that a snapshot is saved. */
 export const SavedHeader = z.object({
   links: z.array(HeaderLink),
-  certificate: z.object({ header: ShownHeader, signatures: z.array(HeaderSignature) }),
+  certificate: SignedHeader,
+  descent: Descent.optional(),
   later: z.array(HeaderLink).optional(),
   holds: z.array(z.object({ number: U64, header: Hex32.optional(), signature: HoldSignature })),
 });
@@ -81,22 +91,38 @@ export function verifyChain(receipt: SavedHeader, manifest: Manifest): ShownHead
 }
 
 export function verifySaved(
-  { certificate, later = [], holds }: SavedHeader,
+  receipt: SavedHeader,
   own: ShownHeader,
   manifest: Manifest,
   settled?: Header | number,
 ): void {
+  let signers = savers(receipt, own, manifest, settled);
+  // Former members can go on signing under their manifest.
+  if (receipt.descent !== undefined && !speaksFor(signers, manifest)) {
+    signers = verifyDescent(receipt.descent, manifest, receipt.certificate.header);
+  }
+  ensurePresent(signers, manifest);
+}
+
+/** The manifest whose members say that the snapshot is saved. */
+function savers(
+  { certificate, later = [], holds }: SavedHeader,
+  own: ShownHeader,
+  manifest: Manifest,
+  settled?: Header | number,
+): Manifest {
   const certified = certificate.header;
+  const [signers, next] = manifestsOf(certified, manifest);
   // A certificate alone may be one that a liar hid from the other members. And every head starts
   // with snapshot 0.
-  if (certified.number - own.number >= MAX_OPEN_ROUNDS || own.number === 0n) return;
+  if (certified.number - own.number >= MAX_OPEN_ROUNDS || own.number === 0n) return signers;
   const chain = follow(certified, later);
   const isCovered = (number: bigint, hash?: string) =>
     isV1(certified)
       ? number >= certified.number
       : chain.some((place) => place.number === number && place.hash === hash);
-  if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return;
-  if (typeof settled === "number" && isCovered(BigInt(settled))) return;
+  if (typeof settled === "object" && isCovered(settled.number, headerHash(settled))) return signers;
+  if (typeof settled === "number" && isCovered(BigInt(settled))) return signers;
   ensure(holds.length > 0, "NeedsSettlement", "it has no holds: give the settled header");
   const areBy = ({ members }: Manifest) =>
     everyPair(members, holds, (card, { number, header, signature }) => {
@@ -108,9 +134,9 @@ export function verifySaved(
       return covers && signsHold(signature, card.keys.head, certified.head, digest);
     });
   // The last snapshots of one manifest may be held by the members of the next.
-  const [signers, next] = manifestsOf(certified, manifest);
-  const areHeld = areBy(signers) || (isChanging(certified) && next !== undefined && areBy(next));
-  ensure(areHeld, "Holds", "not every member has a valid hold for that snapshot");
+  if (isChanging(certified) && next !== undefined && areBy(next)) return next;
+  ensure(areBy(signers), "Holds", "not every member has a valid hold for that snapshot");
+  return signers;
 }
 
 const isV1 = (header: ShownHeader): boolean => header.manifest === undefined;

@@ -27,7 +27,8 @@ test("whole headers of every step have the hash that was signed", () => {
       JSON.stringify({ ...shown, certificate: { header, signatures } }),
     );
     const settled = hw.parseHeader(JSON.stringify(header));
-    assert.equal(hw.verifyReceipt(receipt, manifest, receipt.id, settled), 7);
+    const its = header.edition ? manifest : manifest.earlier[0];
+    assert.equal(hw.verifyReceipt(receipt, its, receipt.id, settled), 7);
   }
 });
 

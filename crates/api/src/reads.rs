@@ -228,3 +228,11 @@ pub struct Snapshots {
     /// The next request's `after`.
     pub next: u64,
 }
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AncestorsQuery {
+    /// The number of the earlier header.
+    #[serde(default)]
+    pub to: u64,
+}

@@ -6,8 +6,8 @@ use borsh::BorshDeserialize;
 use headwater_api::*;
 use headwater_files::ExitKit;
 use headwater_format::{
-    AccountReceipt, Address, Answer, AppliedRound, Asset, Certificate, DepositId, EntryId, HeadId,
-    Manifest, PublicKey, Receipt, Refusal, TransferId, decode,
+    AccountReceipt, Address, Ancestor, Answer, AppliedRound, Asset, Certificate, DepositId,
+    EntryId, HeadId, Manifest, PublicKey, Receipt, Refusal, TransferId, decode,
 };
 use headwater_http::failover::Cause;
 use headwater_http::retry::advised;
@@ -276,6 +276,14 @@ impl Client {
     /// The newest saved snapshot, behind the read barrier.
     pub async fn latest_snapshot(&self) -> Result<Certificate, Error> {
         self.json(self.get("/v1/snapshots/latest")).await
+    }
+
+    /// The way from header `from` down to header `to`, or the start of it. Not yet verified.
+    pub async fn ancestors(&self, from: u64, to: u64) -> Result<Vec<Ancestor>, Error> {
+        self.json(
+            self.get(&format!("/v1/snapshots/{from}/ancestors")).query(&AncestorsQuery { to }),
+        )
+        .await
     }
 
     pub async fn snapshots(&self, query: SnapshotsQuery) -> Result<Snapshots, Error> {

@@ -48,7 +48,9 @@ impl ExitKit {
     pub fn read(path: &Path) -> Result<Self> {
         let kit: Self = read_json(path)?;
         kit.manifest.check().with_context(|| path.display().to_string())?;
-        kit.certificate.verify(&kit.manifest).with_context(|| path.display().to_string())?;
+        kit.certificate
+            .verify_in_its_edition(&kit.manifest)
+            .with_context(|| path.display().to_string())?;
         Ok(kit)
     }
 

@@ -53,6 +53,12 @@ pub enum BadCertificate {
     Unbalanced,
     #[error("a member's signature is wrong")]
     Signature,
+    #[error(
+        "it is from before a firm joined or replaced its keys, and the former keys could have made \
+         it up since: get it again from a member, or check it with the manifest of its time if you \
+         trust those keys"
+    )]
+    FormerMembers,
 }
 
 impl Certificate {
@@ -60,14 +66,21 @@ impl Certificate {
         self.header.number
     }
 
-    /// Under `manifest`, or an earlier one. Keys that have left the head can still sign under
-    /// theirs, so whoever compares certificates goes by [`Self::rank`].
+    /// That every member of `manifest` has signed it.
     pub fn verify(&self, manifest: &Manifest) -> Result<(), BadCertificate> {
+        self.verify_in_its_edition(manifest)?;
+        let is_by_all = manifest.at(self.header.edition()).speaks_for(manifest);
+        if is_by_all { Ok(()) } else { Err(BadCertificate::FormerMembers) }
+    }
+
+    /// Under `manifest`, or an earlier one. Former members can still sign under theirs, so the caller
+    /// must go by [`Self::rank`], or have a later header that descends from this one.
+    pub fn verify_in_its_edition(&self, manifest: &Manifest) -> Result<(), BadCertificate> {
         let claims = self.claims(manifest.head_id(), manifest)?;
         if all_valid(&claims) { Ok(()) } else { Err(BadCertificate::Signature) }
     }
 
-    /// Checks all but the signatures, and returns those for a batch. `head` is the manifest's id.
+    /// Likewise, but leaves the signatures for a batch. `head` is the manifest's id.
     pub fn claims(&self, head: HeadId, manifest: &Manifest) -> Result<Vec<Claim>, BadCertificate> {
         let manifest = manifest.at(self.header.edition());
         let (header, members) = (&self.header, manifest.members.len());

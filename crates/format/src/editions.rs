@@ -90,6 +90,11 @@ impl Manifest {
         before.take_while(|it| it.members == at.members).last().unwrap_or(at).edition()
     }
 
+    /// Whether all members of `later` sign under this manifest too, with the same head keys.
+    pub fn speaks_for(&self, later: &Self) -> bool {
+        later.members.iter().all(|card| self.member_of(&card.keys.head).is_some())
+    }
+
     /// The edition in which this head key came.
     pub fn first_with(&self, head_key: &PublicKey) -> Option<Self> {
         Some(self.through(self.editions().find(|it| it.member_of(head_key).is_some())?.edition()))

@@ -231,7 +231,7 @@ impl Header {
         (self.previous, self.number, self.inputs) = (hash, inputs.number, digest);
         if version > self.version_number() {
             let (manifest, time_fall) = (self.manifest_hash(), self.time_fall());
-            let (record, accounts, assets, edition, changing) = Default::default();
+            let (record, accounts, assets, edition, changing, landmarks) = Default::default();
             self.version = match version {
                 2 => HeaderVersion::V2 { manifest, record, time_fall },
                 _ => HeaderVersion::V3 {
@@ -242,9 +242,11 @@ impl Header {
                     assets,
                     edition,
                     changing,
+                    landmarks,
                 },
             };
         }
+        self.pass_landmarks();
         self.take_time(&inputs.parcels, was_ledgers);
     }
 

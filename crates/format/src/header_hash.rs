@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::account_proof::salted_accounts;
+use crate::descent::{landmarks_hash, with_landmarks};
 use crate::version::is_default;
 use crate::{Asset, AssetTotals, Hash, HeadId, Header, hash_bytes, hash_of, merkle};
 
@@ -29,11 +30,18 @@ pub struct HeaderSummary {
     /// An amendment is under way, so the header is only as good as a member that stays.
     #[serde(default, skip_serializing_if = "is_default")]
     pub changing: bool,
+    /// The hash of its [`Header::landmarks`], if it has any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub landmarks: Option<Hash>,
 }
 
 impl HeaderSummary {
     /// All that [`chained_hash`] needs of a header to pass over it.
     pub fn digest(&self) -> Hash {
+        with_landmarks(self.digest_without_landmarks(), self.landmarks)
+    }
+
+    pub(crate) fn digest_without_landmarks(&self) -> Hash {
         let Self { manifest, time_ms, transfer_count, transfers_root, totals_root, hidden, .. } =
             self;
         let common = (manifest, time_ms, transfer_count, transfers_root, totals_root, hidden);
@@ -119,6 +127,7 @@ impl Header {
             },
             accounts: accounts.map(|root| salted_accounts(self.accounts_salt(), root)),
             changing: self.changing().is_some(),
+            landmarks: landmarks_hash(self.landmarks()),
         })
     }
 

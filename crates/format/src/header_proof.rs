@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Asset, BadCertificate, BadReceipt, Certificate, Claim, Hash, HeadId, Header, HeaderSignature,
-    HeaderSummary, Manifest, TotalProof, all_valid, chained_hash,
+    Asset, BadCertificate, BadReceipt, Certificate, Claim, Descent, Hash, HeadId, Header,
+    HeaderRef, HeaderSignature, HeaderSummary, Manifest, TotalProof, all_valid, chained_hash,
 };
 
 /// A header after version 1, with no amounts in it.
@@ -40,6 +40,12 @@ pub(crate) struct Place {
     pub hash: Hash,
 }
 
+impl From<Place> for HeaderRef {
+    fn from(Place { number, hash, .. }: Place) -> Self {
+        Self { number, hash }
+    }
+}
+
 impl HeaderLink {
     pub(crate) fn public(header: &Header) -> Self {
         let Header { head, number, previous, .. } = *header;
@@ -53,6 +59,11 @@ impl HeaderLink {
 
     pub(crate) fn digest(header: &Header) -> Self {
         header.summary().map_or_else(|| Self::public(header), |it| Self::Digest(it.digest()))
+    }
+
+    /// None for a digest.
+    pub fn reference(&self) -> Option<HeaderRef> {
+        self.place(None).map(Into::into)
     }
 
     pub fn time_ms(&self) -> Option<u64> {
@@ -122,6 +133,37 @@ pub struct SignedLink {
     pub signatures: Vec<HeaderSignature>,
 }
 
+impl From<&Certificate> for SignedLink {
+    fn from(Certificate { header, signatures, .. }: &Certificate) -> Self {
+        Self { header: HeaderLink::public(header), signatures: signatures.clone() }
+    }
+}
+
+impl SignedLink {
+    /// Gives its header's place, and the manifest whose members signed: this or an earlier one.
+    pub(crate) fn verify<'a>(
+        &self,
+        manifest: &'a Manifest,
+    ) -> Result<(Place, &'a Manifest), BadReceipt> {
+        let Self { header, signatures } = self;
+        let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
+        let manifest = header.manifest_among(manifest).filter(|_| certified.head == head);
+        let unknown = match certified.head == head && header.version_number() > Some(2) {
+            true => BadReceipt::LaterManifest,
+            false => BadCertificate::OtherHead.into(),
+        };
+        let manifest = manifest.ok_or(unknown)?;
+        if signatures.len() != manifest.members.len() {
+            return Err(BadCertificate::MemberCount.into());
+        }
+        let version = header.version_number().ok_or(BadReceipt::Links)?;
+        if !all_valid(&header_claims((head, certified.hash), version, signatures, manifest)?) {
+            return Err(BadCertificate::Signature.into());
+        }
+        Ok((certified, manifest))
+    }
+}
+
 impl BorshSerialize for SignedLink {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&self.header, writer)?;
@@ -143,6 +185,24 @@ pub struct HeaderProof {
     /// From the proven header up to just before the certified one. Empty if they are the same.
     pub links: Vec<HeaderLink>,
     pub certificate: SignedLink,
+    /// For a certificate that not every present member has signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub descent: Option<Box<Descent>>,
+}
+
+/// What a [`HeaderProof`] has shown.
+pub(crate) struct Ends {
+    pub proven: Place,
+    pub certified: Place,
+    /// All present members have signed the certified header, or one that descends from it.
+    is_vouched: bool,
+}
+
+impl Ends {
+    /// Of the proven header.
+    pub fn number(&self) -> Result<u64, BadReceipt> {
+        self.is_vouched.then_some(self.proven.number).ok_or(BadCertificate::FormerMembers.into())
+    }
 }
 
 impl HeaderProof {
@@ -150,9 +210,7 @@ impl HeaderProof {
     pub fn new(headers: &[Header], certificate: &Certificate) -> Self {
         let first = headers.iter().take(1).map(HeaderLink::public);
         let links = first.chain(headers.iter().skip(1).map(HeaderLink::digest)).collect();
-        let (header, signatures) =
-            (HeaderLink::public(&certificate.header), certificate.signatures.clone());
-        Self { links, certificate: SignedLink { header, signatures } }
+        Self { links, certificate: certificate.into(), descent: None }
     }
 
     /// The header that it proves.
@@ -162,7 +220,7 @@ impl HeaderProof {
 
     /// Returns the number of that header.
     pub fn verify(&self, manifest: &Manifest) -> Result<u64, BadReceipt> {
-        self.ends(manifest).map(|(proven, _)| proven.number)
+        self.ends(manifest)?.number()
     }
 
     /// Whether that header gives this total for `member`. Version 1 needs no `opening`.
@@ -186,28 +244,17 @@ impl HeaderProof {
         }
     }
 
-    /// Verifies, and gives the places of the proven header and the certified one.
-    pub(crate) fn ends(&self, manifest: &Manifest) -> Result<(Place, Place), BadReceipt> {
-        let SignedLink { header, signatures } = &self.certificate;
-        let (certified, head) = (header.place(None).ok_or(BadReceipt::Links)?, manifest.head_id());
-        let manifest = header.manifest_among(manifest).filter(|_| certified.head == head);
-        let unknown = match certified.head == head && header.version_number() > Some(2) {
-            true => BadReceipt::LaterManifest,
-            false => BadCertificate::OtherHead.into(),
-        };
-        let manifest = manifest.ok_or(unknown)?;
-        if signatures.len() != manifest.members.len() {
-            return Err(BadCertificate::MemberCount.into());
-        }
-        let version = header.version_number().ok_or(BadReceipt::Links)?;
-        if !all_valid(&header_claims((head, certified.hash), version, signatures, manifest)?) {
-            return Err(BadCertificate::Signature.into());
-        }
-        let mut chain = self.links.iter().chain([header]);
+    pub(crate) fn ends(&self, manifest: &Manifest) -> Result<Ends, BadReceipt> {
+        let (certified, signers) = self.certificate.verify(manifest)?;
+        let mut chain = self.links.iter().chain([&self.certificate.header]);
         chain
             .try_fold(None, |before, link| link.place(before).map(Some))
             .ok_or(BadReceipt::Links)?;
-        Ok((self.header().place(None).ok_or(BadReceipt::Links)?, certified))
+        let proven = self.header().place(None).ok_or(BadReceipt::Links)?;
+        let descends = |it: &Descent| it.verify(manifest, certified.into());
+        let is_vouched =
+            signers.speaks_for(manifest) || self.descent.as_deref().map_or(Ok(false), descends)?;
+        Ok(Ends { proven, certified, is_vouched })
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::header_proof::Place;
+use crate::header_proof::{Ends, Place};
 use crate::limits::MAX_OPEN_ROUNDS;
 use crate::{
     BadAccountProof, BadCertificate, Body, Certificate, Hash, Header, HeaderLink, HeaderProof,
@@ -156,16 +156,17 @@ pub(crate) fn prove_saved(
 pub(crate) fn require_saved(
     manifest: &Manifest,
     snapshot: &HeaderProof,
-    (own, certified): (Place, Place),
+    ends: Ends,
     later: &[HeaderLink],
     holds: &[Hold],
     settled: Option<&Header>,
 ) -> Result<u64, BadReceipt> {
+    let Ends { proven: own, certified, .. } = ends;
     // A certificate alone may be one that a liar hid from the other members. But no member
     // seals a round until the one `MAX_OPEN_ROUNDS` before it is saved. And every head starts
     // with snapshot 0.
     if certified.number.saturating_sub(own.number) >= MAX_OPEN_ROUNDS || own.number == 0 {
-        return Ok(own.number);
+        return ends.number();
     }
     let chain = follow(certified, later).ok_or(BadReceipt::Links)?;
     let is_covered = |number, hash| match snapshot.certificate.header.is_v1() {
@@ -173,7 +174,7 @@ pub(crate) fn require_saved(
         false => is_on(&chain, number, hash),
     };
     if settled.is_some_and(|last| is_covered(last.number, Some(last.hash()))) {
-        return Ok(own.number);
+        return ends.number();
     }
     if holds.is_empty() {
         return Err(BadReceipt::NeedsSettlement);
@@ -189,10 +190,11 @@ pub(crate) fn require_saved(
     let next =
         Some(manifest.at(signers.edition() + 1)).filter(|_| header.is_changing() == Some(true));
     let all_cover = holds.iter().all(|hold| is_covered(hold.number, hold.header));
-    match all_cover && (are_by(signers) || next.is_some_and(are_by)) {
-        true => Ok(own.number),
-        false if all_cover && next == Some(signers) => Err(BadReceipt::LaterManifest),
-        false => Err(BadReceipt::Holds),
+    match next.into_iter().chain([signers]).find(|it| all_cover && are_by(it)) {
+        Some(holders) if holders.speaks_for(manifest) => Ok(own.number),
+        Some(_) => ends.number(),
+        None if all_cover && next == Some(signers) => Err(BadReceipt::LaterManifest),
+        None => Err(BadReceipt::Holds),
     }
 }
 

@@ -25,6 +25,11 @@ impl Header {
         self.due_at(self.number)
     }
 
+    /// The edition of the round after it.
+    pub fn edition_after(&self) -> u32 {
+        self.edition() + u32::from(self.turns_to().is_some())
+    }
+
     fn due_at(&self, number: u64) -> Option<Hash> {
         match self.changing()? {
             Changing::Turning { next, round } if round <= number => Some(next),

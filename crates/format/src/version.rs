@@ -36,6 +36,8 @@ pub enum HeaderVersion {
         edition: u32,
         /// Set from the agreement on an amendment until the old manifest has retired.
         changing: Option<Box<Changing>>,
+        /// See [`crate::Header::landmarks`].
+        landmarks: Vec<Hash>,
     } = 3,
 }
 
@@ -56,6 +58,8 @@ struct VersionFields {
     edition: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     changing: Option<Box<Changing>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    landmarks: Vec<Hash>,
 }
 
 pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -78,6 +82,7 @@ impl From<HeaderVersion> for VersionFields {
                 assets,
                 edition,
                 changing,
+                landmarks,
             } => {
                 let [manifest, record, accounts] = [manifest, record, accounts].map(Some);
                 Self {
@@ -89,6 +94,7 @@ impl From<HeaderVersion> for VersionFields {
                     assets,
                     edition,
                     changing,
+                    landmarks,
                 }
             }
         }
@@ -108,16 +114,25 @@ impl TryFrom<VersionFields> for HeaderVersion {
             assets,
             edition,
             changing,
+            landmarks,
         } = fields;
-        let lacks_v3 = assets.is_empty() && edition == 0 && changing.is_none();
+        let lacks_v3 =
+            assets.is_empty() && edition == 0 && changing.is_none() && landmarks.is_empty();
         match (version, manifest, record, accounts) {
             (1, None, None, None) if time_fall.is_none() && lacks_v3 => Ok(Self::V1),
             (2, Some(manifest), Some(record), None) if lacks_v3 => {
                 Ok(Self::V2 { manifest, record, time_fall })
             }
-            (3, Some(manifest), Some(record), Some(accounts)) => {
-                Ok(Self::V3 { manifest, record, time_fall, accounts, assets, edition, changing })
-            }
+            (3, Some(manifest), Some(record), Some(accounts)) => Ok(Self::V3 {
+                manifest,
+                record,
+                time_fall,
+                accounts,
+                assets,
+                edition,
+                changing,
+                landmarks,
+            }),
             _ => Err("a header has version 1, 2 or 3, and exactly the fields of that version"),
         }
     }

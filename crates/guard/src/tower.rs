@@ -17,7 +17,7 @@ pub fn supersedes(
     kept: Option<&Certificate>,
     manifest: &Manifest,
 ) -> Result<bool, Unwanted> {
-    offered.verify(manifest)?;
+    offered.verify_in_its_edition(manifest)?;
     match kept {
         Some(kept) if kept.rank() == offered.rank() && kept.header != offered.header => {
             Err(Unwanted::Forked(kept.number()))

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use headwater_files::{
     Readers, SETTLEMENT_FILE, Settlement, pretty_json, read_json, read_manifest, replace, write_new,
 };
-use headwater_format::{AppliedRound, Certificate, Manifest, Round, decode};
+use headwater_format::{Ancestor, AppliedRound, Certificate, Header, Manifest, Round, decode};
 use headwater_store::{PartName, decode_part, encode_part};
 
 pub(crate) const MANIFEST_FILE: &str = "manifest.json";
@@ -118,6 +118,29 @@ impl Archive {
         Ok(Vec::new())
     }
 
+    /// That of its last snapshot. Checked only for damage.
+    pub fn last_certificate(&self) -> Result<Certificate> {
+        let last = self.last.context("the archive has no snapshots")?;
+        let round = self.rounds_after(last - 1)?.pop();
+        round.and_then(|it| it.certificate).context("the archive changed while it was read")
+    }
+
+    /// See [`Ancestor::path`]. Checked only for damage.
+    pub fn ancestors(&self, from: u64, to: u64) -> Result<Vec<Ancestor>> {
+        // The way only goes down, so each file is read once.
+        let mut at_hand: Vec<Header> = Vec::new();
+        let header = |number| {
+            if at_hand.first().is_none_or(|first| first.number > number) {
+                let file = self.files.get(self.files.partition_point(|(it, _)| it.end <= number));
+                let rounds = file.map(|file| self.read(file)).transpose()?.unwrap_or_default();
+                at_hand = rounds.into_iter().map(|round| round.header).collect();
+            }
+            let found = at_hand.iter().find(|header| header.number == number).cloned();
+            found.with_context(|| format!("the archive lacks snapshot {number}"))
+        };
+        Ancestor::path((from, to), header).collect()
+    }
+
     /// Whole and durable, or not at all. The rounds must follow on from the last, and end with a
     /// certificate.
     pub(crate) fn append(&mut self, rounds: &[AppliedRound]) -> Result<()> {
@@ -130,7 +153,9 @@ impl Archive {
 
     /// Durable on return. No reader goes past that certificate afterwards.
     pub(crate) fn settle(&mut self, certificate: Certificate) -> Result<()> {
-        certificate.verify(&self.manifest).context("the member sent a false certificate")?;
+        certificate
+            .verify_in_its_edition(&self.manifest)
+            .context("the member sent a false certificate")?;
         let text = pretty_json(&Settlement { certificate });
         replace(&self.folder.join(SETTLEMENT_FILE), text, Readers::OwnerOnly)?;
         Self::open(&self.folder).map(|settled| *self = settled)
@@ -177,7 +202,9 @@ fn read_settlement(folder: &Path, manifest: &Manifest) -> Result<Option<Box<Cert
         return Ok(None);
     }
     let Settlement { certificate } = read_json(&path)?;
-    certificate.verify(manifest).with_context(|| format!("{} is damaged", path.display()))?;
+    certificate
+        .verify_in_its_edition(manifest)
+        .with_context(|| format!("{} is damaged", path.display()))?;
     Ok(Some(certificate.into()))
 }
 

@@ -49,8 +49,11 @@ impl Edge {
     ) -> Self {
         // A version 1 header shows every firm's total, and says nothing about an account.
         let backing = backing.filter(|_| member.is_some() || !header.is_v1());
-        let proof = backing.map(|Backing { links, certificate }| EdgeProof {
-            header: HeaderProof::new(links, certificate),
+        let proof = backing.map(|Backing { links, certificate, descent }| EdgeProof {
+            header: HeaderProof {
+                descent: descent.clone(),
+                ..HeaderProof::new(links, certificate)
+            },
             total: member.and_then(|member| header.total_proof(member, asset)),
         });
         let time = time_of(header).map(|time| format!("{time:.3}"));
@@ -134,11 +137,15 @@ impl Written {
         ensure!(*head == manifest.head_id(), "it is of another head than that manifest");
         ensure!(owner.is_none() || address.is_none(), "it names both an owner and an address");
         let unit = unit.clone().unwrap_or_default();
-        ensure!(manifest.units().contains(&unit), "its asset is not as that manifest has it");
         let is_of_settlement = |it: &Movement| {
             let kind = it.kind.trim_start_matches("others_");
             it.snapshot == closing.snapshot && matches!(kind, "returned" | "offer_ended")
         };
+        ensure!(
+            manifest.units().contains(&unit),
+            "its asset is not as that manifest has it: if the head has been amended, get the new one \
+             with `headwater amend fetch`"
+        );
         let snapshots = || movements.iter().map(|it| it.snapshot);
         ensure!(
             movements.iter().all(|it| it.snapshot > opening.snapshot || is_of_settlement(it))

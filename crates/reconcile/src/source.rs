@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use headwater_client::api::{Condition, ErrorCode, LedgerStatus, MAX_LIMIT, SnapshotsQuery};
 use headwater_client::{Client, Error};
-use headwater_format::{AppliedRound, Certificate, Header, Manifest};
+use headwater_format::{AppliedRound, Certificate, Descent, Header, Manifest};
 use tokio::time::{Instant, sleep};
 
 use crate::{Archive, chain::Chain};
@@ -31,6 +31,7 @@ pub struct Backing {
     /// The headers from that one up to the certificate's, if it has none of its own.
     pub links: Vec<Header>,
     pub certificate: Certificate,
+    pub descent: Option<Box<Descent>>,
 }
 
 impl Source {
@@ -78,7 +79,36 @@ impl Source {
         Chain::new(manifest, before).extend(&rounds)?;
         let links = rounds[..certified].iter().map(|full| full.header.clone()).collect();
         let backing = rounds[certified].certificate.clone();
-        Ok((rounds[0].header.clone(), backing.map(|certificate| Backing { links, certificate })))
+        Ok((
+            rounds[0].header.clone(),
+            backing.map(|certificate| Backing { links, certificate, descent: None }),
+        ))
+    }
+
+    /// As [`Self::header`], with a backing that convinces whoever has `manifest`.
+    pub(crate) async fn proven_header(
+        &self,
+        manifest: &Manifest,
+        number: u64,
+    ) -> Result<(Header, Option<Backing>)> {
+        let (header, mut backing) = self.header(manifest, number).await?;
+        if let Some(Backing { certificate, descent, .. }) = &mut backing
+            && !manifest.at(certificate.header.edition()).speaks_for(manifest)
+        {
+            let to = certificate.number();
+            let (ancestors, later) = match self {
+                Self::Member(client) => {
+                    let later = recent_certificate(client, manifest).await?;
+                    (once_here(|| client.ancestors(later.number(), to)).await?, later)
+                }
+                Self::Archive(archive) => {
+                    let later = archive.last_certificate()?;
+                    (archive.ancestors(later.number(), to)?, later)
+                }
+            };
+            *descent = Descent::new(&later, ancestors, to).map(Box::new);
+        }
+        Ok((header, backing))
     }
 
     /// Never empty.
@@ -93,6 +123,18 @@ impl Source {
         };
         ensure!(!rounds.is_empty(), "no certificate backs snapshot {} yet: try again", after + 1);
         Ok(rounds)
+    }
+}
+
+/// One by all of `manifest`'s members, if the member has any. It needs no peer, and is not checked.
+pub async fn recent_certificate(
+    client: &Client,
+    manifest: &Manifest,
+) -> Result<Certificate, Error> {
+    // A saved one is better, as a settlement may undo the newest.
+    match client.snapshot(client.status().await?.member.saved).await {
+        Ok(saved) if manifest.at(saved.header.edition()).speaks_for(manifest) => Ok(saved),
+        _ => Ok(client.exit_kit().await?.certificate),
     }
 }
 

@@ -116,8 +116,10 @@ impl Statement {
         let (first, last, doubtful_times) =
             locate(&source, &manifest, &kept, whole_until_ms, from, to).await?;
         ensure!(first <= last, "it would end at snapshot {last}, before its start at {first}");
-        let (opening, closing) =
-            (source.header(&manifest, first).await?, source.header(&manifest, last).await?);
+        let (opening, closing) = (
+            source.proven_header(&manifest, first).await?,
+            source.proven_header(&manifest, last).await?,
+        );
         let ms = |bound: Option<Bound>| bound.and_then(Bound::time).map(ceiling_ms);
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))

@@ -7,6 +7,7 @@ mod assets;
 mod backend;
 mod budget;
 mod credit;
+mod descent;
 mod gauge;
 mod history;
 mod limited;

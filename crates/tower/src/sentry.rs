@@ -105,7 +105,7 @@ impl Sentry {
     pub fn glance_at(&self, contact: &Contact) {
         let best = self.best.borrow().as_deref().map(Certificate::rank);
         let offered = contact.memory.certificate().filter(|it| Some(it.rank()) > best);
-        self.raise(offered.filter(|it| it.verify(&self.manifest.get()).is_ok()));
+        self.raise(offered.filter(|it| it.verify_in_its_edition(&self.manifest.get()).is_ok()));
     }
 
     /// Returns once all that `contact` adds is on disk. A watchtower that is not ready stores too.

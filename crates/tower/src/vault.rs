@@ -191,7 +191,8 @@ fn read_memory(path: &Path, head: HeadId) -> Result<Memory> {
 fn read_certificates(path: &Path, manifest: &Manifest) -> Result<Vec<Certificate>> {
     let slots = read_slots(path, CERTIFICATE_SLOT_BYTES)?;
     let found = slots.iter().filter_map(|slot| Certificate::deserialize(&mut &slot[..]).ok());
-    let (intact, others): (Vec<_>, Vec<_>) = found.partition(|it| it.verify(manifest).is_ok());
+    let (intact, others): (Vec<_>, Vec<_>) =
+        found.partition(|it| it.verify_in_its_edition(manifest).is_ok());
     let is_foreign = others.iter().any(|it| it.header.head != manifest.head_id());
     ensure!(!intact.is_empty() || !is_foreign, of_another_head(path));
     Ok(intact)

@@ -5,9 +5,10 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::FutureExt;
 use headwater_book::{Event, Links, Proven, Scope, Spends};
-use headwater_format::{Account, AppliedRound, HeadId, TransferId};
-use headwater_reconcile::{Archive, Chain};
+use headwater_format::{Account, AppliedRound, HeadId, HeaderRef, TransferId};
+use headwater_reconcile::{Archive, Chain, Lineage};
 use headwater_store::{Party, movements};
 
 use crate::doubled;
@@ -20,7 +21,7 @@ pub struct Archived {
     pub head: HeadId,
     pub folder: PathBuf,
     /// The snapshot on which that head has settled. The archive reaches it.
-    pub settled: u64,
+    pub settled: HeaderRef,
 }
 
 pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
@@ -43,6 +44,7 @@ pub fn read(journal: &Path) -> Result<Vec<Archived>> {
 pub struct Reader {
     archive: Archive,
     settled: u64,
+    lineage: Lineage,
 }
 
 impl Archived {
@@ -50,7 +52,9 @@ impl Archived {
         let archive = Archive::open(&self.folder)?;
         let name = self.folder.display();
         ensure!(archive.manifest().head_id() == self.head, "{name} is now another head's archive");
-        Ok(Reader { archive, settled: self.settled })
+        let lineage = Lineage::new(self.head);
+        lineage.trust(self.settled);
+        Ok(Reader { archive, settled: self.settled.number, lineage })
     }
 }
 
@@ -107,7 +111,18 @@ impl Reader {
         let mut rounds = self.archive.rounds_after(after)?;
         Chain::new(self.archive.manifest(), after).extend(&rounds)?;
         rounds.retain(|round| round.header.number <= self.settled);
-        ensure!(!rounds.is_empty(), "the archive lacks snapshot {}", after + 1);
+        let lacks = || format!("the archive lacks snapshot {}", after + 1);
+        let (last, manifest) =
+            (&rounds.last().with_context(lacks)?.header, self.archive.manifest());
+        if !manifest.at(last.edition()).speaks_for(manifest) {
+            let path = |from, to| std::future::ready(self.archive.ancestors(from, to));
+            let leads_there = self.lineage.has(last.reference(), path).now_or_never();
+            ensure!(
+                leads_there.expect("nothing in it waits")?,
+                "the archive's snapshot {} does not lead to the one on which its head settled",
+                last.number
+            );
+        }
         Ok(rounds)
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use headwater_book::{Note, Scope, Source};
 use headwater_files::fingerprint;
 use headwater_format::HeadId;
+use headwater_format::HeaderRef;
 use headwater_reconcile::Archive;
 use tokio::sync::watch;
 use tracing::warn;
@@ -39,7 +40,7 @@ impl Setup {
         let mut settlement_of = async |head| {
             let Settlement { header, time_ms } = self.settlement_of(head).await?;
             settled_ms = settled_ms.max(time_ms.unwrap_or(Time::now().0));
-            anyhow::Ok(header.number)
+            anyhow::Ok(header.reference())
         };
         let (mut old_head, mut settled) = (None, None);
         for folder in &folders {
@@ -64,7 +65,7 @@ impl Setup {
                     );
                     Some(u64::MAX)
                 }
-                false => Some(settlement_of(head).await.with_context(name)?),
+                false => Some(settlement_of(head).await.with_context(name)?.number),
             };
             earlier.push((cache.reach()?, folder, cache, tasks));
         }
@@ -143,16 +144,22 @@ impl Setup {
     async fn archived(
         &self,
         folder: &Path,
-        settlement_of: impl AsyncFnOnce(HeadId) -> Result<u64>,
+        settlement_of: impl AsyncFnOnce(HeadId) -> Result<HeaderRef>,
     ) -> Result<Archived> {
         let archive = Archive::open(folder).context("it is neither a journal nor an archive")?;
         let head = archive.manifest().head_id();
         ensure!(head != self.head, "it is this head's archive, and its members have the same");
-        let settled = settlement_of(head).await?;
+        let settled @ HeaderRef { number, .. } = settlement_of(head).await?;
         self.verifier.vouch_for(archive.manifest(), archive.manifest().first()).await?;
         ensure!(
-            archive.snapshots().is_some_and(|kept| kept.contains(&settled)),
-            "it lacks snapshot {settled}, on which its head settled: run `headwater archive save`"
+            archive.snapshots().is_some_and(|kept| kept.contains(&number)),
+            "it lacks snapshot {number}, on which its head settled: run `headwater archive save`"
+        );
+        let its = archive.rounds_after(number - 1)?.into_iter().next().map(|it| it.header);
+        ensure!(
+            its.is_some_and(|it| it.reference() == settled
+                && archive.manifest().with_hash(it.manifest_hash()).is_some()),
+            "its snapshot {number} or its manifest is not the one on which its head settled"
         );
         Ok(Archived { head, folder: folder.canonicalize()?, settled })
     }

@@ -21,13 +21,14 @@ use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
 use headwater_ledger_net::{LedgerClient, Stamp};
-use headwater_reconcile::{Chain, fetch_rounds};
+use headwater_reconcile::{Chain, Lineage, fetch_rounds};
 use headwater_store::{Movement, MovementKind};
 use tokio::task::spawn_blocking;
 
 use crate::report::NEEDS_LEDGER;
 pub(crate) use book::{links_in, place_after};
 pub(crate) use feeds::{Depth, address_of, feed_query};
+use manifests::Known;
 use pace::Pace;
 use recent::{Recent, Round};
 use scans::Scans;
@@ -52,7 +53,11 @@ pub(crate) struct Settlement {
 }
 
 pub struct Verifier {
-    manifest: std::sync::RwLock<Arc<Manifest>>,
+    manifest: Arc<Known>,
+    /// When the ledger was last asked for the manifest.
+    asked_at: tokio::sync::Mutex<Option<Instant>>,
+    /// For headers that not every present member has signed.
+    lineage: Lineage,
     head: HeadId,
     /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
     ledger: Option<LedgerClient>,
@@ -74,7 +79,9 @@ impl Verifier {
             (manifest.head_id(), Default::default());
         let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
         Self {
-            manifest: Arc::new(manifest).into(),
+            manifest: Known::new(manifest),
+            asked_at: None.into(),
+            lineage: Lineage::new(head),
             head,
             ledger,
             reads_all,
@@ -212,7 +219,8 @@ impl Verifier {
     }
 
     async fn certified(&self, client: &Client, certificate: Certificate) -> Result<Header> {
-        certificate.verify(&*self.manifest_for(client, &certificate.header).await?).map_err(lie)?;
+        let manifest = self.manifest_for(client, &certificate.header).await?;
+        certificate.verify_in_its_edition(&manifest).map_err(lie)?;
         self.note_certified(&certificate.header);
         Ok(certificate.header)
     }
@@ -231,10 +239,12 @@ impl Verifier {
             return Ok(());
         }
         let receipt = client.receipt(id).await?;
-        let saved = match self.check_proof(client, |it| receipt.verify(it, None)).await? {
-            Err(BadReceipt::NeedsSettlement) => self.require_settled(client).await?,
-            verdict => verdict.map_err(lie)?,
-        };
+        let saved =
+            match self.check_proof(client, &receipt.snapshot, |it| receipt.verify(it, None)).await?
+            {
+                Err(BadReceipt::NeedsSettlement) => self.require_settled(client).await?,
+                verdict => verdict.map_err(lie)?,
+            };
         if saved < snapshot {
             Err(lie(format!("snapshot {snapshot} is not saved")))?;
         }
@@ -275,6 +285,7 @@ impl Verifier {
                 header.last.then_some(Settlement { header, time_ms: None })
             }
         };
+        settlement.iter().for_each(|it| self.lineage.trust(it.header.reference()));
         Ok(settlement.map(|it| self.settled.get_or_init(|| it)).is_some())
     }
 

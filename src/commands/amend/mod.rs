@@ -53,7 +53,7 @@ enum Step {
         #[command(flatten)]
         node: NodeArgs,
     },
-    /// Write the head's newest manifest, as the main ledger has it.
+    /// Write the manifest that is in force, as the main ledger has it.
     Fetch {
         /// The file to make.
         file: PathBuf,
@@ -72,11 +72,11 @@ struct HeadArgs {
 }
 
 impl HeadArgs {
-    async fn newest(&self) -> Result<Manifest> {
+    async fn in_force(&self) -> Result<Manifest> {
         let known = read_manifest(&self.manifest)?;
         let ledger = self.ledger.client()?.expecting(Stamp::known_from(&known, None));
         let head = ledger.head(known.head_id()).await?;
-        Ok(head.context("the main ledger does not have this head")?.newest_manifest())
+        Ok(Manifest::clone(&head.context("the main ledger does not have this head")?.manifest))
     }
 }
 
@@ -85,13 +85,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let accepted = match args.step {
             Step::Show { file } => return changes::show(&read_manifest(&file)?, out),
             Step::Propose { file, head, changes } => {
-                let manifest = changes.apply(&head.newest().await?, &head.ledger.client()?).await?;
+                let manifest =
+                    changes.apply(&head.in_force().await?, &head.ledger.client()?).await?;
                 write_manifest(&file, &manifest)?;
                 out.progress(format_args!("wrote {}", file.display()));
                 return changes::show(&manifest, out);
             }
             Step::Fetch { file, head } => {
-                let manifest = head.newest().await?;
+                let manifest = head.in_force().await?;
                 write_manifest(&file, &manifest)?;
                 return super::manifest::show(&manifest, out);
             }

@@ -465,7 +465,10 @@ async fn once_absorbed(id: DepositId, number: u64, own: Own<'_>, view: &HeadView
         }
         certificate => certificate?,
     };
-    certificate.verify(own.manifest)?;
+    match certificate.verify(own.manifest) {
+        Err(headwater_format::BadCertificate::FormerMembers) => return Ok(waits),
+        verdict => verdict?,
+    }
     Ok(if credits(&certificate) { credited } else { waits })
 }
 

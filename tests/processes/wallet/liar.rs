@@ -38,6 +38,8 @@ pub enum Lie {
     /// The same, and it gives this certificate of another chain for any that is asked for.
     Rival(Box<Certificate>),
     AltersRounds,
+    /// It gives this round for any that are asked for.
+    Forges(Box<headwater_format::AppliedRound>),
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
     /// Each entry that it lists has the largest amount.
@@ -199,6 +201,9 @@ impl Liar {
             }
             if let (Lie::HasNoRounds, "rounds") = (liar.lie(), route) {
                 body = encode(&Vec::<headwater_format::AppliedRound>::new());
+            }
+            if let (Lie::Forges(round), "rounds") = (liar.lie(), route) {
+                body = encode(&vec![round]);
             }
             if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
                 let mut rounds: Vec<headwater_format::AppliedRound> =

@@ -7,13 +7,16 @@ from pydantic import model_validator
 from . import merkle, wire
 from .model import U32, U64, Amount, Hex32, Model, SparseModel, Total
 
-_VARYING_FIELDS = ("manifest", "record", "time_fall", "accounts", "assets", "edition", "changing")
-# Which of those each version needs, and which it may have.
+# The fields that only some versions have: which each needs, and which it may have.
 _VERSION_FIELDS: dict[int, tuple[set[str], set[str]]] = {
     1: (set(), set()),
     2: ({"manifest", "record"}, {"time_fall"}),
-    3: ({"manifest", "record", "accounts"}, {"time_fall", "assets", "edition", "changing"}),
+    3: (
+        {"manifest", "record", "accounts"},
+        {"time_fall", "assets", "edition", "changing", "landmarks"},
+    ),
 }
+_VARYING_FIELDS = set.union(*_VERSION_FIELDS[3])
 
 
 class OtherOwners(Model):
@@ -78,11 +81,13 @@ class PublicHeader(SparseModel):
     """From version 3 on, the salted root of the accounts' records."""
     changing: bool | None = None
     """An amendment was under way, so the header is only as good as a member that stays."""
+    landmarks: Hex32 | None = None
 
     @property
     def hash(self) -> str:
         domain = "changing summary" if self.changing else "summary"
         summary = wire.hash_of(domain, wire.SUMMARY, dict(self))
+        summary = with_landmarks(summary, self.landmarks)
         return chained_hash(self.head, self.number, self.previous, summary)
 
 
@@ -95,6 +100,7 @@ class Header(SparseModel):
     assets: tuple[AssetTotals, ...] | None = None
     edition: U32 | None = None
     changing: Changing | None = None
+    landmarks: tuple[Hex32, ...] | None = None
     head: Hex32
     number: U64
     previous: Hex32
@@ -136,6 +142,7 @@ class Header(SparseModel):
             fields["amended"] = [self.edition or 0, self.changing and dict(self.changing)]
         hidden = wire.hash_of("hidden", wire.HIDDEN, absent | fields)
         fields |= {"accounts": self.accounts_digest, "changing": self.changing is not None}
+        fields["landmarks"] = landmarks_hash(self.landmarks or ())
         return PublicHeader(**fields, totals_root=self._totals_root(), hidden=hidden).hash
 
     def _totals_root(self) -> str:
@@ -156,3 +163,11 @@ class Header(SparseModel):
 
 def chained_hash(head: str, number: int, previous: str, summary: str) -> str:
     return wire.hash_of("header", wire.CHAINED, [2, head, number, previous, summary])
+
+
+def landmarks_hash(landmarks: tuple[str, ...]) -> str | None:
+    return wire.hash_of("landmarks", wire.HASHES, landmarks) if landmarks else None
+
+
+def with_landmarks(rest: str, landmarks: str | None) -> str:
+    return wire.hash_of("landmarked", wire.NODE, [rest, landmarks]) if landmarks else rest

@@ -110,6 +110,10 @@ class Manifest(Model):
         require(is_ours, "OtherHead", "the certificate is from another head, or a later manifest")
         return editions[hashes.index(own) :]
 
+    def speaks_for(self, later: "Manifest") -> bool:
+        """Whether all members of `later` sign under this manifest too, with the same head keys."""
+        return {it.keys.head for it in later.members} <= {it.keys.head for it in self.members}
+
     def check(self) -> None:
         """Raises `Invalid` unless the main ledger would open this head."""
         fits = self.version == wire.VERSION + bool(self.assets or self.amends)
@@ -159,8 +163,9 @@ class Certificate(Model):
     def verify(self, manifest: Manifest) -> None:
         """Raises `Invalid` unless every member signed. That alone does not prove it saved."""
         header, withdrawals = self.header, self.header.withdrawals
-        manifest = manifest.since(header)[0]
         verify_signed(header, self.signatures, manifest)
+        require_present(manifest.since(header)[0], manifest)
+        manifest = manifest.since(header)[0]
         fits = len(header.member_totals) == len(manifest.members)
         require(fits, "MemberCount", "it needs one total for each member")
         unpaid = wire.hash_of("unpaid", wire.ENTRIES, [one.model_dump() for one in self.unpaid])
@@ -172,6 +177,15 @@ class Certificate(Model):
             held = sum(row.member_totals) + row.other_total + row.withdrawn
             is_named = any(it.asset == row.asset for it in manifest.assets)
             require(is_named and held == row.deposited, "Unbalanced", "an asset does not add up")
+
+
+def require_present(signers: Manifest, manifest: Manifest) -> None:
+    require(
+        signers.speaks_for(manifest),
+        "FormerMembers",
+        "it is from before a firm joined or replaced its keys: get it again from a member, "
+        "or check it with the manifest of its time if you trust those keys",
+    )
 
 
 def verify_signed(

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 from . import merkle, wire
 from .beat import signs_hold
+from .descent import Descent, SignedHeader
 from .errors import Invalid, require
 from .header import Header, PublicHeader, chained_hash
-from .model import U32, U64, HeaderSignature, Hex32, HoldSignature, Model, SparseModel
-from .proofs import Manifest, verify_signed
+from .model import U32, U64, Hex32, HoldSignature, SparseModel
+from .proofs import Manifest, require_present, verify_signed
 from .transfer import Body
 
 # No member seals a round until the one this far before it is saved.
@@ -36,16 +37,12 @@ class Hold(SparseModel):
         return signs_hold(self.signature, key, head, digest)
 
 
-class SignedHeader(Model):
-    header: Header | PublicHeader
-    signatures: tuple[HeaderSignature, ...]
-
-
 class SavedHeader(SparseModel):
     """The part of a receipt which shows that a snapshot is saved."""
 
     links: tuple[HeaderLink, ...]
     certificate: SignedHeader
+    descent: Descent | None = None
     later: tuple[HeaderLink, ...] | None = None
     holds: tuple[Hold, ...]
 
@@ -63,26 +60,38 @@ class SavedHeader(SparseModel):
     def _verify_saved(
         self, own: Header | PublicHeader, manifest: Manifest, settled: Header | int | None
     ) -> None:
+        signers = self._savers(own, manifest, settled)
+        # Former members can go on signing under their manifest.
+        if self.descent and not signers.speaks_for(manifest):
+            signers = self.descent.verify(manifest, self.certificate.header)
+        require_present(signers, manifest)
+
+    def _savers(
+        self, own: Header | PublicHeader, manifest: Manifest, settled: Header | int | None
+    ) -> Manifest:
+        """The manifest whose members say that the snapshot is saved."""
         certified = self.certificate.header
+        signers = manifest.since(certified)[0]
         # A certificate alone may be one that a liar hid from the other members. And every head
         # starts with snapshot 0.
         if certified.number - own.number >= _MAX_OPEN_ROUNDS or own.number == 0:
-            return
+            return signers
         chain = {(place.number, place.hash) for place in _follow(certified, self.later or ())}
 
         def is_covered(number: int, header: str | None) -> bool:
             return number >= certified.number if _is_v1(certified) else (number, header) in chain
 
         if isinstance(settled, Header) and is_covered(settled.number, settled.hash):
-            return
+            return signers
         if isinstance(settled, int) and is_covered(settled, None):
-            return
+            return signers
         require(bool(self.holds), "NeedsSettlement", "it has no holds: give the settled header")
         # The last snapshots of one manifest may be held by the members of the next.
         holders = manifest.since(certified)[: 2 if certified.changing else 1]
         are_covered = all(is_covered(hold.number, hold.header) for hold in self.holds)
-        are_held = are_covered and any(self._is_held_under(it) for it in holders)
-        require(are_held, "Holds", "not every member has a valid hold for that snapshot")
+        held = [it for it in holders if are_covered and self._is_held_under(it)]
+        require(bool(held), "Holds", "not every member has a valid hold for that snapshot")
+        return held[-1]
 
     def _is_held_under(self, manifest: Manifest) -> bool:
         return len(self.holds) == len(manifest.members) and all(

@@ -154,6 +154,7 @@ SUMMARY = c.Struct(
     changing=c.If(c.this.changing, c.Flag),
     accounts=c.If(lambda context: context.accounts is not None, HASH),
 )
+HASHES = _list(HASH)
 CHAINED = c.Sequence(c.Byte, HASH, U64, HASH, HASH)
 TOTAL_SALT = c.Sequence(HASH, U32, c.Optional(U32))
 ASSET_ROOTS = _list(c.Sequence(U32, HASH))

@@ -275,6 +275,7 @@ pub fn header_v3() -> Header {
             assets,
             edition: 0,
             changing: None,
+            landmarks: Vec::new(),
         },
         ..header_v2()
     }

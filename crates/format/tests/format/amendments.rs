@@ -34,7 +34,8 @@ pub fn certificates() -> Vec<Certificate> {
             header.turn(&manifest(), &amended());
             header.member_totals = totals;
         }
-        if let HeaderVersion::V3 { changing, .. } = &mut header.version {
+        if let HeaderVersion::V3 { changing, landmarks, .. } = &mut header.version {
+            *landmarks = vec![Hash([6; 32]); 2 * edition as usize];
             *changing = step.map(Box::new);
         }
         header.set_applied(vec![Hash(ID.0)], Hash::default);
@@ -62,10 +63,52 @@ fn receipt(step: usize, held_under: u32) -> Receipt {
     }
 }
 
+/// `first` and the `count` headers after it, which turn to the amended manifest at number 100.
+fn chain_from(first: &Header, count: u64) -> Vec<Header> {
+    let next = |before: &Header| {
+        let (mut header, (parcels, events, forged)) = (before.clone(), Default::default());
+        header.begin_round(&RoundInputs { number: before.number + 1, parcels, events, forged }, 3);
+        if before.edition() == 0 && before.number == 99 {
+            header.turn(&manifest(), &amended());
+        }
+        Some(header)
+    };
+    std::iter::successors(Some(first.clone()), next).take(count as usize + 1).collect()
+}
+
+fn descent(chain: &[Header], to: u64) -> Descent {
+    let header = chain[chain.len() - 1].clone();
+    let at = |number| Ok::<_, ()>(chain[(number - chain[0].number) as usize].clone());
+    let ancestors = Ancestor::path((header.number, to), at).flatten().collect();
+    let signatures = keys(header.edition()).map(|key| header.signed_by(&key)).into();
+    Descent::new(&Certificate { header, signatures, unpaid: unpaid() }, ancestors, to).unwrap()
+}
+
+/// Of step 0, with the way to step `of` from `count` rounds later.
+fn with_descent(of: usize, count: u64, edit: fn(&mut Descent)) -> Receipt {
+    let mut descent = descent(&chain_from(&certificates()[of].header, count), 7);
+    edit(&mut descent);
+    let mut receipt = receipt(0, 0);
+    receipt.snapshot.descent = Some(Box::new(descent));
+    receipt
+}
+
 /// Each with its verdict under the amended manifest.
-pub fn receipts() -> [(&'static str, Receipt, Result<(), BadReceipt>); 5] {
+pub fn receipts() -> [(&'static str, Receipt, Result<(), BadReceipt>); 11] {
+    let former = Err(BadCertificate::FormerMembers.into());
+    let astray = Err(BadReceipt::Links);
     [
-        ("before the turn", receipt(0, 0), Ok(())),
+        ("signed only by the old members", receipt(0, 0), former),
+        ("an ancestor of what the new members signed", with_descent(0, 290, |_| ()), Ok(())),
+        ("an ancestor of what the old members signed", with_descent(0, 12, |_| ()), former),
+        ("a rival of such an ancestor", with_descent(1, 250, |_| ()), astray),
+        ("the way stops short", with_descent(0, 250, |it| _ = it.ancestors.pop()), astray),
+        ("the way skips a header", with_descent(0, 250, |it| _ = it.ancestors.remove(1)), astray),
+        (
+            "the later certificate is false",
+            with_descent(0, 250, |it| it.certificate.signatures.reverse()),
+            Err(BadCertificate::Signature.into()),
+        ),
         ("signed by the old members and held by the new", receipt(2, 1), Ok(())),
         ("after the turn", receipt(3, 1), Ok(())),
         ("signed by the new members and held by the old", receipt(3, 0), Err(BadReceipt::Holds)),
@@ -74,9 +117,11 @@ pub fn receipts() -> [(&'static str, Receipt, Result<(), BadReceipt>); 5] {
 }
 
 #[test]
-fn the_newest_manifest_checks_all_that_was_signed_and_the_first_only_its_own() {
+fn a_manifest_takes_only_what_all_of_its_members_vouch_for() {
     for certificate in certificates() {
-        assert_eq!(certificate.verify(&amended()), Ok(()));
+        assert_eq!(certificate.verify_in_its_edition(&amended()), Ok(()));
+        let former = (certificate.header.edition() == 0).then_some(BadCertificate::FormerMembers);
+        assert_eq!(certificate.verify(&amended()).err(), former);
         assert_eq!(certificate.verify(&manifest()).is_ok(), certificate.header.edition() == 0);
     }
     for (name, receipt, expected) in receipts() {
@@ -105,4 +150,18 @@ fn a_head_key_that_has_gone_never_returns() {
     assert_eq!(amended().may_replace(&manifest()), Ok(()));
     let back = Manifest { members: manifest().members, ..amended().amended() };
     assert_eq!(back.may_replace(&amended()), Err(BadAmendment::UsedKey(2)));
+}
+
+#[test]
+fn an_old_receipt_needs_no_descent_if_firms_have_only_left() {
+    let mut fewer = manifest().amended();
+    fewer.members.pop();
+    assert_eq!(receipt(0, 0).verify(&fewer, None), Ok(7));
+}
+
+#[test]
+fn the_way_to_any_earlier_header_has_at_most_16_steps_for_each_level() {
+    let chain = chain_from(&certificates()[0].header, 4_500);
+    let longest = (7..4_507).step_by(3).map(|to| descent(&chain, to).ancestors.len()).max();
+    assert!(longest <= Some(3 * 16 + 2), "{longest:?}");
 }

@@ -289,9 +289,13 @@ fn signatures() {
 #[test]
 fn amendments() {
     use crate::amendments::{amended, certificates, receipts};
-    let receipts = receipts().map(
-        |(name, receipt, expected)| json!({ "name": name, "receipt": receipt, "error": error(&expected) }),
-    );
+    let receipts = receipts().map(|(name, receipt, expected)| {
+        let error = match expected {
+            Err(BadReceipt::Certificate(bad)) => error(&Err(bad)),
+            other => error(&other),
+        };
+        json!({ "name": name, "receipt": receipt, "error": error })
+    });
     let (manifest, head) = (amended(), amended().head_id());
     pin(
         "amendments",

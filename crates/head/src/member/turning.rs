@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use headwater_api::Approval;
-use headwater_format::{Changing, Header};
+use headwater_format::Changing;
 use headwater_guard::Guard;
 
 use super::keeper::Keeper;
@@ -22,16 +22,11 @@ use crate::notice::{Halt, Notice};
 use crate::request::{Failure, Reply, Ticket};
 use crate::stall::OwedProposals;
 
-/// The edition of the round after `header`.
-fn edition_after(header: &Header) -> u32 {
-    header.edition() + u32::from(header.turns_to().is_some())
-}
-
 impl Member {
     /// With no amendment, this costs a poll two comparisons.
     pub(super) fn follow_amendments(&mut self) {
         let keeper = &mut self.keeper;
-        let edition = keeper.votes.certificates().best().map_or(0, |it| edition_after(&it.header));
+        let edition = keeper.votes.certificates().best().map_or(0, |it| it.header.edition_after());
         if !std::mem::take(&mut keeper.amending.has_news) && edition == keeper.edition {
             return;
         }

@@ -358,7 +358,7 @@ impl CatchUp {
                 out.run(Task::ResumeDownload { number, index });
             }
             (Found::EarlierCheckpoint(certificate), Some(_)) => {
-                if certificate.verify(&self.identity.known.get()).is_err() {
+                if certificate.verify_in_its_edition(&self.identity.known.get()).is_err() {
                     self.distrust_source(ReplyKind::CheckpointIndex, out);
                     return None;
                 }

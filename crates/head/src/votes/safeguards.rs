@@ -34,7 +34,8 @@ impl Votes {
             return false;
         }
         // One that was no news has not been verified.
-        let is_true = |it: &Arc<Certificate>| it.verify(&self.identity.known.get()).is_ok();
+        let is_true =
+            |it: &Arc<Certificate>| it.verify_in_its_edition(&self.identity.known.get()).is_ok();
         self.tally
             .certificates
             .count_as_own(certificate.filter(|it| life.is_closing() && is_true(it)));

@@ -2,8 +2,8 @@
 
 use headwater_format::limits::*;
 use headwater_format::{
-    Address, Asset, Body, Deposit, Entry, Hash, Operation, OtherOwners, Output, Transfer,
-    encoded_len,
+    Address, Asset, Body, Deposit, Entry, Hash, HeaderVersion, MAX_LANDMARKS, Operation,
+    OtherOwners, Output, Transfer, encoded_len,
 };
 use headwater_ledger::testkit;
 use headwater_ledger::{Config, ControlError, OfferError, Violation};
@@ -42,6 +42,10 @@ fn fill_unpaid(world: &mut World) {
 #[test]
 fn the_largest_of_each_operation_fits_one_transaction() {
     let mut world = World::unopened(Config::default(), MAX_MEMBERS).with_assets(MAX_ASSETS - 1);
+    let HeaderVersion::V3 { landmarks, .. } = &mut world.head.header.version else {
+        unreachable!()
+    };
+    *landmarks = vec![Hash::default(); MAX_LANDMARKS];
     let open = world.head.open();
     run_bulky(&mut world, open);
     for asset in (0..MAX_ASSETS as u32).map(Asset) {

@@ -25,7 +25,7 @@ async fn account(
         Reply::Account(receipt) => Some(receipt),
         _ => None,
     });
-    let receipt = receipt.await?.ok_or_else(|| {
+    let mut receipt = receipt.await?.ok_or_else(|| {
         let message = "the headers that prove the record are not here yet: ask again";
         Problem::new(ErrorCode::NotHereYet, message)
     })?;
@@ -34,5 +34,6 @@ async fn account(
         let message = "until the head has upgraded, that proof shows every firm's total";
         return Err(Problem::new(ErrorCode::NotReady, message));
     }
+    app.add_descent(&mut receipt.snapshot).await?;
     Ok(Json(receipt))
 }

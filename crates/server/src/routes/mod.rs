@@ -30,7 +30,8 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 13] = [
+const WITH_QUERY: [&str; 14] = [
+    "/ancestors",
     "/horizon",
     "/transfers",
     "/entries",

@@ -3,8 +3,8 @@
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State, routing::get};
-use headwater_api::{ErrorCode, SnapshotsQuery};
-use headwater_format::Certificate;
+use headwater_api::{AncestorsQuery, ErrorCode, SnapshotsQuery};
+use headwater_format::{Ancestor, Certificate};
 
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
@@ -15,6 +15,7 @@ pub fn routes() -> Routes {
         .route("/v1/snapshots", get(list))
         .route("/v1/snapshots/latest", get(latest))
         .route("/v1/snapshots/{number}", get(by_number))
+        .route("/v1/snapshots/{number}/ancestors", get(ancestors))
         .route("/v1/history", get(history))
 }
 
@@ -29,6 +30,14 @@ async fn by_number(State(app): Shared, Path(number): Path<u64>) -> Result<Json<C
         return Err(Problem::new(ErrorCode::NotSaved, message));
     }
     app.certificate(number).await.map(Json)
+}
+
+async fn ancestors(
+    State(app): Shared,
+    Path(from): Path<u64>,
+    Query(AncestorsQuery { to }): Query<AncestorsQuery>,
+) -> Result<Json<Vec<Ancestor>>> {
+    app.ancestors(from, to).await.map(Json)
 }
 
 async fn list(State(app): Shared, Query(query): Query<SnapshotsQuery>) -> Result<Response> {

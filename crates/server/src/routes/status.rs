@@ -57,8 +57,8 @@ async fn manifest(State(app): Shared) -> Json<Manifest> {
     Json(app.backend.manifest().first().clone())
 }
 
-async fn newest_manifest(State(app): Shared) -> Json<Arc<Manifest>> {
-    Json(app.backend.manifest())
+async fn newest_manifest(State(app): Shared) -> Result<Json<Arc<Manifest>>> {
+    app.manifest_in_force().await.map(Json)
 }
 
 async fn exit_kit(State(app): Shared) -> Result<Json<ExitKit>> {

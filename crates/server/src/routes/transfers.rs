@@ -94,8 +94,9 @@ async fn receipt(
         _ => None,
     });
     let answer = match found.await? {
-        Ok(receipt) => {
+        Ok(mut receipt) => {
             limited::require_own_receipt(&app, &grant, &receipt).await?;
+            app.add_descent(&mut receipt.snapshot).await?;
             return Ok(Json(receipt));
         }
         Err(answer) => limited::mask_lookup(&app, &grant, answer).await?,

@@ -364,12 +364,15 @@ impl Story {
 
         self.run_us(BLOCK_US)?;
         let saved: Vec<_> = self.clients.saved_in.clone().into_iter().step_by(8).collect();
+        // The API's server adds the descent that the new manifest would ask of an earlier receipt.
+        let verify = |receipt: &headwater_format::Receipt| {
+            receipt.verify(new.first(), None).or_else(|_| receipt.verify(&new, None))
+        };
         for (ticket, (id, snapshot)) in (1 << 40..).zip(saved) {
             self.world.tell(STAYER, Event::Request { ticket, request: Request::Receipt { id } });
             self.run_until("a receipt", |it| it.world.replies.contains_key(&ticket))?;
             match self.world.replies.remove(&ticket) {
-                Some(Reply::Receipt(Ok(receipt))) if receipt.verify(&new, None) == Ok(snapshot) => {
-                }
+                Some(Reply::Receipt(Ok(receipt))) if verify(&receipt) == Ok(snapshot) => {}
                 Some(Reply::Receipt(Err(_))) if self.has_lost_data => {}
                 other => broken!(P4, "the receipt for snapshot {snapshot} is {other:?}"),
             }

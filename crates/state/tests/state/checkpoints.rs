@@ -154,7 +154,7 @@ fn the_image_format_is_pinned() {
         [SealVersion::V2, SealVersion::V3].map(|version| digest(version(Salt::default()))),
         [
             "c3b29f10891f2ee6518210997dcfc941227a33c116b32c862025a6dc6d6fcd94",
-            "6a48b27d3c85488945a08ae0d8f3a0d850ffe2f2af939535f565c623d9b28620"
+            "a1ab00f32f2ab60b11aa6680cc35069eb27b2657f5723558e8f1f40c9f824b51"
         ]
     );
 }

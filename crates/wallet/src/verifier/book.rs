@@ -20,9 +20,10 @@ impl Verifier {
         let verify = |manifest: &_| {
             receipt.verify(manifest, &account, self.settled.get().map(|it| &it.header))
         };
-        let (snapshot, record) = match self.check_proof(client, verify).await? {
+        let (snapshot, record) = match self.check_proof(client, &receipt.snapshot, verify).await? {
             Err(BadReceipt::NeedsSettlement) => {
-                self.require_settled(client).await.map(|_| verify(&self.manifest()))?
+                self.require_settled(client).await?;
+                self.check_proof(client, &receipt.snapshot, verify).await?
             }
             verdict => verdict,
         }

@@ -1,0 +1,55 @@
+//! Shows that a snapshot from before an amendment leads to what the present members have signed.
+
+use std::sync::Arc;
+
+use headwater_api::ErrorCode;
+use headwater_format::{Ancestor, Descent, HeaderProof, Manifest};
+use headwater_store::HistoryError;
+
+use crate::app::App;
+use crate::problem::{Problem, Result};
+
+impl App {
+    /// Not one that is only announced, as readers would believe nothing until its members sign.
+    pub async fn manifest_in_force(&self) -> Result<Arc<Manifest>> {
+        let known = self.backend.manifest();
+        if known.edition() == 0 {
+            return Ok(known);
+        }
+        let edition = self.best_certificate().await?.map(|best| best.header.edition_after());
+        Ok(edition.map_or(known.clone(), |edition| Arc::new(known.through(edition))))
+    }
+
+    pub async fn ancestors(&self, from: u64, to: u64) -> Result<Vec<Ancestor>> {
+        let saved = self.saved();
+        self.read_history(move |db| {
+            let header = |number| match number > saved {
+                true => db.header(number)?.ok_or(HistoryError::NotHereYet),
+                false => db.saved_header(number),
+            };
+            Ancestor::path((from, to), header).collect()
+        })
+        .await
+    }
+
+    pub async fn add_descent(&self, proof: &mut HeaderProof) -> Result<()> {
+        let (known, certified) = (self.backend.manifest(), &proof.certificate.header);
+        if known.edition() == 0 {
+            return Ok(());
+        }
+        let signers = certified.manifest_among(&known).filter(|it| !it.speaks_for(&known));
+        let Some((signers, to)) = signers.zip(certified.reference()) else { return Ok(()) };
+        if signers.speaks_for(&*self.manifest_in_force().await?) {
+            return Ok(());
+        }
+        let saved = self.find_certificate(self.saved()).await?;
+        let all = self.best_certificate().await?.into_iter().chain(saved);
+        // Of equals this takes the saved one, as a settlement may have undone the other.
+        let later = all.max_by_key(|it| it.header.edition()).ok_or_else(|| {
+            Problem::new(ErrorCode::NotHereYet, "this member has no later certificate yet")
+        })?;
+        let ancestors = self.ancestors(later.number(), to.number).await?;
+        proof.descent = Descent::new(&later, ancestors, to.number).map(Box::new);
+        Ok(())
+    }
+}
