@@ -6,7 +6,7 @@ and one deadline grew. We put each back, expecting to find nothing. Two faults s
 | Fault | Cause | The rule now |
 |---|---|---|
 | A pair with no leader never closed while a supervisor kept restarting the node whose disk hung. | The count was no longer logged, and a close needs half the limit by both nodes' clocks. | A node takes the count from the mates through which it hears the peers. Nobody can have led without those. |
-| Two nodes that were paused together closed after 7 blocks of running, with a limit of 12. | The pause itself was left out, but the tip jumped only at a later look. | The first rise of the tip after a gap counts as one block. |
+| Two nodes that were paused together closed after 7 blocks of running, with a limit of 12. | The pause itself was left out, but the tip jumped only at a later look. | Later jumps are cut by the pause's length in blocks. Leaving out only the first rise failed, as that comes from a reply which waited out the pause. |
 
 Logging the count again would not have mended the first, as the disk that hangs cannot take it. A partner that sees no ledger keeps its mate's blocks, to hand them back.
 

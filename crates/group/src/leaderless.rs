@@ -24,8 +24,8 @@ pub(crate) struct Leaderless {
     /// When it last counted, and the highest tip that it has seen.
     counted_us: Option<u64>,
     height: Option<u64>,
-    /// False until a block has come since a gap. The tip before that may be of any age.
-    is_tip_fresh: bool,
+    /// About how many blocks came while this node was held up, and have yet to show in a jump.
+    missed_blocks: u64,
     /// What its mate has counted. This node may see no blocks, and must still hand those back.
     mates_blocks: u64,
 }
@@ -37,7 +37,7 @@ impl Leaderless {
             waited: None,
             counted_us: None,
             height: None,
-            is_tip_fresh: false,
+            missed_blocks: 0,
             mates_blocks: 0,
         }
     }
@@ -62,24 +62,25 @@ impl Leaderless {
     }
 
     pub fn end(&mut self) {
-        (self.waited, self.counted_us, self.mates_blocks) = (None, None, 0);
+        *self = Self::new(self.limit_blocks);
     }
 
     /// Only time with a mate counts, and none in which this node was down or held up.
     pub fn count(&mut self, has_mate: bool, tip: Option<Tip>, now_us: u64) {
-        let before_us = std::mem::replace(&mut self.counted_us, has_mate.then_some(now_us));
+        let before_us = self.counted_us.replace(now_us).unwrap_or(now_us);
+        let mut gap_us = now_us - before_us;
+        if gap_us >= UNCOUNTED_GAP_US && !mutant("count-leaderless-gaps") {
+            self.missed_blocks += tip.map_or(0, |it| gap_us.div_ceil(it.block_us.max(1)));
+            gap_us = 0;
+        }
         let highest = self.height.max(tip.map(|it| it.height));
         let before = std::mem::replace(&mut self.height, highest);
-        let gap_us = before_us
-            .map(|at_us| now_us - at_us)
-            .filter(|it| *it < UNCOUNTED_GAP_US || mutant("count-leaderless-gaps"));
-        if let Some((waited, gap_us)) = self.waited.as_mut().zip(gap_us).filter(|_| has_mate) {
+        let rise = highest.zip(before).map_or(0, |(now, then)| now - then);
+        let missed = if rise > 1 { rise.min(self.missed_blocks) } else { 0 };
+        self.missed_blocks -= missed;
+        if let Some(waited) = self.waited.as_mut().filter(|_| has_mate) {
             waited.time_us += gap_us;
-            let new = highest.zip(before).map_or(0, |(now, then)| now - then);
-            waited.blocks += if self.is_tip_fresh { new } else { new.min(1) };
-            self.is_tip_fresh |= new > 0;
-        } else {
-            self.is_tip_fresh = false;
+            waited.blocks += rise - missed;
         }
     }
 

@@ -222,6 +222,7 @@ impl World {
             }
             11 => vec![Fault::Group(GroupFault::Stuck { node: any })],
             12 => vec![Fault::Group(GroupFault::StuckExecution { node: any })],
+            13 if any == nodes[2] => vec![Fault::LedgerCut { node }],
             _ => {
                 self.ask(any, Request::HandOver);
                 Vec::new()

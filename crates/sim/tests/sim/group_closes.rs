@@ -73,14 +73,14 @@ fn counts_only_its_runs(
     most_runs: u64,
     away: impl Fn(&mut World) -> Verdict,
 ) -> Verdict {
-    let (limit_blocks, mut ran_us) = (world.setup.terms.stall_limit_blocks, 0);
+    let (limit_blocks, mut ran_blocks) = (world.setup.terms.stall_limit_blocks, 0);
     for _ in 0..most_runs {
-        let since_us = world.now_us();
+        let before = world.blocks_mined;
         let is_closed = world.run_until(limit_blocks / 2, |it| it.phase(0) != Some(Phase::Open))?;
-        ran_us += world.now_us() - since_us;
+        ran_blocks += world.blocks_mined - before;
         if is_closed {
             // The transfer came a block before the first run.
-            assert!(ran_us >= (limit_blocks - 1) * world.setup.block_us(), "{ran_us}");
+            assert!(ran_blocks >= limit_blocks - 1, "{ran_blocks}");
             assert_eq!(world.number_on_ledger(0), world.saved());
             return Ok(());
         }
