@@ -43,7 +43,7 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_secs(2);
 fn main() -> ExitCode {
     headwater_devnet::die_with_parent();
     let cli: Cli = arguments::parse();
-    let out = Output { json: cli.json };
+    let out = Output::new(cli.json);
     report_panics(out);
     let result = forbid_core_dumps().and_then(|()| cli.command.run(out));
     let result = result.and_then(|()| out.check_results());

@@ -21,15 +21,28 @@ const PROGRESS_PATIENCE: Duration = Duration::from_millis(100);
 #[derive(Debug, Clone, Copy)]
 pub struct Output {
     pub json: bool,
+    /// Its results are only progress of a larger command.
+    is_step: bool,
 }
 
 /// Why a result could not be written.
 static LOST_RESULT: OnceLock<io::Error> = OnceLock::new();
 
 impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json, is_step: false }
+    }
+
+    pub fn for_step(self) -> Self {
+        Self { is_step: true, ..self }
+    }
+
     /// Prints `value` as one line of JSON, or else `text`. If that fails, the command goes on, and
     /// then [fails](Self::check_results).
     pub fn result(self, value: &impl Serialize, text: impl Display) {
+        if self.is_step {
+            return self.progress(text);
+        }
         // A reader that has had enough, as in `| head`, has lost nothing.
         if let Err(error) = self.print(value, text)
             && error.kind() != io::ErrorKind::BrokenPipe

@@ -20,6 +20,7 @@ mod keygen;
 mod ledger;
 mod listed;
 mod manifest;
+mod moving;
 mod node;
 mod overview;
 mod pay;

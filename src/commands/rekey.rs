@@ -94,7 +94,6 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
     send((client, manifest), change, &body.sign(&owner), patience, out).await
 }
 
-/// Succeeds only if the head is then proven to have the change.
 pub async fn send(
     (client, manifest): (&Client, Manifest),
     change: Rekey,
@@ -102,6 +101,16 @@ pub async fn send(
     patience: Duration,
     out: Output,
 ) -> Result<()> {
+    report(change, deliver((client, &manifest), change, transfer, patience).await?, out)
+}
+
+/// Succeeds only if the head is then proven to have the change.
+pub async fn deliver(
+    (client, manifest): (&Client, &Manifest),
+    change: Rekey,
+    transfer: &Transfer,
+    patience: Duration,
+) -> Result<Account> {
     match client.deliver(&encode(transfer), Instant::now() + patience).await? {
         Answer::Saved { .. } | Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => {}
         Answer::Rejected(Rejection::Settled) => {
@@ -114,12 +123,12 @@ pub async fn send(
             bail!("{}. The key may not be changed: run the same command again", explain(answer))
         }
     }
-    let record = record_of((client, &manifest), change.account, patience).await?;
+    let record = record_of((client, manifest), change.account, patience).await?;
     ensure!(
         is_done(change, record),
         "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
     );
-    report(change, record, out)
+    Ok(record)
 }
 
 async fn record_of(

@@ -175,7 +175,7 @@ impl Trader {
     ) -> Result<()> {
         let order = async |member: &Member| {
             let (Price { asset, amount }, price) = read(&member.verifier.manifest())?;
-            let offer = Offer { taker: to.in_head(member.verifier.head())?, price, until };
+            let offer = Offer { taker: member.payee(to).await?, price, until };
             let money = Entry { amount, asset, address: self.payer.address()? };
             Order::offering(money, offer, self.reference()).map_err(|why| anyhow!(why))
         };

@@ -35,6 +35,10 @@ enum Action {
         #[arg(long, value_name = "FOLDER")]
         after: Vec<PathBuf>,
     },
+    /// Bring the accounts over from a head that has settled, with their balances, keys, addresses and ids.
+    ///
+    /// The wallet's file must name the new head and a new journal. After any failure, run the same command again.
+    Move(super::moving::Args),
     /// Take payments over HTTP, until SIGTERM or Ctrl-C.
     Serve {
         /// Only check the file, the keys, tokens and certificates that it names, and that there is a journal.
@@ -66,6 +70,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 format_args!("made a journal in {journal}{}", lines(&named)),
             );
             Ok(())
+        }
+        Action::Move(args) => {
+            start_logging(out);
+            super::block_on(super::moving::run(args, &setup, out))
         }
         Action::Serve { check: true } => {
             setup.check()?;

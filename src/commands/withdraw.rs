@@ -76,7 +76,7 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
     let output =
         |to| format::Output { asset, to_main_ledger: true, ..format::Output::new(amount, to) };
     let client = &member.client.in_asset(asset);
-    let order = args.payer.order(&member, to, output)?;
+    let order = args.payer.order(&member, to, output).await?;
     let action = if args.to.is_some() { Action::Pay(order) } else { Action::PayOwner(order) };
     let (mut payment, journal) = args.payer.pay(&member, action, out).await?;
     out.progress(&payment.answer.message);

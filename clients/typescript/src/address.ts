@@ -5,7 +5,7 @@ import * as P from "micro-packed";
 
 import { ensure, Invalid } from "./errors.js";
 import { hasSmallOrder } from "./keys.js";
-import { KEY, option } from "./wire.js";
+import { hashOf, KEY, option } from "./wire.js";
 
 const PREFIX = "hw";
 const FOREIGN = "not a Headwater address: those start with hw1";
@@ -89,6 +89,12 @@ export function addressIn(text: string, head: string): string {
   const isHere = head.toLowerCase().startsWith(named);
   ensure(isHere, "OtherHead", `the address is for head ${named}..., not for ${head}`);
   return textOf(keys);
+}
+
+/** A Rekey of the result says that this account has moved here from that head. */
+export function signpost(address: string, head: string): string {
+  const key = hashOf("signpost", ADDRESS, subAccount(address, 0)).slice(2 * TAG_BYTES);
+  return addressOf(parseAddress(address).owner, head.slice(0, 2 * TAG_BYTES) + key);
 }
 
 /** Checks an address, and returns its usual spelling. */

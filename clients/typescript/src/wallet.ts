@@ -2,9 +2,9 @@
 
 import { randomBytes } from "@noble/hashes/utils.js";
 
-import { addressIn, addressOf, parseAddress, tidyAddress } from "./address.js";
+import { addressIn, addressOf, parseAddress, signpost, tidyAddress } from "./address.js";
 import type { Client } from "./client.js";
-import { ensure, HeadwaterError, TooLittle } from "./errors.js";
+import { ApiError, ensure, HeadwaterError, TooLittle } from "./errors.js";
 import type { SecretKey } from "./keys.js";
 import { headId } from "./proofs.js";
 import type { Unspent } from "./replies.js";
@@ -126,7 +126,25 @@ export class Wallet {
   async #inThisHead(outputs: Output[]): Promise<Output[]> {
     if (outputs.every(({ address }) => parseAddress(address).head === undefined)) return outputs;
     const head = headId(await this.#client.manifest());
-    return outputs.map((output) => ({ ...output, address: addressIn(output.address, head) }));
+    return Promise.all(
+      outputs.map(async (it) => ({ ...it, address: await this.#payee(it.address, head) })),
+    );
+  }
+
+  /** One that names an earlier head is good once its owner has moved it here. */
+  async #payee(address: string, head: string): Promise<string> {
+    const named = parseAddress(address).head ?? head;
+    const hasMoved = !head.startsWith(named) && (await this.#wasRekeyed(signpost(address, named)));
+    return addressIn(address, hasMoved ? named : head);
+  }
+
+  async #wasRekeyed(address: string): Promise<boolean> {
+    try {
+      return ((await this.#client.account(address)).account.record?.rekeys ?? 0) > 0;
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "forbidden") return false;
+      throw error;
+    }
   }
 
   async #sign(inputs: string[], given: Output[]): Promise<Transfer> {

@@ -60,7 +60,8 @@ each("addresses", addresses.valid, ({ owner, account, text }) => {
   assert.deepEqual(hw.parseAddress(text.toUpperCase()), { owner, account });
 });
 
-each("named addresses", addresses.valid, ({ owner, account, text, named }) => {
+each("named addresses", addresses.valid, ({ owner, account, text, named, signpost }) => {
+  assert.equal(hw.signpost(hw.subAccount(named, 7), addresses.head_id), signpost);
   const elsewhere = "07".repeat(32);
   assert.equal(hw.addressOf(owner, account, addresses.head_id), named);
   assert.equal(hw.addressIn(named, addresses.head_id), text);

@@ -8,4 +8,4 @@ mod rebuild;
 
 pub use headwater_state::Pages;
 pub use pay::{pay_all, pay_page};
-pub use rebuild::rebuild;
+pub use rebuild::{final_state, rebuild};

@@ -16,6 +16,26 @@ pub fn rebuild(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Pages> {
+    reach(manifest, last, (data, archive), |it| it.other_owners == last.other_owners)
+}
+
+/// Every entry and record under `last`, for reading only.
+pub fn final_state(
+    manifest: &Manifest,
+    last: &Header,
+    data: Option<&Path>,
+    archive: Option<&Archive>,
+) -> Result<State> {
+    let pages = reach(manifest, last, (data, archive), |it| it == last)?;
+    Ok(pages.into_final_state(manifest, rand::random()))
+}
+
+fn reach(
+    manifest: &Manifest,
+    last: &Header,
+    (data, archive): (Option<&Path>, Option<&Archive>),
+    is_enough: impl Fn(&Header) -> bool,
+) -> Result<Pages> {
     let mut pages = match data {
         Some(folder) => from_data(manifest, last, folder)
             .with_context(|| format!("cannot use the data folder {}", folder.display()))?,
@@ -30,7 +50,7 @@ pub fn rebuild(
     }
     let (reached, wanted) = (pages.header().number, last.number);
     ensure!(
-        pages.header().other_owners == last.other_owners,
+        is_enough(pages.header()),
         "the head settled on snapshot {wanted}, and this data gets only as far as {reached}: \
          try another member's data folder, or a later archive"
     );

@@ -11,7 +11,7 @@ use crate::{Address, BadAddress, HeadId, encode};
 const NAMED: u8 = 1;
 
 /// The start of a head's id: the first 16 digits of its fingerprint.
-type HeadTag = [u8; 8];
+pub type HeadTag = [u8; 8];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 pub struct HeadAddress {
@@ -27,17 +27,19 @@ pub struct HeadAddress {
     hex::encode(here)
 )]
 pub struct OtherHead {
-    named: HeadTag,
+    pub named: HeadTag,
     here: HeadTag,
 }
 
-fn tag(head: HeadId) -> HeadTag {
-    *head.0.first_chunk().expect("a tag is shorter than an id")
+impl HeadId {
+    pub fn tag(self) -> HeadTag {
+        *self.0.first_chunk().expect("a tag is shorter than an id")
+    }
 }
 
 impl Address {
     pub fn named(self, head: HeadId) -> HeadAddress {
-        HeadAddress { address: self, head: Some(tag(head)) }
+        HeadAddress { address: self, head: Some(head.tag()) }
     }
 }
 
@@ -45,7 +47,7 @@ impl HeadAddress {
     /// The address to use in `head`. A plain one serves in any.
     pub fn in_head(self, head: HeadId) -> Result<Address, OtherHead> {
         match self.head {
-            Some(named) if named != tag(head) => Err(OtherHead { named, here: tag(head) }),
+            Some(named) if named != head.tag() => Err(OtherHead { named, here: head.tag() }),
             _ => Ok(self.address),
         }
     }

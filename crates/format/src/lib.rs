@@ -28,6 +28,7 @@ mod keys;
 pub mod limits;
 mod manifest;
 pub mod merkle;
+mod moved;
 mod offer;
 mod old_memo;
 mod operation;

@@ -7,7 +7,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     Account, AccountProof, Address, BodyView, EntryId, Hash, HeadId, Header, HeaderVersion,
-    RecordLeaf, TransferId, TransferView, decode, encode,
+    PublicKey, RecordLeaf, TransferId, TransferView, decode, encode,
 };
 use headwater_mutants::mutant;
 use rpds::HashTrieMapSync;
@@ -27,6 +27,10 @@ impl Records {
     pub fn get(&self, address: &Address) -> Option<Account> {
         // Most heads' traffic would otherwise hash an address for nothing.
         if self.0.is_empty() { None } else { self.0.get(&address.account()).map(|it| it.0) }
+    }
+
+    pub fn of_owner(&self, owner: PublicKey) -> impl Iterator<Item = (Address, Account)> {
+        self.0.iter().filter(move |it| it.0.owner == owner).map(|(address, it)| (*address, it.0))
     }
 
     pub fn or_initial(&self, address: &Address) -> Account {

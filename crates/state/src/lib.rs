@@ -191,6 +191,11 @@ impl State {
         self.accounts.records().get(address)
     }
 
+    /// It looks through every owner's.
+    pub fn records_of(&self, owner: PublicKey) -> impl Iterator<Item = (Address, Account)> {
+        self.accounts.records().of_owner(owner)
+    }
+
     /// Whether `key` is the owner's, or the present key of this address's account.
     pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
         self.accounts.records().or_initial(address).can_spend(address, key)

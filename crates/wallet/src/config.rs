@@ -116,7 +116,7 @@ pub struct Setup {
     pub(crate) named_payees: bool,
     pub(crate) disowned: Vec<TransferId>,
     pub(crate) api: ServerConfig,
-    pub(crate) verifier: Arc<Verifier>,
+    pub verifier: Arc<Verifier>,
     pub(crate) signers: BTreeMap<String, Signer>,
     pub(crate) remotes: Remotes,
 }
@@ -184,6 +184,10 @@ impl Setup {
     pub(crate) fn listed(&self) -> Vec<Address> {
         let signers = self.signers.values();
         signers.flat_map(|it| it.formers.iter().chain([&it.address])).copied().collect()
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.remotes.nodes
     }
 
     /// Each account's name and address.

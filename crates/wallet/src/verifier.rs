@@ -5,6 +5,7 @@ mod commands;
 mod feeds;
 mod manifests;
 mod pace;
+mod payees;
 mod recent;
 mod scans;
 mod withdrawals;
@@ -71,6 +72,7 @@ pub struct Verifier {
     recent: Recent,
     scans: Scans,
     pace: Pace,
+    signposts: payees::Signposts,
 }
 
 impl Verifier {
@@ -91,6 +93,7 @@ impl Verifier {
             recent,
             scans,
             pace,
+            signposts: Default::default(),
         }
     }
 
@@ -265,7 +268,7 @@ impl Verifier {
         self.settled().context("the head has not settled")
     }
 
-    pub(crate) fn ledger(&self) -> Result<&LedgerClient> {
+    pub fn ledger(&self) -> Result<&LedgerClient> {
         self.ledger.as_ref().context(NEEDS_LEDGER)
     }
 

@@ -11,15 +11,15 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_client::Client;
-use headwater_format::HeadId;
+use headwater_format::{Address, HeadAddress, HeadId};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
-use headwater_wallet::{Node, Verifier};
+use headwater_wallet::{Node, Setup, Verifier};
 
 pub use amounts::{AssetArg, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid};
-pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment};
+pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside};
 pub use stall::{naming_stalls, within};
 
 #[derive(clap::Args)]
@@ -82,7 +82,27 @@ impl NodeArgs {
 pub struct Member {
     pub client: Client,
     pub verifier: Arc<Verifier>,
-    nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
+}
+
+impl Member {
+    /// Whichever of the wallet's members first shows that it is saving.
+    pub async fn of_wallet(setup: &Setup) -> Result<Self> {
+        let (verifier, mut nodes) = (setup.verifier.clone(), setup.nodes().to_vec());
+        let tries = nodes.iter().map(|Node { client, .. }| {
+            Box::pin(async { client.barrier().await.map(|_| client.clone()) })
+        });
+        let first = within(HEAD_TIMEOUT, futures_util::future::select_ok(tries)).await;
+        let client = first.context("none of the wallet's `members` is saving in its head")?.0;
+        verifier.follow_amendments(&client).await?;
+        nodes.sort_by_key(|node| node.client.url() != client.url());
+        Ok(Self { client, verifier, nodes })
+    }
+
+    /// The address to pay in this head. One that names an earlier head is good if it has moved here.
+    pub async fn payee(&self, to: HeadAddress) -> Result<Address> {
+        within(HEAD_TIMEOUT, self.verifier.payee(&self.client, to)).await
+    }
 }
 
 impl LedgerArgs {

@@ -98,6 +98,11 @@ impl Payment {
     }
 }
 
+/// Every link to the key must lead to the one journal.
+pub fn journal_beside(key_file: &Path) -> Result<PathBuf> {
+    Ok(key_file.canonicalize()?.with_added_extension("journal"))
+}
+
 /// A script's unset variable would give all its payments one id, and only the first would be made.
 fn id(text: &str) -> Result<String, &'static str> {
     if text.trim().is_empty() { Err("an id cannot be empty") } else { Ok(text.into()) }
@@ -163,8 +168,7 @@ impl PayerArgs {
         match &self.journal {
             Some(folder) => Ok(folder.clone()),
             None if self.key.is_none() => bail!("with no key, an id needs a folder: set --journal"),
-            // Every link to the key must lead to the one journal.
-            None => Ok(self.key_file()?.canonicalize()?.with_added_extension("journal")),
+            None => journal_beside(self.key_file()?),
         }
     }
 
@@ -316,13 +320,13 @@ impl PayerArgs {
     }
 
     /// The order that pays `output`'s amount to `to`.
-    pub fn order(
+    pub async fn order(
         &self,
         member: &Member,
         to: HeadAddress,
         output: impl FnOnce(Address) -> format::Output,
     ) -> Result<Order> {
-        let to = to.in_head(member.verifier.head()).context("this run paid nothing")?;
+        let to = member.payee(to).await.context("this run paid nothing")?;
         Ok(Order::new(self.address()?, output(to)))
     }
 

@@ -11,16 +11,20 @@ use headwater_format::{
 };
 use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{DepositState, LedgerClient, OfferError, Stamp, Views};
+use headwater_wallet::Verifier;
 use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
-use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming};
+use super::client::{
+    AssetArg, Member, NodeArgs, PayerArgs, amount, amount_in, describe_entry, naming,
+};
 use super::prepared::Prepared;
 use crate::output::Output;
 use purse::{
     Own, Purse, VALID_BLOCKS, check_same_order, describe, has_expired, lost_to_like_deposit,
 };
 
+const DEADLINE_BLOCKS: u32 = 60;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
@@ -41,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     fee: Option<u64>,
     /// The head must take it within this many blocks. After that it is refunded.
-    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(5..))]
+    #[arg(long, default_value_t = DEADLINE_BLOCKS, value_parser = clap::value_parser!(u32).range(5..))]
     deadline_blocks: u32,
     /// Instead, take back a deposit that the head never took. It needs no node.
     #[arg(long, value_name = "DEPOSIT", conflicts_with_all = ["amount", "to", "id"])]
@@ -77,6 +81,7 @@ struct Order {
     manifest: Manifest,
     purse: Purse,
     entry: Entry,
+    id: Option<String>,
     /// What this run has signed. An earlier run's order may have been made good by hand since.
     drafted: Option<DepositId>,
 }
@@ -93,10 +98,12 @@ impl Order {
             purse.note_id(manifest.head_id(), &args.payer.formers(manifest.head_id())?, id);
         }
         let to = args.to.unwrap_or(from.into());
-        let address = to.in_head(manifest.head_id()).context("nothing was deposited")?;
+        let verifier = Verifier::new(manifest.clone(), None, false);
+        let address = verifier.payee(&client, to).await.context("nothing was deposited")?;
         let unit = args.asset.among(&manifest.units())?;
         let entry = Entry { amount: amount_in(&unit, amount)?, address, asset: unit.asset };
-        Ok(Self { client, manifest, purse, entry, drafted: None })
+        let id = args.payer.id().map(Into::into);
+        Ok(Self { client, manifest, purse, entry, id, drafted: None })
     }
 
     fn journal(&self, payer: &PayerArgs) -> Result<Journal> {
@@ -104,14 +111,9 @@ impl Order {
     }
 
     /// What an earlier run signed: by the journal, or else by the ledger.
-    async fn earlier(
-        &self,
-        payer: &PayerArgs,
-        journal: &Journal,
-        view: &HeadView,
-    ) -> Result<Option<Transfer>> {
+    async fn earlier(&self, journal: &Journal, view: &HeadView) -> Result<Option<Transfer>> {
         let recalled = journal.recall()?.map(|signed| signed.transfer);
-        let Some(id) = payer.id() else { return Ok(recalled) };
+        let Some(id) = &self.id else { return Ok(recalled) };
         // Another journal may have made the deposit, while this one's was unsent or dead.
         if let Some(recalled) = &recalled
             && self.purse.is_made(recalled.id()).await?
@@ -194,50 +196,86 @@ async fn in_time<T>(deadline: Instant, calls: impl Future<Output = Result<T>>) -
 
 async fn deposit(args: &Args, out: Output) -> Result<()> {
     let (key, from) = args.payer.signer()?;
-    let mut order = Order::new(args, Some(key), from).await?;
-    let deadline = args.payer.ledger_deadline();
+    let order = Order::new(args, Some(key), from).await?;
+    let deadlines = (args.deadline_blocks, args.payer.ledger_deadline());
+    make(order, |it| it.journal(&args.payer), deadlines, out).await
+}
+
+/// A deposit with an id from the key's own address, as a step of another command.
+pub async fn once(
+    Member { client, verifier, .. }: &Member,
+    key: &SecretKey,
+    (id, entry): (String, Entry),
+    journal: &Path,
+    deadline: Instant,
+    out: Output,
+) -> Result<()> {
+    let (from, head) = (Address::owner_only(key.public()), verifier.head());
+    let manifest = Manifest::clone(&verifier.manifest());
+    let views = Views::new(verifier.ledger()?, &manifest, from.owner);
+    let mut purse = Purse::new(views, Some(key.clone()), from, None);
+    purse.note_id(head, &[], &id);
+    let details = format!("deposit {}, from {from}, in head {head}", describe_entry(entry));
+    let open = |it: &Order| Journal::open(journal, it.id.clone(), details.clone(), Duration::MAX);
+    let order =
+        Order { client: client.clone(), manifest, purse, entry, id: Some(id), drafted: None };
+    make(order, open, (DEADLINE_BLOCKS, deadline), out).await
+}
+
+async fn make(
+    mut order: Order,
+    open_journal: impl Fn(&Order) -> Result<Journal>,
+    (deadline_blocks, deadline): (u32, Instant),
+    out: Output,
+) -> Result<()> {
     loop {
-        let (transfer, journal) = in_time(deadline, begin(args, &mut order, out)).await?;
+        let journal = open_journal(&order)?;
+        let transfer = in_time(deadline, begin(&mut order, &journal, deadline_blocks, out)).await?;
         if order.finish(&transfer, Some(journal), deadline, out).await?.is_break() {
             return Ok(());
         }
     }
 }
 
-async fn begin(args: &Args, order: &mut Order, out: Output) -> Result<(Transfer, Journal)> {
-    let (mut view, journal) = (order.purse.look().await?, order.journal(&args.payer)?);
+async fn begin(
+    order: &mut Order,
+    journal: &Journal,
+    deadline_blocks: u32,
+    out: Output,
+) -> Result<Transfer> {
+    let mut view = order.purse.look().await?;
     let (mut failure, mut lost) = (None::<anyhow::Error>, None::<Transfer>);
     loop {
         // Also after a failure: another journal's run may have just taken the id, or the money.
-        if let Some(transfer) = order.earlier(&args.payer, &journal, &view).await? {
+        if let Some(transfer) = order.earlier(journal, &view).await? {
             out.progress(match failure.is_some() || lost.is_some() {
                 true => "another run has just made this deposit: following that one",
                 false => "an earlier run signed this deposit: following that one",
             });
             // That run may have only prepared it.
-            return Ok((order.purse.signed(transfer), journal));
+            return Ok(order.purse.signed(transfer));
         }
         if let Some(error) = failure {
             return Err(error).context("nothing was deposited");
         }
-        let Order { client, manifest, purse, entry, .. } = order;
+        let Order { client, manifest, purse, entry, id, .. } = order;
         if let Some(lost) = lost.take() {
             view = purse
                 .view_for_retry([entry.value(), (Asset::COIN, lost.body.fee)].into_iter().collect())
                 .await?;
         }
         let tip = view.tip.height;
-        let heights = (tip + VALID_BLOCKS, tip + u64::from(args.deadline_blocks));
+        let heights = (tip + VALID_BLOCKS, tip + u64::from(deadline_blocks));
         let locking = async {
             let terms = (*entry, purse.refund(client, manifest).await?);
-            let draft = purse.draft(manifest, terms, heights, args.payer.id(), &view).await?;
+            let draft = purse.draft(manifest, terms, heights, id.as_deref(), &view).await?;
             let transfer = purse.signed(draft);
-            anyhow::Ok((purse.lock(&transfer, &journal).await?, transfer))
+            anyhow::Ok((purse.lock(&transfer, journal).await?, transfer))
         };
         match locking.await {
             Ok((true, transfer)) => {
                 order.drafted = Some(transfer.id());
-                return Ok((transfer, journal));
+                return Ok(transfer);
             }
             Ok((false, transfer)) => lost = Some(transfer),
             Err(error) => (failure, view) = (Some(error), purse.look().await?),
@@ -257,7 +295,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
     let view = order.purse.look().await?;
     let journal = args.payer.has_id().then(|| order.journal(&args.payer)).transpose()?;
     let earlier = match &journal {
-        Some(journal) => order.earlier(&args.payer, journal, &view).await?,
+        Some(journal) => order.earlier(journal, &view).await?,
         None => None,
     };
     let purse = &mut order.purse;
@@ -335,7 +373,7 @@ pub async fn send(
         Ok(())
     };
     in_time(deadline, offering).await?;
-    let mut order = Order { client, manifest, purse, entry, drafted: None };
+    let mut order = Order { client, manifest, purse, entry, id: None, drafted: None };
     order.finish(transfer, None, deadline, out).await.map(drop)
 }
 

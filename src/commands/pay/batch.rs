@@ -90,7 +90,7 @@ pub struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    pub fn new(
+    pub async fn new(
         rows: &'a [Row],
         unit: &'a Unit,
         payer: &'a PayerArgs,
@@ -100,9 +100,9 @@ impl<'a> Batch<'a> {
         let (folder, from) = (payer.journal_folder(head)?, payer.address()?);
         let (mut journaled, mut fresh) = (Vec::new(), Vec::new());
         for row in rows {
-            let to = row
-                .to
-                .in_head(head)
+            let to = member
+                .payee(row.to)
+                .await
                 .with_context(|| format!("this run paid nothing: line {}", row.line))?;
             let request =
                 payer.request(&row.id, Action::Pay(Order::new(from, row.output(to, unit.asset))));

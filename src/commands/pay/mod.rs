@@ -55,7 +55,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         return super::block_on(naming_stalls(&client, out, async {
             payer.require_head()?;
             let member = payer.member(&node, &client).await?;
-            let batch = batch::Batch::new(&rows, unit, &payer, &member)?;
+            let batch = batch::Batch::new(&rows, unit, &payer, &member).await?;
             let due = batch.review(&reading, out).await?;
             if check {
                 batch::show(&rows, unit, Some(due), out);
@@ -72,7 +72,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let unit = asset.among(&member.verifier.manifest().units())?;
         let (amount, asset) = (amount_in(&unit, &amount)?, unit.asset);
         let output = |to| format::Output { asset, reference, ..format::Output::new(amount, to) };
-        let action = Action::Pay(payer.order(&member, to, output)?);
+        let action = Action::Pay(payer.order(&member, to, output).await?);
         Ok((unit.show(amount), payer.pay(&member, action, out).await?))
     }))?;
     let (saved, id) = (&payment.answer.message, payment.id());

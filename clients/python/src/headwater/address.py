@@ -58,6 +58,11 @@ class Address(str):
         require(is_here, "OtherHead", f"the address is for head {self.head}..., not for {head}")
         return self.of(self.owner, self.account, number=self.number)
 
+    def signpost(self, head: str) -> Self:
+        """A `Rekey` of the result says that this account has moved here from that head."""
+        key = wire.hash_of("signpost", wire.ADDRESS, self.sub_account(0).fields)
+        return self.of(self.owner, head[: 2 * _TAG_BYTES] + key[2 * _TAG_BYTES :])
+
     def sub_account(self, number: int) -> Self:
         """The same keys and head with another number. 0 gives the account itself."""
         return self._write(self.owner, self.account, number, self.head)

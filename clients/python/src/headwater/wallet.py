@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from .address import Address
 from .client import Client, Rejected, Saved
-from .errors import HeadwaterError, TooLittle, require
+from .errors import ApiError, HeadwaterError, TooLittle, require
 from .keys import SecretKey
 from .replies import Unspent
 from .transfer import MAX_INPUTS, Body, Output, Transfer
@@ -87,7 +87,25 @@ class Wallet:
         if all(output.address.head is None for output in outputs):
             return tuple(outputs)
         head = self._client.manifest().head_id
-        return tuple(it.model_copy(update={"address": it.address.in_head(head)}) for it in outputs)
+        return tuple(
+            it.model_copy(update={"address": self._payee(it.address, head)}) for it in outputs
+        )
+
+    def _payee(self, address: Address, head: str) -> Address:
+        """One that names an earlier head is good once its owner has moved it here."""
+        named = address.head
+        if named and not head.startswith(named) and self._was_rekeyed(address.signpost(named)):
+            return address.in_head(named)
+        return address.in_head(head)
+
+    def _was_rekeyed(self, address: Address) -> bool:
+        try:
+            record = self._client.account(address).account.record
+        except ApiError as error:
+            if error.code != "forbidden":
+                raise
+            return False
+        return record is not None and record.rekeys > 0
 
     def _merge(self, coins: Sequence[Unspent], change: int = 0) -> str | None:
         """Saves all but `change` as one entry. None if another payment took one of the coins."""

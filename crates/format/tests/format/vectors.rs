@@ -41,7 +41,8 @@ fn key_pair(key: SecretKey) -> Value {
 fn addresses() {
     let valid = addresses::valid().map(|address| {
         json!({ "owner": address.owner, "account": address.account, "bytes": bytes(&address), "text": address,
-            "named": address.named(header().head) })
+            "named": address.named(header().head), "signpost": address.signpost(header().head.tag()),
+            "carrier": Address::carrier(address.owner) })
     });
     let invalid = addresses::invalid()
         .into_iter()

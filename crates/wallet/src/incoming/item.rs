@@ -98,8 +98,12 @@ impl Incoming {
                     (it.number == address.number)
                         && formers.iter().any(|former| former.account() == it.account())
                 };
+                // So was what it had in an earlier head.
+                let is_carrier = |it: &Address| {
+                    it.owner == address.owner && it.account() == Address::carrier(it.owner)
+                };
                 let is_sweep = Memo::in_reference(&reference) == Some(Memo::Moved)
-                    || from.iter().all(|it| *it == address || is_former(it));
+                    || from.iter().all(|it| *it == address || is_former(it) || is_carrier(it));
                 (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
             }
             MovementKind::Offered { entry, reference, maker, offer } if maker != address => {

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
 
 use super::{ServiceState, bad};
-use crate::Time;
 use crate::report::PaymentId;
+use crate::{Node, Time};
 
 pub const PATHS: [(Kind, &str); 9] = [
     (Kind::Payment, "/v1/payments"),
@@ -88,6 +88,25 @@ impl OrderBody {
 }
 
 impl ServiceState {
+    /// Asks the head about payees that name another. It stops at one that has not moved here, which
+    /// [`Self::order`] then refuses.
+    pub(super) async fn look_for_moves(&self, orders: &[OrderBody]) -> Result<()> {
+        let members = &self.core.members;
+        for to in orders.iter().filter_map(|it| it.to) {
+            let ask = |it: Node| async move { members.verifier.has_moved(&it.client, to).await };
+            if members.verifier.known_payee(to).is_err()
+                && !members.ask(ask).await.map_err(|why| {
+                    let doubt =
+                        "`to` names another head, and no member shows whether it has moved here";
+                    Problem::new(ErrorCode::NotReady, format!("{doubt}: {why:#}"))
+                })?
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn order(&self, grant: &Grant, mut body: OrderBody, kind: Kind) -> Result<Request> {
         body.refuse_strays(kind)?;
         if body.reference.len() > MAX_REFERENCE_BYTES {
@@ -138,7 +157,7 @@ impl ServiceState {
                  an address that does",
             ));
         }
-        let to = to.map(|to| to.in_head(self.core.members.head)).transpose();
+        let to = to.map(|to| self.core.members.verifier.known_payee(to)).transpose();
         let to = to.map_err(|why| bad(format!("`to`: {why}")))?;
         // An account key is hot. It should not be able to spend what has left the head.
         let to = to.or(withdrawer.map(|it| Address::owner_only(it.owner)));

@@ -63,7 +63,9 @@ pub fn routes() -> Routes {
                         Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
                         body: Body| {
-                let request = service.order(&grant, body.json()?, kind)?;
+                let order = body.json()?;
+                service.look_for_moves(std::slice::from_ref(&order)).await?;
+                let request = service.order(&grant, order, kind)?;
                 service.take(&grant, request, query.wait_ms).await
             },
         )
@@ -105,6 +107,7 @@ async fn batch(
     if payments.len() > MAX_BATCH {
         return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
     }
+    service.look_for_moves(&payments).await?;
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
         let at = |code, why: &str| Problem::new(code, format!("at `payments[{index}]`: {why}"));

@@ -1,0 +1,25 @@
+//! The addresses by which an owner brings its accounts over from an earlier head.
+//!
+//! A head treats them as any others. Their account keys are hashes, for which nobody has a secret,
+//! so whatever happens there is the owner's doing.
+
+use crate::{Address, HeadTag, PublicKey, hash_of};
+
+impl Address {
+    /// The owner's account from which balances are paid back.
+    pub fn carrier(owner: PublicKey) -> Self {
+        Self::new(owner, Some(PublicKey(hash_of("carrier", &()).0)))
+    }
+
+    /// A `Rekey` of the result says that this account has moved here from the head with that tag.
+    pub fn signpost(self, from: HeadTag) -> Self {
+        let mut key = hash_of("signpost", &self.account()).0;
+        key[..from.len()].copy_from_slice(&from);
+        Self::new(self.owner, Some(PublicKey(key)))
+    }
+
+    pub fn is_signpost_of(&self, account: Self) -> bool {
+        let tag = self.account.and_then(|key| key.0.first_chunk().copied());
+        tag.is_some_and(|tag| *self == account.signpost(tag))
+    }
+}

@@ -1,0 +1,95 @@
+//! Deposits a payout into the new head, and pays each address what it had.
+//!
+//! Every step has an id that follows from the old head alone, so no run can repeat another's.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use headwater_format::{self as format, Address, Amounts, Entry, HeadId, SecretKey, hash_of};
+use headwater_wallet::Command;
+use headwater_wallet::engine::{Action, Order, Reply, Request, Signer};
+use tokio::time::{Duration, Instant};
+
+use super::estate::Holding;
+use crate::commands::client::{HEAD_TIMEOUT, Member, saved_by, why_unpaid, within};
+use crate::commands::deposit;
+use crate::output::Output;
+
+pub struct Carrier<'a> {
+    pub member: &'a Member,
+    pub key: &'a SecretKey,
+    pub old_head: HeadId,
+    pub journal: PathBuf,
+    pub ledger_patience: Duration,
+    pub out: Output,
+}
+
+impl Carrier<'_> {
+    pub async fn carry(&self, holdings: &[&Holding]) -> Result<()> {
+        let balances: Vec<_> = holdings.iter().flat_map(|it| &it.balances).copied().collect();
+        if balances.is_empty() {
+            return Ok(());
+        }
+        // A firm may move several wallets. Each load has an address of its own, and all share one book.
+        let load = hash_of("carried load", &(self.old_head, &balances));
+        let number = u32::from_le_bytes(*load.0.first_chunk().expect("a hash is longer")).max(1);
+        let (owner, manifest) = (self.key.public(), self.member.verifier.manifest());
+        let from = Address::carrier(owner).sub_account(number);
+        let sums: Amounts = balances.iter().map(Entry::value).collect();
+        let id = |it: &Entry| {
+            format!("move-{}", hash_of("carried", &(self.old_head, it.address, it.asset)))
+        };
+
+        let looks = balances.iter().map(|it| Request::new(id(it), Action::Look));
+        let replies = self.run(looks.collect()).await?;
+        let unpaid = balances.iter().zip(&replies).filter(|it| saved_by(it.1).is_none());
+        let unpaid: Vec<_> = unpaid.map(|(entry, _)| (id(entry), *entry)).collect();
+        if !unpaid.is_empty() {
+            let deposits = sums.iter().map(async |(asset, sum)| {
+                let amount = u64::try_from(sum)?.max(manifest.min_deposit(asset).unwrap_or(0));
+                let order =
+                    (format!("move-{load}-{}", asset.0), Entry { amount, address: from, asset });
+                let deadline = Instant::now() + self.ledger_patience;
+                deposit::once(self.member, self.key, order, &self.journal, deadline, self.out).await
+            });
+            join_all(deposits).await.into_iter().collect::<Result<()>>()?;
+            self.out.progress(format_args!("paying back {} balances", unpaid.len()));
+            self.pay(from, unpaid).await?;
+        }
+
+        // The head's least deposit may be more than was owed.
+        for (asset, _) in sums.iter() {
+            let client = self.member.client.in_asset(asset);
+            let amount = within(HEAD_TIMEOUT, client.balance(&from)).await?.amount;
+            let rest = Entry { amount, address: Address::owner_only(owner), asset };
+            if amount > 0 {
+                self.pay(from, vec![(format!("rest-{load}-{}-{amount}", asset.0), rest)]).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn pay(&self, from: Address, payments: Vec<(String, Entry)>) -> Result<()> {
+        let reference = format!("moved from head {:.16}", self.old_head.to_string());
+        let request = |(id, entry): &(String, Entry)| {
+            let output = format::Output { reference: reference.clone().into(), ..(*entry).into() };
+            Request::new(id.clone(), Action::Pay(Order::new(from, output)))
+        };
+        let replies = self.run(payments.iter().map(request).collect()).await?;
+        let mut unpaid = payments.iter().zip(&replies).filter(|it| saved_by(it.1).is_none());
+        let Some(((id, first), reply)) = unpaid.next() else { return Ok(()) };
+        let why = why_unpaid(id, reply, &self.member.verifier.manifest().unit(first.asset));
+        bail!("{} balances are not paid back yet. For {}, {why}", unpaid.count() + 1, first.address)
+    }
+
+    async fn run(&self, requests: Vec<Request>) -> Result<Vec<Reply>> {
+        let (Member { nodes, verifier, .. }, out) = (self.member, self.out);
+        let signer = Signer::new(self.key.clone(), Address::carrier(self.key.public()));
+        let (deadline, say) = (Instant::now() + HEAD_TIMEOUT, Arc::new(move |it| out.progress(it)));
+        let command =
+            Command::open(nodes.clone(), verifier.clone(), signer, &self.journal, deadline, say);
+        command.await?.run(requests, HEAD_TIMEOUT, |_| {}).await
+    }
+}

@@ -1,0 +1,191 @@
+//! `wallet move` brings a firm's customers into the next head.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use headwater_devnet::{MemberId, Spec, wait_for};
+use headwater_files::write_key;
+use headwater_format::{Address, Asset, Entry, HeadId, Output, SecretKey, Unit};
+use headwater_wallet::Time;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::firm::{FUNDS, Firm, Service, init};
+use crate::support::*;
+
+const EUR: Asset = Asset(1);
+
+fn in_head(head: usize) -> MemberId {
+    MemberId { head, member: 0 }
+}
+
+impl Firm {
+    fn head(&self, head: usize) -> HeadId {
+        self.net.plan().manifests[head].head_id()
+    }
+
+    fn config_in(&self, head: usize) -> Value {
+        let (mut config, folder) = (self.config.clone(), self.net.folder(in_head(head)));
+        let url = self.net.plan().member(in_head(head)).api_url();
+        config["manifest"] = json!(folder.join("manifest.json"));
+        config["members"] = json!([{ "url": url, "token_file": folder.join("token") }]);
+        config
+    }
+
+    fn home_with(&self, name: &str, config: &Value) -> PathBuf {
+        let home = self.folder.path().join(name);
+        std::fs::create_dir(&home).unwrap();
+        std::fs::write(home.join("wallet.toml"), toml::to_string(config).unwrap()).unwrap();
+        home
+    }
+
+    /// The command that moves the wallet in the folder `wallet` out of that head.
+    fn move_from(&self, head: usize, wallet: &str) -> String {
+        let (key, data) = (self.owner_key(), self.net.data_folder(in_head(head)));
+        format!("wallet move --key {key} --data {} --after ../{wallet}/journal", data.display())
+    }
+
+    fn owner_key(&self) -> String {
+        self.net.folder(member(0)).join("funds.key").display().to_string()
+    }
+
+    /// Runs a command as the first member of that head.
+    fn run_in(&self, head: usize, command: &str) -> Result<Value, String> {
+        let url = self.net.plan().member(in_head(head)).api_url();
+        try_run(
+            &self.net.folder(in_head(head)),
+            &format!("{command} --url {url} --token-file token"),
+        )
+    }
+
+    async fn close(&self, head: usize) {
+        self.net.client(in_head(head)).unwrap().close(self.head(head)).await.unwrap();
+        let is_settled = || async {
+            let header = self.net.ledger_client().settled_header(self.head(head)).await?;
+            header.ok_or(anyhow::anyhow!("the head has not settled"))
+        };
+        wait_for(None, is_settled).await.unwrap();
+    }
+
+    /// By asset and sub-account.
+    async fn balances_in(&self, head: usize) -> BTreeMap<(Asset, u32), u64> {
+        let (client, mut all) = (self.net.client(in_head(head)).unwrap(), BTreeMap::new());
+        for unit in self.net.plan().manifests[head].units() {
+            for sub in [0, 7, 8] {
+                let (client, address) =
+                    (client.in_asset(unit.asset), self.account.sub_account(sub));
+                all.insert((unit.asset, sub), client.balance(&address).await.unwrap().amount);
+            }
+        }
+        all
+    }
+
+    async fn owned_in(&self, head: usize) -> u64 {
+        let client = self.net.client(in_head(head)).unwrap();
+        client.owner_balance(&self.account.owner).await.unwrap().amount
+    }
+}
+
+async fn ended(wallet: &Service, path: &str, order: Value) -> Value {
+    wallet.until(Method::POST, path, &order, |it| it["final"] == true).await
+}
+
+#[tokio::test]
+async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone() {
+    let eur = Unit { asset: EUR, code: "EUR".into(), decimals: 2 };
+    let spec = Spec { heads: vec![2, 2], assets: vec![eur], ..spec(2) };
+    let mut firm = Firm::prepare_in(spec, FUNDS).await;
+    firm.config = firm.config_in(0);
+    let (firm, newest) = (firm.started().await, SecretKey::generate());
+    let (net, account, folder) = (&firm.net, firm.account, firm.folder.path());
+    net.deposit_in(&[EUR], &[(member(0), DEPOSIT)]).await.unwrap();
+    for (asset, sub, amount) in [(Asset::COIN, 7, 70), (Asset::COIN, 8, 80), (EUR, 7, 900)] {
+        let address = account.sub_account(sub);
+        net.pay(member(0), Entry { amount, address, asset }.into()).await.unwrap();
+    }
+    let strangers = Address::new(account.owner, Some(SecretKey::generate().public()));
+    net.pay(member(1), Output::new(5, strangers)).await.unwrap();
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
+    let (wage, before) = (firm.pay("wage", 250).await, firm.balances_in(0).await);
+    let hold = json!({ "id": "hold", "sub": 8, "to": firm.payee, "amount": "80", "until": 90_000 });
+    assert_eq!(ended(&firm, "/v1/reservations", hold).await["status"], "saved");
+    write_key(&folder.join("newest.key"), &newest).unwrap();
+    let rekey = format!("rekey {account} --new-key {} --key {}", newest.public(), firm.owner_key());
+    firm.run_in(0, &rekey).unwrap();
+
+    let mut config = firm.config_in(1);
+    config["accounts"]["desk"] = json!({ "key": net.folder(in_head(1)).join("funds.key") });
+    let payer = firm.serve("payer", &config, init).await;
+    config["accounts"]["desk"] = json!({ "key": "../newest.key", "address": account });
+    let (command, old_address) =
+        (firm.move_from(0, "first"), account.sub_account(7).named(firm.head(0)));
+    assert_fails(&firm.home_with("early", &config), &command, "no final settlement");
+    assert_fails(&firm.home, &command, "are of one head");
+    net.member(member(1)).kill();
+    firm.close(0).await;
+    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    firm.process.stop().await.unwrap();
+    let rent = json!({ "id": "rent", "to": old_address, "amount": "3" });
+    let refusal = payer.call(Method::POST, "/v1/payments", &rent).await;
+    assert!(text(&refusal["error"]["message"]).contains("is for head"), "{refusal}");
+    let forgetful = firm.home_with("forgetful", &config);
+    run(&forgetful, "wallet init --first");
+    assert_fails(&forgetful, &command, "was not made to follow");
+
+    let moving = |home: &Path| {
+        assert_fails(home, &format!("{command} --timeout 0"), "run the same command again");
+        let moved = run(home, &command);
+        assert_eq!((&moved["balances"], &moved["accounts"]), (&json!(4), &json!(["desk"])));
+    };
+    let wallet = firm.serve("next", &config, moving).await;
+    run(&wallet.home, &format!("{command} --journal lost"));
+    assert_eq!(firm.balances_in(1).await, before);
+    assert_eq!(firm.owned_in(1).await, FUNDS - 250 + 70 + 80);
+
+    let thief = format!("--from {account} --key {}", folder.join("desk.key").display());
+    let theft = firm.run_in(1, &format!("pay {} 1 {thief}", firm.payee)).unwrap_err();
+    assert!(theft.contains("key"), "{theft}");
+    assert_eq!(wallet.pay("wage", 250).await["transfer"], wage["transfer"]);
+    assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
+    let refund = json!({ "id": "new", "sub": 8, "to": firm.payee, "amount": "80", "created_at": Time::now() });
+    assert_eq!(ended(&wallet, "/v1/payments", refund).await["status"], "saved");
+    assert_eq!(ended(&payer, "/v1/payments", rent).await["status"], "saved");
+    firm.run_in(1, &format!("pay {old_address} 4 --key funds.key")).unwrap();
+    let unmoved =
+        firm.run_in(1, &format!("pay {} 4 --key funds.key", strangers.named(firm.head(0))));
+    assert!(unmoved.unwrap_err().contains("is for head"));
+
+    let has_all = |it: &Value| it["items"].as_array().is_some_and(|it| it.len() == 3);
+    let feed = wallet.until(Method::GET, "/v1/incoming?sub=7", &Value::Null, has_all).await;
+    let kinds = [0, 1, 2].map(|at| text(&feed["items"][at]["kind"]));
+    assert_eq!(kinds, ["sweep", "received", "received"]);
+}
+
+#[tokio::test]
+async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key() {
+    let mut spec = Spec { heads: vec![2, 2, 2], ..spec(2) };
+    spec.terms.min_deposit = FUNDS + 9;
+    let firm = Firm::prepare_in(spec, FUNDS).await.started().await;
+    firm.close(0).await;
+    firm.process.stop().await.unwrap();
+    let (second, command) =
+        (firm.home_with("second", &firm.config_in(1)), firm.move_from(0, "first"));
+    run(&second, &command);
+    let client = firm.net.client(in_head(1)).unwrap();
+    assert_eq!(client.balance(&firm.net.address(member(0))).await.unwrap().amount, 9);
+    assert_fails(&firm.home_with("rival", &firm.config_in(2)), &command, "another");
+    assert_eq!(firm.owned_in(2).await, 0);
+
+    let rekey = format!("rekey {} --no-key --key {}", firm.account, firm.owner_key());
+    firm.run_in(1, &rekey).unwrap();
+    run(&second, &command);
+    firm.close(1).await;
+    run(&firm.home_with("third", &firm.config_in(2)), &firm.move_from(1, "second"));
+    let record = firm.net.client(in_head(2)).unwrap().account(&firm.account).await.unwrap();
+    assert_eq!(record.account.record.unwrap().key, None);
+    for head in [0, 1] {
+        let to = firm.account.named(firm.head(head));
+        firm.run_in(2, &format!("pay {to} 1 --key funds.key")).unwrap();
+    }
+    assert_eq!(firm.balances_in(2).await[&(Asset::COIN, 0)], FUNDS + 2);
+}
