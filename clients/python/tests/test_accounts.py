@@ -61,6 +61,17 @@ def desk(members: list[dict[str, str]]) -> Iterator[Desk]:
         yield Desk(client, manifest, owner, key, address)
 
 
+def test_an_earlier_heads_address_is_paid_once_it_has_moved(desk: Desk) -> None:
+    earlier = "07" * 32
+    old = Address.of(desk.owner.public, desk.key.public, earlier, 7)
+    with pytest.raises(Invalid, match="is for head"):
+        desk.fund(3, old)
+    body = Rekey(account=old.signpost(earlier), key=None).body(desk.manifest.head_id, 0)
+    desk.save(body.sign(desk.owner))
+    desk.fund(3, old)
+    assert desk.client.balance(desk.address.sub_account(7)).amount == 3
+
+
 def test_after_a_rekey_only_the_new_key_pays(desk: Desk) -> None:
     new, rent = SecretKey.generate(), Output(amount=5, address=PAYEE)
     desk.fund(50, desk.address)

@@ -83,6 +83,7 @@ def test_address(case):
 def test_named_address(case):
     named, head = Address(case["named"]), ADDRESSES["head_id"]
     assert Address.of(case["owner"], case["account"], head) == named
+    assert named.sub_account(7).signpost(head) == case["signpost"]
     assert named.in_head(head) == Address(case["text"]).in_head("07" * 32) == case["text"]
     assert broken_rule(lambda: named.in_head("07" * 32)) == "OtherHead"
     outputs = (Output(amount=1, address=named),)

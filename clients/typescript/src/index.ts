@@ -7,7 +7,14 @@ export {
   type Account,
   type AccountReceipt,
 } from "./accounts.js";
-export { addressIn, addressOf, parseAddress, signpost, subAccount, type AddressKeys } from "./address.js";
+export {
+  addressIn,
+  addressOf,
+  parseAddress,
+  signpost,
+  subAccount,
+  type AddressKeys,
+} from "./address.js";
 export { Client, type ClientOptions, type Delivery, type FeedOptions } from "./client.js";
 export type { StatementPage, SubAccount, SubAccountToken } from "./customers.js";
 export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";

@@ -42,6 +42,16 @@ async function all(items) {
   return found;
 }
 
+test("an earlier head's address is paid once it has moved", async () => {
+  const earlier = "07".repeat(32);
+  const old = hw.subAccount(hw.addressOf(owner.public, newDesk().key.public, earlier), 7);
+  await assert.rejects(fund(3n, old), { rule: "OtherHead" });
+  const body = hw.rekeyBody({ account: hw.signpost(old, earlier), key: null }, head, 0);
+  await save(hw.Transfer.sign(body, owner));
+  await fund(3n, old);
+  assert.equal((await client.balance(hw.addressIn(old, earlier))).amount, 3n);
+});
+
 test("after a Rekey only the new key pays", async () => {
   const [{ key, address }, next] = [newDesk(), hw.SecretKey.generate()];
   const rentBy = (by) =>

@@ -155,9 +155,9 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
         firm.run_in(1, &format!("pay {} 4 --key funds.key", strangers.named(firm.head(0))));
     assert!(unmoved.unwrap_err().contains("is for head"));
 
-    let has_all = |it: &Value| it["items"].as_array().is_some_and(|it| it.len() == 3);
+    let has_all = |it: &Value| it["payments"].as_array().is_some_and(|it| it.len() == 3);
     let feed = wallet.until(Method::GET, "/v1/incoming?sub=7", &Value::Null, has_all).await;
-    let kinds = [0, 1, 2].map(|at| text(&feed["items"][at]["kind"]));
+    let kinds = [0, 1, 2].map(|at| text(&feed["payments"][at]["kind"]));
     assert_eq!(kinds, ["sweep", "received", "received"]);
 }
 

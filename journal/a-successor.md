@@ -1,0 +1,43 @@
+# A successor: one command that moves a firm
+
+## The problem
+
+A member that is gone for good ends the head. Each other firm was then left with one payout on the main ledger. It had to split that by customer from a CSV file,
+set each replaced key again, make a journal, deposit, pay every customer, keep its own webhook from crediting those payments, and give every payer a new address.
+
+`headwater wallet move` does all of it. It had to be safe to run again after a failure at any point, also with its own journal lost.
+
+## How an old address stays good
+
+An address names its head, so that nobody pays it where its owner is not looking. The new head must therefore learn that the owner now is.
+
+| Option | Verdict |
+|---|---|
+| The new manifest says that it *continues* the old head, and any `Rekey` there is the owner's consent | The first plan, and not built. It changes the manifest's bytes in four languages, all firms must remember the option when they open the head, and a `Rekey` that was made for another reason would count as consent. A second move would need a list. |
+| The old head's id as the new manifest's nonce | No change of format, but the other faults stay. |
+| A *signpost*: a record at an address that is made from the account and the old head's tag | Chosen. It needs no change of format and no agreement between firms. It says just what is meant, and works in a head that was open already. It costs one record for each account and earlier head. |
+
+The tag stands in the signpost's key in clear, so a later move can find the earlier signposts in the old state and set them up again.
+A payer proves a signpost once, by an account receipt, and remembers it. An address that names this head costs nothing more than before.
+The signposts go up last, so they also tell a second run that an account is done.
+
+## How a balance comes back
+
+| Option | Verdict |
+|---|---|
+| Deposit straight to each customer | A deposit has room for few entries, so 50,000 customers would need hundreds, and feeds would show each as new money. |
+| Pay from the owner's plain address, with a special reference | That address may be a wallet's account. Its feed would then credit the deposit, and its book could refuse a command's ids. |
+| Pay from an account whose key is derived from the owner's secret | A feed could not tell it from a stranger's account under the same owner. |
+| Pay from a *carrier*, whose account key is a fixed hash | Chosen. Only the owner can spend there, and any wallet knows it with no state. |
+
+The payments use the commands' engine, with ids made from the old head, the address and the asset. So the carrier's book keeps any of them from being paid twice.
+
+Our first sketch gave each wallet a carrier of its own, to keep two wallets' money apart. But a second run with one more account in the file would then have had a new book, and paid everyone again.
+So a firm has one carrier and one book, and each load has a sub-account of it.
+
+## What is left
+
+- The owner's key must be on a machine with a network. The deposits and the `Rekey`s could be signed offline, but the payments would need a hot key at the carrier.
+- Customers' tokens do not follow, because a token is good only by a link in this head's book.
+- No header covers single entries. So the balances are as good as the firm's own checkpoint, unless they come from an archive that starts at snapshot 1.
+- Only the command's journal stops a firm from moving one wallet into two heads. Without it, the firm would fund its customers twice from its own money.
