@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use headwater_format::{self as format, Address, Amounts, Entry, HeadId, SecretKey, hash_of};
 use headwater_wallet::Command;
