@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .checks import judge
 from .harness.cluster import DUST_ENTRIES, Plan
-from .harness.endings import ENDINGS, GROUP_ENDING, LIARS_ENDINGS
+from .harness.endings import ENDINGS, GROUP_ENDING, JOINERS_ENDING, LIARS_ENDINGS
 from .harness.faults import ALL_FAULTS
 from .harness.hosts import prepare
 from .harness.run import plan_for, run
@@ -61,7 +61,9 @@ def parse() -> argparse.Namespace:
     running.add_argument("--jobs", type=int, default=1, help="runs at once; each takes about two cores")
     running.add_argument("--seconds", type=float, default=120, help="how long faults go on; each strikes at least once")
     running.add_argument("--least-faults", type=int, default=0, help="go on until so many have struck")
-    running.add_argument("--ending", choices=[*ENDINGS, GROUP_ENDING, *LIARS_ENDINGS], help="instead of the seed's")
+    running.add_argument(
+        "--ending", choices=[*ENDINGS, GROUP_ENDING, JOINERS_ENDING, *LIARS_ENDINGS], help="instead of the seed's"
+    )
     running.add_argument("--faults", nargs="+", choices=ALL_FAULTS, help="only these")
     running.add_argument("--members", type=int, choices=range(2, 17), metavar="2..16", help="instead of the seed's")
     running.add_argument("--history-mib", type=int, help="instead of the seed's")
@@ -120,7 +122,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         wallets=arguments.wallets,
         loses_journals=arguments.lose_journals,
         market=arguments.market,
-        amends=arguments.amend,
+        amends=arguments.amend or plan.ending == JOINERS_ENDING,
         liar_binary=arguments.liar and str(arguments.liar.resolve()),
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
     )

@@ -26,7 +26,9 @@ def amendments_take_every_step(truth: Truth) -> Iterator[str]:
 
 
 def amendments_need_everyone(truth: Truth) -> Iterator[str]:
-    for before, amended in pairwise(editions(truth.manifest)):
+    for before, amended in pairwise(
+        editions(truth.manifest)[: truth.headers.get(truth.last, {}).get("edition", 0) + 1]
+    ):
         approvals = (event for event in truth.record["approval"] if event["manifest"] == manifest_hash(amended))
         if missing := set(funds_keys(before)) - {event["funds"] for event in approvals}:
             yield f"edition {amended['amends']['edition']} was never approved by {missing}"

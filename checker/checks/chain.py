@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from ..client.codec import Json
 from ..client.headers import header_hash, transfers_root
-from ..client.proofs import certificate_flaw
+from ..client.proofs import certificate_flaw, editions
 from ..client.receipts import chain_of, receipt_flaw, receipt_header
 from .replay import FINAL_DEPTH, Highest, Truth
 
@@ -107,12 +107,17 @@ def _is_member(truth: Truth, event: Json, snapshot: int) -> bool:
 
 
 def receipts_verify(truth: Truth) -> Iterator[str]:
+    every, saved = editions(truth.manifest), truth.shown_by_processes("saved")
     for event in truth.record["receipt"]:
         receipt = event["reply"]
         if "error" in receipt:
             continue
         by_settlement = not receipt["holds"] and any(event["t"] > e["t"] for e in truth.record["ending"])
-        if flaw := receipt_flaw(truth.manifest, receipt, truth.headers[truth.last] if by_settlement else None):
+        settled = truth.headers[truth.last] if by_settlement else None
+        # It is for the manifest that its node went by, which is no older than what that had shown as saved.
+        known = truth.headers.get(saved[event["node"], event["start"]].before(event["t0"]), {})
+        since = range(known.get("edition", 0), len(every))
+        if all(flaw := receipt_flaw(every[at] | {"earlier": every[:at]}, receipt, settled) for at in since):
             yield f"{where(event)}: {flaw}"
         elif (receipt["id"], receipt_header(receipt)["number"]) != (
             event["subject"],

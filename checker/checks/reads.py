@@ -8,7 +8,7 @@ from itertools import pairwise
 from ..client.codec import COIN, Json, asset_of, is_sub_account, is_within, owner_of
 from ..record import history_digest
 from .chain import where
-from .replay import Highest, Movement, Truth
+from .replay import Movement, Truth
 
 
 def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
@@ -16,15 +16,12 @@ def _replies(truth: Truth, *kinds: str) -> Iterator[tuple[Json, Json]]:
 
 
 def reads_are_fresh(truth: Truth) -> Iterator[str]:
-    timed = defaultdict(list)
-    for event, status in _replies(truth, "status"):
-        timed[event["node"], event["start"]].append((event["t"], status["signed"]))
-    signed = {process: Highest(numbers) for process, numbers in timed.items()}
+    signed = truth.shown_by_processes("signed")
     for event, reply in _replies(
         truth, "balance", "entries", "owner_balance", "accounts", "barrier", "latest", "offers"
     ):
         snapshot = reply["header"]["number"] if event["kind"] == "latest" else reply["snapshot"]
-        own = signed.get((event["node"], event["start"]), Highest([])).before(event["t0"])
+        own = signed[event["node"], event["start"]].before(event["t0"])
         # What a member signed after the final snapshot never counts.
         floor = max(truth.told.before(event["t0"]), min(own, truth.last))
         if snapshot < floor:

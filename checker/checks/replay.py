@@ -118,6 +118,13 @@ class Truth:
         told += [(e["t"], number) for e in record["followed"] for number, _ in e["snapshots"]]
         return told + [(e["t"], item["snapshot"]) for e in record["feed"] for item in e["reply"].get("payments", [])]
 
+    def shown_by_processes(self, field: str) -> dict[tuple[int, int], Highest]:
+        """In their status, by node and start."""
+        timed = defaultdict(list)
+        for event in self.record["status"]:
+            timed[event["node"], event["start"]].append((event["t"], event["reply"][field]))
+        return defaultdict(lambda: Highest([]), {process: Highest(numbers) for process, numbers in timed.items()})
+
     def funds_keys(self, header: Json) -> list[str]:
         return self._funds_keys[min(int(header.get("edition", 0)), len(self._funds_keys) - 1)]
 

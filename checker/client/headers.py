@@ -64,7 +64,10 @@ def _amendment_bytes(header: Json) -> bytes:
 def _version_bytes(header: Json) -> bytes:
     if header["version"] == 1:
         return b""
-    rest = raw(header["accounts"]) + _assets_bytes(header) + _amendment_bytes(header) if header["version"] == 3 else b""
+    rest = b""
+    if header["version"] == 3:
+        rest = raw(header["accounts"]) + _assets_bytes(header) + _amendment_bytes(header)
+        rest += counted(map(raw, header.get("landmarks", [])))
     return raw(header["manifest"] + header["record"]) + _time_fall_bytes(header) + rest
 
 
@@ -103,6 +106,7 @@ def read_header(reader: Reader) -> Json:
             step = list(STEPS)[number(1)]
             fields = {name: number(8) if name == "round" else hashed() for name in STEPS[step]}
             header["changing"] = {"step": step, **fields}
+        header["landmarks"] = [hashed() for _ in range(number(4))]
     return header | {
         "head": hashed(),
         "number": number(8),
@@ -131,6 +135,10 @@ def _totals_root(header: Json) -> str:
     return digest("totals", counted([u32(0) + raw(coin), *others])) if others else coin
 
 
+def landmarks_hash(landmarks: list[str]) -> str:
+    return digest("landmarks", counted(map(raw, landmarks))) if landmarks else ""
+
+
 def public_header(header: Json) -> Json:
     """What a receipt shows of a whole header of version 2 or 3."""
     inputs = raw(header["inputs"])
@@ -141,10 +149,13 @@ def public_header(header: Json) -> Json:
     layers = {"totals_root": _totals_root(header), "hidden": digest("hidden", hidden)}
     if header["version"] == 3:
         layers["accounts"] = digest("accounts", raw(digest("accounts salt", inputs) + header["accounts"]))
+    if landmarks := header.get("landmarks"):
+        layers["landmarks"] = landmarks_hash(landmarks)
     return {field: header[field] for field in shown} | layers | ({"changing": True} if header.get("changing") else {})
 
 
-def outer_hash(head: str, number: int, previous: str, summary: str) -> str:
+def outer_hash(head: str, number: int, previous: str, summary: str, landmarks: str = "") -> str:
+    summary = digest("landmarked", raw(summary + landmarks)) if landmarks else summary
     return digest("header", u8(2) + raw(head) + u64(number) + raw(previous + summary))
 
 
@@ -160,7 +171,7 @@ def header_hash(header: Json) -> str:
         hashed = digest("changing summary", summary + optional(accounts or None))
     else:
         hashed = digest("summary", summary + accounts)
-    return outer_hash(public["head"], public["number"], public["previous"], hashed)
+    return outer_hash(public["head"], public["number"], public["previous"], hashed, public.get("landmarks", ""))
 
 
 def salts(header: Json, count: int) -> list[str]:

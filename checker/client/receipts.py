@@ -1,7 +1,7 @@
-"""Receipts of every version, by the four rules of docs/format.md."""
+"""Receipts of every version, by the rules of docs/format.md."""
 
 from .codec import Json, digest, raw, signed_by, u64
-from .headers import header_hash, outer_hash
+from .headers import header_hash, landmarks_hash, outer_hash
 from .merkle import parent, proves
 from .proofs import beat_signed_by, editions_from, head_keys, signatures_flaw
 from .transfers import transfer_id
@@ -44,6 +44,18 @@ def _is_valid_hold(key: str, hold: Json, certified: Json, chain: dict[int, str])
     return hold["number"] >= certified["number"] and is_on_chain and is_signed
 
 
+def _leads_to(descent: Json, header: Json) -> bool:
+    later = descent["certificate"]["header"]
+    number, hashed = later["number"], header_hash(later)
+    for ancestor in descent["ancestors"]:
+        previous, landmarks = ancestor["previous"], ancestor["landmarks"]
+        if outer_hash(later["head"], number, previous, ancestor["rest"], landmarks_hash(landmarks)) != hashed:
+            return False
+        named = [((number - 1) // 16**level * 16**level, it) for level, it in enumerate([previous, *landmarks])]
+        number, hashed = min((it for it in named if it[0] >= header["number"]), default=named[0])
+    return hashed == header_hash(header)
+
+
 def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | None:
     """`settled` is the head's final header, if the verifier has seen it settle."""
     if flaw := signatures_flaw(manifest, receipt["certificate"]):
@@ -56,17 +68,25 @@ def receipt_flaw(manifest: Json, receipt: Json, settled: Json | None) -> str | N
     leaf = receipt["id"] if own.get("version") == 1 else parent(receipt.get("salt") or "", receipt["id"])
     if not proves(leaf, receipt["index"], own["transfer_count"], receipt["proof"], own["transfers_root"]):
         return "its proof does not lead to the root"
-    if certified["number"] >= own["number"] + OPEN_ROUNDS:
-        return None
-    if (
+    its, *later = map(head_keys, editions_from(manifest, certified))
+    # The last snapshots before a turn may be saved by the next manifest's members.
+    holders = [
+        keys
+        for keys in [its, *later[: bool(certified.get("changing"))]]
+        if len(keys) == len(receipt["holds"])
+        and all(_is_valid_hold(*each, certified, chain) for each in zip(keys, receipt["holds"], strict=True))
+    ]
+    is_settled = (
         settled
         and settled["number"] >= certified["number"]
         and (certified.get("version") == 1 or chain.get(settled["number"]) == header_hash(settled))
-    ):
-        return None
-    # The last snapshots before a turn may be saved by the next manifest's members.
-    for keys in map(head_keys, editions_from(manifest, certified)[: 2 if certified.get("changing") else 1]):
-        holds = zip(keys, receipt["holds"], strict=True)
-        if len(keys) == len(receipt["holds"]) and all(_is_valid_hold(*each, certified, chain) for each in holds):
-            return None
-    return "a member's hold is missing, too low, false, or for another header"
+    )
+    if not (holders or is_settled or certified["number"] >= own["number"] + OPEN_ROUNDS):
+        return "a member's hold is missing, too low, false, or for another header"
+    vouchers = [its, *holders]
+    if descent := receipt.get("descent"):
+        if signatures_flaw(manifest, descent["certificate"]) or not _leads_to(descent, certified):
+            return "its descent is false"
+        vouchers.append(head_keys(editions_from(manifest, descent["certificate"]["header"])[0]))
+    is_vouched = is_settled or any({*head_keys(manifest)} <= {*keys} for keys in vouchers)
+    return None if is_vouched else "only former members vouch for it"

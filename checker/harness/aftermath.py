@@ -70,10 +70,7 @@ async def _entries(cluster: Cluster, address: str, asset: int) -> dict[str, str]
 
 
 async def record_deposits(cluster: Cluster) -> None:
-    """Also after a run that got stuck, because the replay needs the deposits' numbers, and the newest manifest."""
-    if cluster.plan.amends:
-        with contextlib.suppress(Stuck):
-            await cluster.fetch_manifest()
+    """Also after a run that got stuck, because the replay needs the deposits' numbers."""
     found = {each: await cluster.ledger.get(f"/v1/deposits/{each}") or {} for each in cluster.deposits}
     cluster.recorder.write("deposit_states", states={each: reply.get("state") for each, reply in found.items()})
 

@@ -26,6 +26,7 @@ class Amender:
         self.traders, self.cluster, self.rng, self._watch = traders, traders.cluster, rng, watch
         self._numbers = itertools.count(FIRST_JOINER)
         self._edition = 0
+        self._stalls = False
         self._joiner: Node | None = None
         self._leaver: Node | None = None
         self._rekeyed: Node | None = None
@@ -37,9 +38,8 @@ class Amender:
         self._rekeyed = free.pop() if free and "rekey" in changes else None
         self._leaver = free.pop() if free and "leave" in changes else None
         self._joiner = None
-        if "join" in changes and len(cluster.members) - bool(self._leaver) < min(
-            MOST_MEMBERS, cluster.plan.members + 1
-        ):
+        most = min(MOST_MEMBERS, cluster.plan.members + 1 + self._stalls)
+        if "join" in changes and len(cluster.members) - bool(self._leaver) < most:
             index = next(self._numbers)
             self._joiner = Node(index, index, cluster.folder / f"member-{index}", cluster.http, cluster.recorder)
         for node in filter(None, (self._joiner, self._leaver, self._rekeyed)):
@@ -53,7 +53,7 @@ class Amender:
         if self._leaver:
             options += ["--leave", cluster.members.index(self._leaver)]
         if self._joiner:
-            options += ["--card", await cluster.make_card(self._joiner)]
+            options += ["--card", await cluster.make_card(self._joiner, has_fuel=not self._stalls)]
         if self._rekeyed:
             (folder := self._rekeyed.folder / "next").mkdir()
             options += ["--card", await cluster.make_card(self._rekeyed, folder)]
@@ -96,6 +96,7 @@ class Amender:
         numbers = {seat: node and node.index for seat, node in seats.items()}
         cluster.recorder.write("amendment", edition=self._edition, **numbers)
         await self._propose(file := cluster.folder / f"proposal-{self._edition}.json")
+        cluster.recorder.write("manifest", manifest=json.loads(file.read_text()))
         if self._joiner:
             await self._bring_in(self._joiner, file)
         for node in cluster.machines:
@@ -118,6 +119,18 @@ class Amender:
 
     async def until_any_step(self) -> None:
         await self._until_step(self.rng.randrange(len(STEPS)))
+
+    async def stall_at_the_turn(self) -> None:
+        """A firm joins with no fuel, so it holds the old manifest's last snapshot and signs none of its own."""
+        self._stalls = True
+        await self.begin("join")
+
+        async def turned() -> bool:
+            header = (await self.cluster.members[0].insist("/v1/exit-kit"))["certificate"]["header"]
+            changing = header.get("changing", {})
+            return (changing.get("step"), changing.get("round")) == ("turning", header["number"] + 1)
+
+        await until("the old manifest had its last snapshot", turned)
 
     async def finish(self) -> None:
         cluster = self.cluster

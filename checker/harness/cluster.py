@@ -184,7 +184,6 @@ class Cluster:
         file = self.folder / f"manifest-at-{self.recorder.now():.3f}.json"
         await self.insist_on_cli("the manifest was fetched", "amend", "fetch", file, "--ledger", self.ledger.url)
         self.manifest_file, self.manifest = file, json.loads(file.read_text())
-        self.recorder.write("manifest", manifest=self.manifest)
 
     async def keygen(self, file: Path) -> Key:
         await self.cli(file.parent, "keygen", file.name)
@@ -249,7 +248,7 @@ class Cluster:
         for node in self.machines:
             self.configure(node, self.members[node.member])
 
-    async def make_card(self, member: Node, folder: Path | None = None) -> Path:
+    async def make_card(self, member: Node, folder: Path | None = None, has_fuel: bool = True) -> Path:
         """In a `folder` of its own, it has new keys but for the funds key."""
         home = folder or member.folder
         if folder:
@@ -260,7 +259,8 @@ class Cluster:
         card, funds = home / "card.json", keys["funds"].public
         await self.cli(home, "card", "new", card, "--funds", funds, "--address", member.peer_port.address)
         await self.cli(home, "card", "sign", card)
-        await self.fuel(keys["fuel"])
+        if has_fuel:
+            await self.fuel(keys["fuel"])
         return card
 
     async def _start_tower(self) -> None:

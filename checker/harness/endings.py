@@ -28,6 +28,7 @@ ENDINGS = [
     "tower",
 ]
 GROUP_ENDING = "two_nodes"
+JOINERS_ENDING = "stalled_turn"
 LIARS_ENDINGS = ["hidden_close", "smuggle", "two_lanes", "babble"]
 
 
@@ -140,6 +141,10 @@ class Ending:
         await asyncio.sleep(2)
         await self._stop_the_clock()
         await self.survivor.insist("/v1/head/close", {"confirm": self.cluster.head})
+
+    async def stalled_turn(self) -> None:
+        await asyncio.sleep(3)
+        await self.vanish()
 
     async def two_nodes(self) -> None:
         """The group's leader vanishes with all other members."""

@@ -29,6 +29,8 @@ class Firm(WalletCallers):
         cluster.helpers += self.services
         self.owner_file = self.services[0].folder / "owner.key"
         self.places: list[Json] = []
+        # Its feed and its `offer_gone` are checked, and those need an honest member.
+        self.sole_member = None
 
     async def set_up(self) -> None:
         self.traders.paid.add((await self.cluster.keygen(self.owner_file)).address)

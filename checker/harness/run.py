@@ -19,7 +19,7 @@ from .cluster import BLOCK_MS, Cluster, Node, Plan
 from .commands import Commands
 from .crowd import Crowd
 from .depositors import make_like_deposits
-from .endings import ENDINGS, Ending
+from .endings import ENDINGS, JOINERS_ENDING, Ending
 from .false_api import FalseApi
 from .faults import ALL_FAULTS, Faults
 from .hosts import HostedCluster, HostedEnding
@@ -143,6 +143,8 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     if plan.amends and plan.ending in MID_AMENDMENT_ENDINGS:
         await amender.begin(rng("last amendment").choice(["join", "leave", "rekey"]))
         await amender.until_any_step()
+    if plan.ending == JOINERS_ENDING:
+        await amender.stall_at_the_turn()
     ending = (HostedEnding if plan.hosts else Ending)(cluster, readers, liar, rng("ending"), old_certificate)
     await ending.run()
     await stop_load()

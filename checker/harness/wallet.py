@@ -18,6 +18,7 @@ class WalletCallers:
         self.traders, self.cluster, self.recorder, self.rng = traders, traders.cluster, traders.recorder, rng
         self.services = self.cluster.wallets
         self.owner_file = self.cluster.members[0].folder / "funds.key"
+        self.sole_member = self.cluster.liar
         self.accounts: dict[str, str] = {}
         self.key_files: dict[str, Path] = {}
         self.paid: list[Json] = []
@@ -54,7 +55,7 @@ class WalletCallers:
             lines += [f"[accounts.{name}]", f'key = "{self.key_files[name]}"']
             lines += [f'address = "{self.accounts[name]}"'] if service.command[0] == cluster.new_binary else []
             lines += [f'owner = "{read_key(self.owner_file).public}"']
-        nodes = self.rng.sample(cluster.machines, len(cluster.machines))
+        nodes = [self.sole_member] if self.sole_member else self.rng.sample(cluster.machines, len(cluster.machines))
         for node in sorted(nodes, key=lambda node: node is not cluster.liar):
             lines += [
                 "[[members]]",
@@ -69,8 +70,9 @@ class WalletCallers:
             cluster.give_ledger_to(service)
 
     async def list_present_members(self) -> None:
-        """The one that is left in the end may be a joiner."""
-        for service in self.services if self.cluster.plan.amends else ():
+        """The one that is left in the end may be a joiner, and is no liar."""
+        self.sole_member = None
+        for service in self.services if self.cluster.plan.amends or self.cluster.liar else ():
             self.configure(service)
             await service.stop()
             await service.start()
