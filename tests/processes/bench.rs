@@ -354,3 +354,12 @@ fn a_stale_close_in_three_assets_conserves_each_by_itself() {
     let violations = audit(&history).unwrap().violations;
     assert!(violations.iter().any(|it| it.contains("went in")), "{violations:#?}");
 }
+
+#[test]
+fn orders_through_wallets_pass_the_audit_through_a_kill_and_a_stale_close() {
+    let folder = tempfile::tempdir().unwrap();
+    let report = report(start(folder.path(), &["bench", &workload("wallets")]));
+    assert_eq!(report["violations"], json!([]));
+    let phase = &report["heads"][0]["wallets"]["phases"][0];
+    assert!(["saved_per_s", "posted_per_s"].iter().all(|it| phase[it].as_f64() > Some(0.0)));
+}

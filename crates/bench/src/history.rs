@@ -97,6 +97,7 @@ pub struct HeadHistory {
     pub sightings: Vec<Sighting>,
     /// The other owners of the last snapshot, as a member lists them.
     pub pages: Vec<Page>,
+    pub wallets: Option<crate::wallets::Record>,
     pub ledger: OnLedger,
 }
 

@@ -10,4 +10,5 @@ pub mod plan;
 pub mod report;
 pub mod run;
 mod signing;
+pub mod wallets;
 pub mod workload;

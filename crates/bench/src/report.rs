@@ -136,7 +136,8 @@ impl Report {
         let checks: f64 = heads.iter().map(|h| h.members as f64 * h.saved_in_traffic as f64).sum();
         let worst = |of: fn(&HeadSummary) -> Option<u64>| heads.iter().filter_map(of).max();
         let per = |total: u64, count: f64| if count > 0.0 { total as f64 / count } else { 0.0 };
-        let has_all = hosts.len() == run.hosts;
+        // The wallets' transfers are not among those that are counted.
+        let has_all = hosts.len() == run.hosts && workload.wallets.is_none();
         let per_check = |total: u64| (has_all && checks > 0.0).then(|| total as f64 / checks);
         let upload = |&(head, bytes): &(usize, u64)| {
             let saved = heads.iter().find(|it| it.head == head)?.saved_in_traffic;
@@ -190,6 +191,7 @@ impl Report {
             writeln!(f)?;
         }
         writeln!(f)?;
+        self.heads.iter().flat_map(|it| &it.wallets).try_for_each(|it| write!(f, "{it}"))?;
         for FaultReport { kind, at_s, longest_wait_ms, refused } in
             self.faults.iter().take(LINES_PER_LIST)
         {

@@ -37,6 +37,10 @@ impl KeyRing {
         let addresses = plan.keys.iter().zip(&secrets).map(address).collect();
         Self { secrets, addresses }
     }
+
+    pub fn get(&self, key: usize) -> (SecretKey, Address) {
+        (self.secrets[key].clone(), self.addresses[key])
+    }
 }
 
 /// What a head's transfers depend on, besides its plan and its keys.

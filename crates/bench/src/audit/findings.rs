@@ -37,6 +37,8 @@ pub struct HeadSummary {
     /// None if the traffic was too short to fill two parts of history.
     #[serde(default)]
     pub history_bytes_per_transfer: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wallets: Option<crate::wallets::Figures>,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

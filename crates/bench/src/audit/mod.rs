@@ -1,4 +1,4 @@
-//! Checks a history against the ten rules and the workload's limits.
+//! Checks a history against the rules and the workload's limits.
 
 mod answers;
 mod chain;
@@ -85,6 +85,11 @@ fn audit_head(case: Case) -> Findings {
     waits::measure(case, &mut summary, &mut findings);
     deadlines::check(case, &model, &mut summary, &mut findings);
     summary.history_bytes_per_transfer = history_bytes_per_transfer(case.head);
+    if let Some(wallets) = &case.head.wallets {
+        wallets.breaches.iter().for_each(|text| breaches.add(11, text));
+        findings.missed.extend_from_slice(&wallets.missed);
+        summary.wallets = Some(wallets.figures.clone());
+    }
     findings.heads.push(summary);
     let place = format!("head {}", case.head.head);
     findings.violations = std::mem::take(breaches).lines(&place);

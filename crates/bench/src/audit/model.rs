@@ -40,6 +40,8 @@ impl Model {
         });
         let deposits: HashMap<u64, usize> = deposits.collect();
         let mut reads: Vec<Read> = head.probes.iter().filter_map(|probe| probe.read).collect();
+        let is_float = |key: usize| plan.float_key(key % plan.assets) == key;
+        reads.retain(|read| head.wallets.is_none() || !is_float(read.key as usize));
         reads.sort_by_key(|read| read.snapshot);
         let mut reads = reads.into_iter().peekable();
 
@@ -48,11 +50,22 @@ impl Model {
         {
             let header = &snapshot.certificate.header;
             model.credit(case, &deposits, number, header.deposits.count, breaches);
+            let moved = head.wallets.as_ref().and_then(|it| it.rounds.get(number as usize - 1));
+            let mut of_wallets = moved.map_or(0, |it| it.transfers);
             for (id, step) in snapshot.ids.iter().zip(&applied[number as usize - 1]) {
                 match step {
                     Some(step) => model.apply(case, *step as usize, number, breaches),
+                    None if of_wallets > 0 => of_wallets -= 1,
                     None => breaches.add(4, format_args!("snapshot {number} has {id}, never sent")),
                 }
+            }
+            for &((member, asset), gain) in moved.iter().flat_map(|it| &it.gains) {
+                let change = if gain < 0 { Totals::take } else { Totals::add };
+                change(
+                    &mut model.totals,
+                    Owner::Member(member),
+                    (asset, gain.unsigned_abs() as u64),
+                );
             }
             // A workload pays no firm that joins during it.
             let (mut founders, count) = (header.clone(), head.manifest.first().members.len());

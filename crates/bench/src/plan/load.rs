@@ -6,7 +6,8 @@ use anyhow::{Context, ensure};
 use headwater_format::Asset;
 
 use super::draws::Draws;
-use super::{Kind, Plan, Slot, outputs_that_fit};
+use super::{Custody, Kind, Plan, Slot, outputs_that_fit};
+use crate::wallets::FLOAT;
 use crate::workload::HeadGroup;
 
 const DRAWS_PER_ENTRY: usize = 10;
@@ -22,9 +23,16 @@ pub(super) struct Loaded {
     pub farewell_coins: Range<u32>,
 }
 
-pub(super) fn add(plan: &mut Plan, draws: &mut Draws, group: &HeadGroup) -> anyhow::Result<Loaded> {
-    let mut leaves: Vec<(u32, u64)> =
-        (0..group.entries).map(|_| (draws.holder(), draws.amounts(DRAWS_PER_ENTRY))).collect();
+pub(super) fn add(
+    plan: &mut Plan,
+    draws: &mut Draws,
+    group: &HeadGroup,
+    has_wallets: bool,
+) -> anyhow::Result<Loaded> {
+    let floats = if has_wallets { group.assets } else { 0 };
+    plan.keys.extend(vec![Custody::Account { member: 0 }; floats]);
+    let mut leaves = Vec::from_iter((0..floats).map(|it| (plan.float_key(it) as u32, FLOAT)));
+    leaves.extend((0..group.entries).map(|_| (draws.holder(), draws.amounts(DRAWS_PER_ENTRY))));
     leaves.extend((0..group.members as u32).map(|funds_key| (funds_key, 1)));
     let mut trees = Vec::new();
     for asset in (0..group.assets as u32).map(Asset) {
@@ -52,7 +60,7 @@ pub(super) fn add(plan: &mut Plan, draws: &mut Draws, group: &HeadGroup) -> anyh
             }
             inputs = first..plan.coins.len() as u32;
         }
-        coins.push(inputs);
+        coins.push(inputs.start + u32::from(has_wallets)..inputs.end);
     }
     let farewell_coins = coins[0].end - group.members as u32..coins[0].end;
     coins[0].end = farewell_coins.start;

@@ -118,7 +118,7 @@ impl Plan {
         }
         let seed = workload.seed.wrapping_add(head as u64);
         let mut draws = draws::Draws::new(seed, group, &workload.traffic, &mut plan)?;
-        let loaded = load::add(&mut plan, &mut draws, group)?;
+        let loaded = load::add(&mut plan, &mut draws, group, workload.has_wallets(head))?;
         traffic::add(&mut plan, draws, &loaded, workload, head)?;
         Ok(plan)
     }
@@ -144,6 +144,11 @@ impl Plan {
         let asset = Asset(key % self.assets as u32);
         let is_coin = asset.is_coin() || matches!(self.keys[key as usize], Custody::Funds { .. });
         if is_coin { Asset::COIN } else { asset }
+    }
+
+    /// In a head with wallets, the key that holds their money in this asset at first.
+    pub fn float_key(&self, asset: usize) -> usize {
+        (0..self.keys.len()).rfind(|key| key % self.assets == asset).unwrap_or(0)
     }
 
     /// Of all that `step` spends and makes.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{OptionFuture, join_all, try_join_all};
 use headwater_format::{Entry, HeadId, HeadView, Phase, TransferId, ViewQuery};
 use parking_lot::Mutex;
 
@@ -20,6 +21,7 @@ use super::send_queue::SendQueue;
 use super::senders::{GRACE_US, Senders};
 use crate::history::{DepositRecord, Fate, HeadHistory, Heard, OnLedger, Trace};
 use crate::plan::Kind;
+use crate::wallets::{Figures, Firms};
 use crate::workload::{Fault, FaultKind, micros};
 
 /// For a branch to send what its clients heard.
@@ -30,6 +32,7 @@ pub struct Clients {
     head: usize,
     id: HeadId,
     pub senders: Senders,
+    pub firms: Option<Arc<Firms>>,
     /// The other hosts that run some of its clients.
     branches: Vec<Relay>,
     purse: Purse,
@@ -64,6 +67,7 @@ impl Clients {
             head,
             id,
             senders,
+            firms: None,
             branches,
             purse,
             observer,
@@ -100,8 +104,10 @@ impl Clients {
             let deposits = join_all(deposits.map(|(&s, &g)| self.deposit(&stage, clock, s, g)));
             tokio::join!(self.observer.watch(clock), closes, deposits)
         };
-        let (heard, returns, ()) = tokio::select! {
-            ended = async { tokio::join!(lines, branches, clock.sleep_until(end_us)) } => ended,
+        let orders = self.firms.clone().map(|it| tokio::spawn(it.run(stage.clone(), clock)));
+        let orders = OptionFuture::from(orders);
+        let (heard, returns, figures, ()) = tokio::select! {
+            ended = async { tokio::join!(lines, branches, orders, clock.sleep_until(end_us)) } => ended,
             _ = side_work => unreachable!("the observer never stops"),
         };
         self.heard.extend(heard?);
@@ -113,7 +119,7 @@ impl Clients {
             }
         }
         self.heard.sort_by_key(|heard| heard.at_us);
-        self.conclude(&stage, clock, traces).await
+        self.conclude(&stage, clock, traces, figures.transpose()?.transpose()?).await
     }
 
     async fn deposit(&self, stage: &Stage, clock: Clock, step: usize, grant: Grant) {
@@ -195,6 +201,7 @@ impl Clients {
         stage: &Stage,
         clock: Clock,
         traces: Vec<Trace>,
+        figures: Option<Figures>,
     ) -> Result<HeadHistory> {
         let Self { head, observer, .. } = &self;
         let view = self.last_view(stage).await?;
@@ -205,6 +212,8 @@ impl Clients {
             record.fate = self.purse.fate(stage, *id, height, is_over).await?;
         }
         let is_closed = matches!(on_ledger.phase, Phase::Closed { .. });
+        let told = self.firms.as_ref().map_or(0, |it| it.last_snapshot());
+        self.senders.board.told.fetch_max(told, Relaxed);
         observer.catch_up(if is_closed { 0 } else { on_ledger.certificate.number() }, clock).await;
         let pages = if is_closed { Vec::new() } else { observer.pages(clock).await };
         observer.sight_all(clock).await;
@@ -213,6 +222,12 @@ impl Clients {
             stage.note(format!("head {head}: some snapshots could not be fetched: {error}"));
         }
         seen.probes.sort_by_key(|probe| probe.at_us);
+        let mut wallets = None;
+        if let Some((firms, figures)) = self.firms.as_ref().zip(figures) {
+            let survivor = *stage.workload.survivors(*head).first().context("no member is left")?;
+            let history = (&self.senders.entrances[survivor].any, seen.snapshots.len() as u64);
+            wallets = Some(firms.conclude(stage, figures, history).await?);
+        }
 
         let Self { head, senders, observer, heard, .. } = self;
         drop(observer);
@@ -232,6 +247,7 @@ impl Clients {
             probes: seen.probes,
             sightings: seen.sightings,
             pages,
+            wallets,
             ledger: OnLedger { height, head: on_ledger, payouts: Vec::new(), deposits },
         })
     }

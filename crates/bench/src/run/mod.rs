@@ -21,7 +21,7 @@ mod send_queue;
 mod senders;
 mod setup;
 mod stage;
-mod usage;
+pub(crate) mod usage;
 mod victims;
 
 use std::path::{Path, PathBuf};
@@ -33,6 +33,7 @@ use rayon::prelude::*;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
+pub(crate) use clock::{Clock, PreciseTimer};
 pub use placement::{Cluster, Host, Spread};
 
 use crate::history::{History, Run};
@@ -40,7 +41,7 @@ use crate::plan::Plan;
 use crate::workload::{FaultKind, HeadGroup, Workload};
 use milestones::Milestones;
 use placement::Placement;
-use stage::Stage;
+pub(crate) use stage::Stage;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 /// Keeps a thread that sends about a third busy.
@@ -67,6 +68,9 @@ pub struct Options {
 /// Does this host's part of the run. All its processes have ended when this returns.
 pub fn run(options: &Options, progress: Progress) -> Result<History> {
     let workload = Workload::parse(&options.workload, options.scale)?;
+    if workload.wallets.is_some() && options.cluster.is_some() {
+        bail!("a workload with [wallets] runs on one host");
+    }
     let placement = Placement::new(&workload, options.cluster.as_ref())?;
     let (host, hosts) = options.cluster.as_ref().map_or((0, 1), |c| (c.this_host, c.hosts.len()));
     let run = Run { workload: options.workload.clone(), scale: options.scale, host, hosts };
@@ -149,6 +153,7 @@ impl Driver<'_> {
             Milestones { ledger: ledger.clone(), admin: admin.clone(), this_host: run.host };
         let stage = Arc::new(Stage {
             devnet,
+            binary: options.binary.clone(),
             punctual: punctual.clone(),
             workload,
             ledger,

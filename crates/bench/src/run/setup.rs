@@ -22,6 +22,7 @@ use super::{Stage, network};
 use crate::history::{DepositRecord, Fate};
 use crate::plan::{Kind, Plan};
 use crate::signing::{KeyRing, Signed, Terms};
+use crate::wallets::Firms;
 use crate::workload::micros;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -128,6 +129,7 @@ pub async fn load(
     let funding = std::array::from_fn(|at| deposits.get(at).map(|it| it.0).unwrap_or_default());
     let terms = Terms { funding, valid_from, valid_until };
     try_join_all(branches.iter_mut().map(|branch| branch.send_terms(terms))).await?;
+    let floats = (0..plan.assets).map(|asset| keys.get(plan.float_key(asset))).collect();
     let board = sign(&stage, head, plan, keys, terms).await?;
     let fingerprint = board.signed.fingerprint();
     try_join_all(branches.iter_mut().map(|branch| branch.await_ready(fingerprint))).await?;
@@ -140,6 +142,9 @@ pub async fn load(
     let board = &loaded.senders.board;
     let unsaved = board.signed.plan.steps_of(Kind::Load).filter(|&s| !board.is_saved(s)).count();
     ensure!(unsaved == 0, "{unsaved} of the transfers that make the first entries were not saved");
+    if workload.has_wallets(head) {
+        loaded.firms = Some(Firms::set_up(&stage, floats).await?);
+    }
     Ok(loaded)
 }
 

@@ -1,6 +1,7 @@
 //! What all the tasks of one host's run share.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use headwater_devnet::{Devnet, MachineId};
@@ -20,6 +21,7 @@ use crate::workload::Workload;
 pub struct Stage {
     pub workload: Workload,
     pub devnet: Devnet,
+    pub binary: PathBuf,
     pub ledger: LedgerClient,
     pub admin: LedgerAdmin,
     pub this_host: usize,

@@ -29,13 +29,8 @@ impl Meter {
         let pid = devnet.machine(id).pid()?;
         self.cpu_us.insert((id, pid), cpu_us(pid)?);
         self.written_bytes.extend(written_bytes(pid).map(|bytes| ((id, pid), bytes)));
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        let mib = |field: &str| {
-            let kib = status.split_once(field)?.1.split_whitespace().next()?;
-            kib.parse::<f64>().ok().map(|kib| kib / KIB_PER_MIB)
-        };
-        self.peak_rss_mib = self.peak_rss_mib.max(mib("VmHWM:")?);
-        mib("VmRSS:")
+        self.peak_rss_mib = self.peak_rss_mib.max(memory_mib(pid, "VmHWM:")?);
+        memory_mib(pid, "VmRSS:")
     }
 
     pub fn read_all(&mut self, devnet: &Devnet, at_s: u64) -> Usage {
@@ -85,6 +80,12 @@ fn device_written_bytes(folder: &Path) -> Option<u64> {
 fn written_bytes(pid: u32) -> Option<u64> {
     let counts = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     counts.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
+}
+
+pub fn memory_mib(pid: u32, field: &str) -> Option<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.split_once(field)?.1.split_whitespace().next()?;
+    kib.parse::<f64>().ok().map(|kib| kib / KIB_PER_MIB)
 }
 
 /// User and system time, of all the process's threads.

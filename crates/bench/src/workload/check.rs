@@ -54,8 +54,10 @@ pub(super) fn fields(workload: &Workload) -> Result<()> {
         head_group(group).with_context(|| format!("in [[heads]] number {index}"))?;
     }
     ensure!(workload.head_count() > 0, "[[heads]] must make at least one head");
+    wallets(workload).context("in [wallets]")?;
     for (index, each) in workload.phases.iter().enumerate() {
-        phase(each).with_context(|| format!("in [[phases]] number {index}"))?;
+        let checked = phase(each).and_then(|()| orders(each, workload).context("in its orders"));
+        checked.with_context(|| format!("in [[phases]] number {index}"))?;
     }
     ensure!(
         workload.traffic_end_us() <= micros(workload.duration_s),
@@ -130,6 +132,34 @@ fn phase(phase: &Phase) -> Result<()> {
     within("deposits", phase.deposits, 0..=1_000_000)?;
     within("withdrawals", phase.withdrawals, 0..=1_000_000)?;
     within("p99_ms", phase.p99_ms, MILLISECONDS)
+}
+
+fn wallets(workload: &Workload) -> Result<()> {
+    let Some(wallets) = &workload.wallets else { return Ok(()) };
+    let members = &wallets.members;
+    ensure!(
+        members.len() > 1 && members.is_sorted_by(|a, b| a < b),
+        "members needs two or more, in rising order"
+    );
+    members.iter().try_for_each(|it| within("members", *it, 0..=workload.group(0).members - 1))?;
+    ensure!(wallets.weights.len() == members.len(), "weights needs one value for each wallet");
+    wallets.webhook.iter().try_for_each(|it| within("takes_ms", it.takes_ms, MILLISECONDS))?;
+    weights("weights", wallets.weights.iter().copied())
+}
+
+fn orders(phase: &Phase, workload: &Workload) -> Result<()> {
+    let Some(orders) = &phase.orders else { return Ok(()) };
+    let wallets = workload.wallets.as_ref().context("they need [wallets]")?;
+    within("rate", orders.rate, 0.0..=1e7)?;
+    within("batch", orders.batch, 1..=10_000)?;
+    within("sub_accounts", orders.sub_accounts, 0..=wallets.sub_accounts)?;
+    within("skew", orders.skew, SKEW)?;
+    within("swap_share", orders.swap_share, SHARE)?;
+    ensure!(orders.swap_share == 0.0 || workload.group(0).assets > 1, "a swap needs two assets");
+    within("reservation_share", orders.reservation_share, 0.0..=1.0 - orders.swap_share)?;
+    within("look_up_share", orders.look_up_share, SHARE)?;
+    within("p99_ms", orders.p99_ms, MILLISECONDS)?;
+    within("p9999_ms", orders.p9999_ms, MILLISECONDS)
 }
 
 fn fault(fault: &Fault, workload: &Workload) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod check;
 mod fault;
+mod wallets;
 
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use anyhow::Context;
 use serde::Deserialize;
 
 pub use fault::{Fault, FaultKind, Machine};
+pub use wallets::{Orders, Wallets};
 
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +26,7 @@ pub struct Workload {
     pub network: Network,
     pub heads: Vec<HeadGroup>,
     pub traffic: Traffic,
+    pub wallets: Option<Wallets>,
     #[serde(default)]
     pub phases: Vec<Phase>,
     #[serde(default)]
@@ -96,6 +99,7 @@ pub struct Phase {
     pub deposits: usize,
     pub withdrawals: usize,
     pub p99_ms: f64,
+    pub orders: Option<Orders>,
 }
 
 fn one() -> usize {
@@ -136,6 +140,12 @@ impl Workload {
             group.entries = scaled(group.entries);
             group.owners.iter_mut().for_each(|keys| *keys = scaled(*keys));
         }
+        let scale_subs = |subs: &mut u32| *subs = (f64::from(*subs) * scale).ceil() as u32;
+        workload.wallets.iter_mut().for_each(|it| scale_subs(&mut it.sub_accounts));
+        for orders in workload.phases.iter_mut().filter_map(|it| it.orders.as_mut()) {
+            orders.rate *= scale;
+            scale_subs(&mut orders.sub_accounts);
+        }
         check::size(&workload)?;
         Ok(workload)
     }
@@ -174,6 +184,10 @@ impl Workload {
     /// The faults that touch `head`, the ledger's among them.
     pub fn faults_of(&self, head: usize) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter(move |fault| fault.hits_head(head))
+    }
+
+    pub fn has_wallets(&self, head: usize) -> bool {
+        self.wallets.is_some() && head == 0
     }
 
     pub fn has_groups(&self, head: usize) -> bool {

@@ -1,0 +1,136 @@
+//! The wallets' rates, waits and costs.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::Firms;
+use crate::audit::Waits;
+use crate::run::{Clock, Stage, usage};
+use crate::workload::{Workload, micros};
+
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Figures {
+    pub phases: Vec<PhaseFigures>,
+    /// Of the wallet that took most.
+    pub peak_rss_mib: f64,
+    pub rebuilt_ids_per_s: Option<f64>,
+}
+
+/// A trade counts once, and its wait runs until its taker's order is final.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct PhaseFigures {
+    pub offered_per_s: f64,
+    pub saved_per_s: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p9999_ms: f64,
+    /// Of all wallets together.
+    pub cpu_us_per_order: f64,
+    pub posted_per_s: f64,
+    pub posted_p99_ms: f64,
+}
+
+/// What all wallets used during each phase.
+pub async fn cpu_by_phase(firms: &Firms, stage: &Stage, clock: Clock) -> Vec<u64> {
+    let now_us = || firms.all.iter().filter_map(|it| usage::cpu_us(it.process.pid()?)).sum::<u64>();
+    let mut used = Vec::new();
+    for span in Vec::from_iter(stage.workload.phase_spans_us().map(|it| it.1)) {
+        clock.sleep_until(span.start).await;
+        let before = now_us();
+        clock.sleep_until(span.end).await;
+        used.push(now_us().saturating_sub(before));
+    }
+    used
+}
+
+impl Figures {
+    pub(super) fn new(firms: &Firms, workload: &Workload, cpu_us: &[u64]) -> Self {
+        let end_us = micros(workload.duration_s);
+        let mut figures = Self::default();
+        for (index, (phase, span)) in workload.phase_spans_us().enumerate() {
+            let ([mut offered, mut saved, mut posted], mut waits, mut posts) =
+                ([0.0; 3], Waits::default(), Waits::default());
+            let count = |at_us: Option<u64>| f64::from(at_us.is_some_and(|it| span.contains(&it)));
+            for (order, outcome) in
+                firms.orders.all[..firms.orders.traffic].iter().zip(&firms.outcomes)
+            {
+                let outcome = *outcome.lock();
+                let last = outcome.legs[order.legs() - 1];
+                saved += count(last.saved.and(last.final_us));
+                posted += count(outcome.posted_us);
+                if order.phase == index {
+                    offered += 1.0;
+                    let wait =
+                        |at_us: Option<u64>| at_us.unwrap_or(end_us).saturating_sub(order.due_us);
+                    waits.record(wait(last.final_us));
+                    if firms.settings.webhook.is_some() {
+                        posts.record(wait(outcome.posted_us));
+                    }
+                }
+            }
+            figures.phases.push(PhaseFigures {
+                offered_per_s: offered / phase.for_s,
+                saved_per_s: saved / phase.for_s,
+                p50_ms: waits.quantile_ms(0.5),
+                p99_ms: waits.quantile_ms(0.99),
+                p9999_ms: waits.quantile_ms(0.9999),
+                cpu_us_per_order: cpu_us[index] as f64 / f64::max(saved, 1.0),
+                posted_per_s: posted / phase.for_s,
+                posted_p99_ms: posts.quantile_ms(0.99),
+            });
+        }
+        let peaks =
+            firms.all.iter().filter_map(|it| usage::memory_mib(it.process.pid()?, "VmHWM:"));
+        Self { peak_rss_mib: peaks.fold(0.0, f64::max), ..figures }
+    }
+
+    pub(super) fn missed(&self, firms: &Firms, workload: &Workload) -> Vec<String> {
+        let mut missed = Vec::new();
+        for (index, (phase, got)) in workload.phases.iter().zip(&self.phases).enumerate() {
+            let Some(most) = &phase.orders else { continue };
+            for (name, got, most) in
+                [("p99", got.p99_ms, most.p99_ms), ("p99.99", got.p9999_ms, most.p9999_ms)]
+            {
+                if most > 0.0 && got > most {
+                    missed.push(format!(
+                        "phase {index}'s orders have a {name} of {got} ms, over {most}"
+                    ));
+                }
+            }
+        }
+        let traffic = firms.orders.all[..firms.orders.traffic].iter().zip(&firms.outcomes);
+        let owed = traffic.filter(|it| it.0.due_us < micros(workload.expect.saved_until_s));
+        let (mut unsaved, mut unposted) = (0, 0);
+        for (order, outcome) in owed {
+            let outcome = outcome.lock();
+            unsaved += usize::from(outcome.legs[order.legs() - 1].saved.is_none());
+            unposted +=
+                usize::from(firms.settings.webhook.is_some() && outcome.posted_us.is_none());
+        }
+        for (count, what) in [(unsaved, "saved"), (unposted, "posted")] {
+            missed.extend((count > 0).then(|| format!("{count} orders were never {what}")));
+        }
+        missed
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "phase   orders/s    saved/s   p50 ms   p99 ms   p99.99   CPU us   posted/s   p99 ms"
+        )?;
+        for (index, it) in self.phases.iter().enumerate().filter(|it| it.1.offered_per_s > 0.0) {
+            write!(f, "{index:5} {:10.0} {:10.0}", it.offered_per_s, it.saved_per_s)?;
+            for figure in [it.p50_ms, it.p99_ms, it.p9999_ms, it.cpu_us_per_order] {
+                write!(f, " {figure:8.1}")?;
+            }
+            writeln!(f, " {:10.0} {:8.1}", it.posted_per_s, it.posted_p99_ms)?;
+        }
+        writeln!(f, "\nwallet memory       {:.0} MiB at most", self.peak_rss_mib)?;
+        let rebuilt = |rate| writeln!(f, "journal rebuilt     {rate:.0} ids a second");
+        self.rebuilt_ids_per_s.map_or(Ok(()), rebuilt)
+    }
+}
