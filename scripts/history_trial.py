@@ -32,9 +32,9 @@ def begins_s(span: str) -> int:
     return RAMP_S + sum(list(SPANS.values())[: list(SPANS).index(span)])
 
 
-def fault(at_s: int, kind: str, members: list[int]) -> str:
+def fault(at_s: int, kind: str, members: list[int], value: int = 0, recover_ms: int = 0) -> str:
     text = f'[[faults]]\nat_s = {at_s}\nkind = "{kind}"\nmembers = {members}\n'
-    return text + "for_s = 0.1\nvalue = 0\nheads = [0, 0, 1]\nrecover_ms = 0\n"
+    return text + f"for_s = 0.1\nvalue = {value}\nheads = [0, 0, 1]\nrecover_ms = {recover_ms}\n"
 
 
 class Member:
