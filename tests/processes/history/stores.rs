@@ -94,10 +94,22 @@ async fn a_stored_transfer_is_found_with_no_peer() {
 async fn settled_before_the_log() -> (Pair, u64) {
     let mut pair = Pair::start(store_in).await;
     let old = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    assert!(has_first_in_a_segment(&pair));
     pair.outgrow_the_logs().await;
     pair.trade_until(|pair| pair.has_first(0, ".stored") && !pair.has_first(0, ".part")).await;
+    // The node would salvage the final rounds from segments that are cut, but not yet reused.
+    pair.trade_until(|pair| !has_first_in_a_segment(pair)).await;
     exit_on(&pair.net, &old);
     (pair, old.number())
+}
+
+fn has_first_in_a_segment(pair: &Pair) -> bool {
+    let first = encode(&pair.first.0);
+    let is_segment = |path: &PathBuf| name(path).starts_with("log-");
+    let mut segments =
+        files_in(&pair.net.data_folder(member(0)), "").into_iter().filter(is_segment);
+    // One that was renamed meanwhile may have it.
+    segments.any(|it| fs::read(it).map_or(true, |it| it.windows(first.len()).any(|it| it == first)))
 }
 
 fn exit_on(net: &Net, old: &Certificate) {

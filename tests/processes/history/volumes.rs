@@ -1,5 +1,7 @@
 //! An index that has moved to the object store.
 
+use headwater_format::Refusal;
+
 use super::*;
 
 impl Pair {
@@ -30,6 +32,38 @@ async fn a_new_disk_answers_from_a_volume_and_fills_in_its_peer_from_it() {
     std::fs::remove_file(first.unwrap()).unwrap();
     net.member(member(0)).start().unwrap();
     pair.assert_remembers(0).await;
+}
+
+#[tokio::test]
+async fn no_answer_is_wrong_while_a_volume_is_away_or_damaged() {
+    let mut pair = Pair::start(store_in).await;
+    pair.assert_restored_by_a_volume().await;
+    let mount = stores::unmount(&pair.net);
+    pair.restart();
+    pair.net.wait_until_all_saving().await.unwrap();
+    let (client, transfer) = (pair.net.client(member(0)).unwrap(), &pair.first.0);
+    let not_here_yet = Answer::Refused(Refusal::NotHereYet);
+    let ask = || async {
+        let resent = client.submit(&encode(transfer), Duration::from_secs(10)).await?;
+        let answers = [resent, client.lookup(transfer.id()).await?];
+        let is_wrong = |it| matches!(it, Answer::Rejected(_) | Answer::Unknown | Answer::Forgotten);
+        assert!(!answers.into_iter().any(is_wrong), "{answers:?}");
+        ensure!(answers == [not_here_yet; 2], "{answers:?}");
+        Ok(())
+    };
+    wait_for(Some(pair.net.member(member(0))), ask).await.unwrap();
+
+    pair.net.member(member(0)).kill();
+    mount();
+    for volume in files_in(&stored_folder(&pair.net).join("index"), "") {
+        for piece in files_in(&volume, "") {
+            let bytes = std::fs::read(&piece).unwrap();
+            std::fs::write(piece, vec![0; bytes.len()]).unwrap();
+        }
+    }
+    pair.net.member(member(0)).start().unwrap();
+    pair.assert_remembers(0).await;
+    assert_eq!(client.status().await.unwrap().member.history_from, 1);
 }
 
 #[tokio::test]
