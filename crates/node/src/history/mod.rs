@@ -27,6 +27,8 @@ const LOOK_AROUND: Duration = Duration::from_secs(1);
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(24 * 3600);
 /// With the head's clock far behind this machine's, every part looks overdue.
 const BETWEEN_ENDS: Duration = Duration::from_secs(3600);
+/// About an hour's at 20,000 transfers a second.
+const DRAWER_PARTS: usize = 1024;
 const LONGEST_ASIDE_PAUSE: Duration = Duration::from_secs(3600);
 
 /// Returns the thread to unpark when the log has grown.
@@ -44,6 +46,7 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread>
         if next_look <= now {
             next_look = now + LOOK_AROUND;
             expire(db);
+            db.stow_history(DRAWER_PARTS)?;
             for _ in 0..db.scrub_pace() {
                 // The first pass began in the middle.
                 if next_scrub <= now && !db.scrub_history()? && !take(&mut is_first_scrub) {

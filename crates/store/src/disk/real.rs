@@ -141,7 +141,9 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        fs::remove_file(self.path.join(name))
+        let path = self.path.join(name);
+        fs::remove_file(&path)
+            .or_else(|error| if path.is_dir() { fs::remove_dir(path) } else { Err(error) })
     }
 
     fn sync_directory(&self) -> io::Result<()> {

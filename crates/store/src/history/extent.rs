@@ -1,14 +1,13 @@
-//! How far history reaches, how large it is, and an operator's limit on its age.
+//! How far history reaches, and how large it is.
 
 use std::{io, ops::Range};
 
 use headwater_api::HistoryStatus;
-use headwater_mutants::mutant;
 
 use super::HistoryError;
 use super::holdings::intersection;
-use super::part::{PartName, STORED_SUFFIX};
-use crate::{Database, is_damage};
+use super::part::PartName;
+use crate::Database;
 
 const DAY_MS: u64 = 24 * 3_600_000;
 /// So many may be on their way to an object store that keeps up.
@@ -40,63 +39,13 @@ impl Database {
             return HistoryError::NotHereYet;
         }
         let part = self.history().holdings.lock().part_of(first);
-        let time_ms = match part.filter(|part| part.rounds().start == first) {
-            Some(part) => Ok(part.first_ms()),
-            None => self.saved_header(first).map(|header| header.highest_time_ms()),
+        let volume = self.history().volumes.all().into_iter().find(|it| it.rounds().start == first);
+        let time_ms = match (part.filter(|part| part.rounds().start == first), volume) {
+            (Some(part), _) => Ok(part.first_ms()),
+            (_, Some(volume)) => Ok(volume.label.first_ms),
+            _ => self.saved_header(first).map(|header| header.highest_time_ms()),
         };
         time_ms.map_or_else(|error| error, |time_ms| HistoryError::Gone { first, time_ms })
-    }
-
-    /// Drops the parts that this disk has had for over `keep_ms`, if the head's clock agrees. That
-    /// clock alone is not enough, as half of the members can hold it back.
-    ///
-    /// One part that starts before the limit always stays. So every start finds the same limit
-    /// again, and a new disk is filled in only that far back. What the final state is rebuilt from
-    /// stays too, and is filled in again if it had gone. A limit that had passed the final snapshot
-    /// is taken back, as by a restart. No file goes from [`Self::deletable_before`] on.
-    pub fn expire_history(&self, now_ms: u64, keep_ms: u64) {
-        let history = self.history();
-        *history.keep_ms.lock() = Some(keep_ms);
-        self.shared.skipped.expire(now_ms.saturating_sub(keep_ms));
-        let last = self.final_snapshot().unwrap_or(u64::MAX);
-        let holdings = history.holdings.lock();
-        let has_passed = last < holdings.expired_before();
-        let newest_ms = holdings.parts_from(0).next_back().map_or(0, |part| part.first_ms());
-        let limit_ms = now_ms.min(newest_ms).saturating_sub(keep_ms);
-        let is_old = |it: &PartName| it.first_ms() < limit_ms && it.rounds().start <= last;
-        // Volumes are from before the limit was set. They go together, with the parts that follow them.
-        let shelved_until = history.volumes.rounds().last().map_or(0, |rounds| rounds.end);
-        let old: Vec<_> = holdings.parts_from(shelved_until).take_while(is_old).collect();
-        drop(holdings);
-        let is_recent = |part: &&PartName| {
-            let written_ms = history.disk.written_ms(&part.to_string());
-            let written_ms =
-                written_ms.or_else(|_| history.disk.written_ms(&part.with(STORED_SUFFIX)));
-            match written_ms {
-                Ok(written_ms) => written_ms.saturating_add(keep_ms) > now_ms,
-                Err(error) => !is_damage(&error),
-            }
-        };
-        let oldest_kept = old.iter().find(is_recent).filter(|_| !mutant("expire-by-header-time"));
-        let oldest_kept = oldest_kept.or(old.last());
-        let oldest_kept = oldest_kept.filter(|it| shelved_until == 0 || Some(*it) != old.first());
-        let needed = self.final_state_needs_from().unwrap_or(if has_passed { 0 } else { u64::MAX });
-        history.holdings.lock().revive_from(needed);
-        let first = oldest_kept.map_or(0, |part| needed.min(part.rounds().start));
-        history.holdings.lock().expire_before(first);
-        let deletable_before = self.deletable_before();
-        let released = history.holdings.lock().release_before(deletable_before);
-        released.into_iter().for_each(|part| history.remove_part(part));
-        let mut runs = history.index().runs().to_vec();
-        runs.retain(|run| run.rounds().all(|rounds| rounds.end <= first));
-        if !runs.is_empty() {
-            history.replace_runs(&runs, None);
-        }
-    }
-
-    /// Parts that end before this round are past the operator's limit.
-    pub fn expired_before(&self) -> u64 {
-        self.history().holdings.lock().expired_before()
     }
 
     /// For the status. None says that the task works again.
@@ -150,11 +99,12 @@ impl Database {
 
         let holdings = history.holdings.lock();
         let (local_bytes, stored_bytes) =
-            (holdings.local().bytes(), holdings.unshelved_bytes() + shelved_bytes);
+            (holdings.local_bytes(), holdings.unshelved_bytes() + shelved_bytes);
         let held_back_bytes = holdings.held_back_bytes();
         let since_ms = holdings.parts_from(0).next().map(|part| part.first_ms());
         let kept = volumes.iter().find(|volume| volume.rounds().end > holdings.expired_before());
-        let since_ms = since_ms.into_iter().chain(kept.map(|volume| volume.label.first_ms)).min();
+        let since_ms = since_ms.into_iter().chain(holdings.closed().first().map(|it| it.first_ms));
+        let since_ms = since_ms.chain(kept.map(|volume| volume.label.first_ms)).min();
         if !has_store {
             let text = "old history is only in an object store: set it under [history]";
             troubles.extend(kept.map(|_| text.into()));

@@ -1,5 +1,6 @@
 //! Which part has which rounds, and where each part is.
 
+mod closed;
 mod shelf;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,6 +8,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use rangemap::{RangeMap, RangeSet};
 
+use super::drawers::Drawer;
 use super::part::{PartName, STORED_SUFFIX};
 
 /// An empty file says with this name that nobody had the round before its number.
@@ -21,8 +23,9 @@ pub struct Holdings {
     stored: Parts,
     /// Parts may overlap. A damaged block's rounds are left out.
     by_round: RangeMap<u64, PartName>,
-    /// The rounds that `by_round` has, and those of volumes but for their lost parts.
+    /// The rounds that `by_round` has, those of closed drawers, and those of volumes but for their lost parts.
     held: RangeSet<u64>,
+    closed: BTreeSet<Drawer>,
     /// All the rounds of volumes.
     shelved: RangeSet<u64>,
     /// Stored parts that only a volume will know of after a restart.
@@ -61,6 +64,10 @@ impl Parts {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn count(&self) -> usize {
+        self.names.len()
     }
 
     /// Oldest first, from `first` on.

@@ -129,8 +129,8 @@ impl Database {
         let (holdings, index) = (history.holdings.lock(), history.index());
         let needless = with(history.indexed(), 0..holdings.expired_before());
         let lacking = holdings.held().iter().rev().find_map(|held| needless.gaps(held).last());
-        let part = lacking.as_ref().and_then(|lacking| holdings.part_of(lacking.end - 1));
         drop(holdings);
+        let part = lacking.as_ref().and_then(|lacking| history.part_of(lacking.end - 1));
         let Some(rounds) = lacking.zip(part).map(|(it, part)| intersection(&it, &part.rounds()))
         else {
             return Ok(false);

@@ -6,7 +6,9 @@
 mod aside;
 mod block;
 mod check;
+mod drawers;
 mod ending;
+mod expiry;
 mod extent;
 mod fill;
 mod foreign;
@@ -90,7 +92,9 @@ pub enum Backlog {
 
 /// Each task holds its own lock for a whole step, and `holdings` and `index` only for moments.
 pub(crate) struct History {
+    /// The same as `chest`.
     disk: Arc<dyn Disk>,
+    chest: Arc<drawers::Chest>,
     head: HeadId,
     /// It had no part at this start.
     began_empty: bool,
@@ -148,6 +152,8 @@ impl History {
         let (mut holdings, volumes) =
             (Holdings::from_names(&names), volumes::Volumes::open(&*disk, &names, head));
         holdings.set_shelved(volumes.rounds(), &lost);
+        let chest = Arc::new(drawers::Chest::new(disk, &names));
+        chest.drawers().into_iter().for_each(|drawer| holdings.add_closed(drawer));
         let history = Self {
             began_empty: holdings.held().is_empty(),
             trash: Mutex::new(names.iter().filter(|name| files::is_trash(name)).cloned().collect()),
@@ -173,7 +179,8 @@ impl History {
             unproven: Mutex::new(unproven::Unproven::from_names(&names)),
             unclaimed: Mutex::new(names.iter().filter_map(|name| PartName::parse(name)).collect()),
             head,
-            disk,
+            disk: chest.clone(),
+            chest,
         };
         leftovers.iter().filter(|_| is_synced).for_each(|name| history.discard(name));
         Ok(history)

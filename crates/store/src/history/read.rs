@@ -261,6 +261,12 @@ impl History {
         self.cache.lock().parts.pop(&part);
     }
 
+    /// None also while its drawer gives errors.
+    pub(super) fn part_of(&self, round: u64) -> Option<PartName> {
+        let known = || self.holdings.lock().part_of(round);
+        known().or_else(|| self.open_drawer_with(round).ok().and_then(|_| known()))
+    }
+
     /// In that round's part. None if that is not at hand.
     pub(super) fn has_certificate(&self, number: u64) -> io::Result<Option<bool>> {
         let Some(block) = self.block_with(number, 0, true)? else { return Ok(None) };
@@ -275,8 +281,7 @@ impl History {
         may_download: bool,
     ) -> io::Result<Option<Arc<Block>>> {
         loop {
-            let part = self.holdings.lock().part_of(number).filter(|_| number < ROUND_LIMIT);
-            let Some(part) = part else {
+            let Some(part) = self.part_of(number).filter(|_| number < ROUND_LIMIT) else {
                 if may_download {
                     self.ask_for_part(number);
                 }

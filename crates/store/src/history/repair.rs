@@ -17,7 +17,10 @@ impl Database {
     /// Or a node that is restarted often would never get to the end.
     pub fn start_scrub_anywhere(&self) {
         let history = self.history();
+        let drawers =
+            history.chest.drawers().into_iter().map(|it| PartName::before(it.rounds().start));
         let parts: Vec<_> = history.holdings.lock().local().from(PartName::before(0)).collect();
+        let parts = if drawers.len() > 0 { drawers.collect() } else { parts };
         let chosen = parts.get(history.disk.secret() as usize % parts.len().max(1));
         *history.scrubbing.lock() = chosen.map(|part| (*part, 0));
     }
@@ -27,7 +30,7 @@ impl Database {
     pub fn scrub_pace(&self) -> u64 {
         let shelved: u64 = self.history().volumes.all().iter().map(|it| it.label.part_bytes).sum();
         let holdings = self.history().holdings.lock();
-        let mebibytes = holdings.local().bytes().max(holdings.unshelved_bytes() + shelved) >> 20;
+        let mebibytes = holdings.local_bytes().max(holdings.unshelved_bytes() + shelved) >> 20;
         let daily = mebibytes.div_ceil(24 * 3600);
         daily.clamp(1, 16).max(daily.div_ceil(LONGEST_SCRUB_DAYS))
     }
@@ -37,6 +40,10 @@ impl Database {
         let history = self.history();
         let mut scrubbing = history.scrubbing.lock();
         let (from, first) = scrubbing.take().unwrap_or((PartName::before(0), 0));
+        let mut later = history.chest.drawers().into_iter().map(|drawer| drawer.rounds());
+        if let Some(next) = later.find(|it| it.end > from.rounds().start) {
+            history.open_drawer_with(next.start)?;
+        }
         let Some(part) = history.holdings.lock().local().from(from).next() else {
             return Ok(false);
         };
@@ -47,6 +54,7 @@ impl Database {
                 history.read_block(part, &opened, index)?;
             }
         }
+        history.open_drawer_with(part.rounds().end)?;
         *scrubbing = match first + SCRUBBED_BLOCKS {
             next if next < blocks => Some((part, next)),
             _ => history.holdings.lock().local().from(part).find(|it| *it > part).map(|it| (it, 0)),

@@ -7,6 +7,7 @@ mod checkpoints;
 mod chosen;
 mod damage;
 mod disks;
+mod drawers;
 mod ends;
 mod faults;
 mod forecasts;

@@ -336,6 +336,35 @@ fn volumes_expire_under_a_limit_that_is_set_later() {
 }
 
 #[test]
+fn under_a_limit_the_index_leaves_the_disk_and_volumes_expire_one_by_one() {
+    let (mut rig, keep_ms) = (Rig::uploaded(ROUNDS), 3 * ROUNDS / 2);
+    let_ledger_pass(&rig.own);
+    rig.db().expire_history(u64::MAX, keep_ms);
+    rig.tend().unwrap();
+    assert!(rig.labels().len() >= 12 && files(&rig.own, ".stored").len() < 20);
+    let mut starts = Vec::new();
+    for _ in 0..2 {
+        rig.db().expire_history(u64::MAX, keep_ms / 2);
+        rig.tend().unwrap();
+        let first = rig.db().history_from();
+        for (transfer, snapshot) in &rig.peer.paid {
+            let saved = Answer::Saved { snapshot: *snapshot };
+            let answer = rig.patiently(|db| rig.peer.answer(db, transfer));
+            assert_eq!(answer, if *snapshot < first { Answer::Forgotten } else { saved });
+        }
+        assert_eq!((rig.labels()[0].rounds().start, rig.db().holes()), (first, vec![]));
+        starts.push(first);
+        rig.restart();
+    }
+    // A round takes 2 ms.
+    let kept_ms = 2 * (ROUNDS - starts[0]);
+    assert!(
+        starts[0] == starts[1] && (keep_ms / 2..keep_ms * 2 / 3).contains(&kept_ms),
+        "{starts:?}"
+    );
+}
+
+#[test]
 fn a_store_that_deletes_nothing_still_takes_the_index() {
     let rig = Rig::uploaded(ROUNDS);
     rig.bucket.keeps_all.store(true, Relaxed);

@@ -150,6 +150,9 @@ impl Offsite {
         let mut gap = BETWEEN_AUDITS;
         if let Some(keep_ms) = self.bucket.keep_ms() {
             gap = Duration::from_millis(keep_ms / AUDITS_PER_LIMIT).clamp(LOOK_AROUND, gap);
+            let listed = self.bucket.list_volumes().await?;
+            self.on_disk(|db| listed.into_iter().try_for_each(|it| db.discard_if_expired(it)))
+                .await?;
         }
         self.findings.borrow_mut().next_audit = Some(Instant::now() + gap);
         Ok(())

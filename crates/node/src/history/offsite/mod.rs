@@ -57,10 +57,7 @@ pub fn use_bucket(
     // A disk that refuses this makes no part either.
     let _ = db.mark_if_new();
     let (marking, findings, wanted) = <(_, _, Arc<Notify>)>::default();
-    // With a limit on its age, history cannot grow old.
-    if bucket.keep_ms().is_none() {
-        db.make_volumes(db.usual_volumes(volume_key));
-    }
+    db.make_volumes(db.usual_volumes(volume_key));
     let bucket = Arc::new(bucket);
     let blocking = |is_patient| {
         let (db, bucket, runtime) = (db.clone(), bucket.clone(), runtime.handle().clone());

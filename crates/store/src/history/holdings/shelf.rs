@@ -82,26 +82,26 @@ impl Holdings {
         self.stored.bytes - counted.map(PartName::bytes).sum::<u64>()
     }
 
-    /// The oldest unbroken row of stored and indexed rounds, each with their part, that is large enough
-    /// for a volume, or fills the gap below one. It waits to grow until it `may_end` before a round.
+    /// The oldest unbroken row of stored and fit rounds, each with their part, whose bytes and span of
+    /// time are enough for a volume, or that fills the gap below one. It waits to grow until it
+    /// `may_end` before a round.
     pub fn ready_for_shelf(
         &self,
-        indexed: &RangeSet<u64>,
-        least_bytes: u64,
+        is_fit: impl Fn(&Range<u64>, PartName) -> bool,
+        is_enough: impl Fn(u64, u64) -> bool,
         may_end: impl Fn(u64) -> bool,
     ) -> Vec<(Range<u64>, PartName)> {
         for gap in self.shelved.gaps(&(1..u64::MAX)) {
-            let (mut row, mut bytes) = (Vec::<(Range<u64>, PartName)>::new(), 0);
+            let (mut row, mut bytes, mut is_full) =
+                (Vec::<(Range<u64>, PartName)>::new(), 0, false);
             for (rounds, &part) in self.by_round.overlapping(&gap) {
                 let rounds = super::intersection(rounds, &gap);
-                if !self.stored.has(part)
-                    || self.damaged.contains(&part)
-                    || !covers(indexed, &rounds)
+                if !self.stored.has(part) || self.damaged.contains(&part) || !is_fit(&rounds, part)
                 {
                     continue;
                 }
                 if row.last().is_some_and(|(before, _)| before.end != rounds.start) {
-                    if bytes >= least_bytes {
+                    if is_full {
                         return row;
                     }
                     (row, bytes) = (Vec::new(), 0);
@@ -111,7 +111,8 @@ impl Holdings {
                 let may_end = rounds.end == gap.end || may_end(rounds.end);
                 row.push((rounds, part));
                 bytes += part.bytes();
-                if (bytes >= least_bytes && may_end) || fills_gap {
+                is_full = is_enough(bytes, part.first_ms().saturating_sub(row[0].1.first_ms()));
+                if (is_full && may_end) || fills_gap {
                     return row;
                 }
             }

@@ -60,7 +60,11 @@ pub struct Label {
     pub name: VolumeName,
     pub header_before: Hash,
     pub last_header: Hash,
+    /// By the head's clock.
     pub first_ms: u64,
+    pub last_ms: u64,
+    /// When this node last wrote one of its parts, by its own clock.
+    pub written_ms: u64,
     pub part_bytes: u64,
     pub piece_pages: u64,
     pub summary: Summary,

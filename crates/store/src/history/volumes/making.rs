@@ -22,6 +22,8 @@ const MERGED_VOLUMES: usize = 8;
 const MOST_BYTES: u64 = 16 << 40;
 const STEP_POSTINGS: usize = 64 << 10;
 const MOST_PIECE_PAGES: u64 = 2048;
+/// A volume expires as a whole, so at least this many share a limit on history's age.
+const VOLUMES_PER_LIMIT: u64 = 16;
 
 pub struct Making {
     /// Its summary comes last.
@@ -38,11 +40,19 @@ pub struct Making {
 struct Plan {
     rounds: Range<u64>,
     headers: [Hash; 2],
-    first_ms: u64,
+    times_ms: [u64; 2],
+    written_ms: u64,
     part_bytes: u64,
     secret: u64,
     inputs: Vec<(Postings, Option<Arc<Volume>>)>,
     catalog: Vec<Posting>,
+}
+
+/// What a limit on history's age allows a new volume, by the head's clock.
+struct Term {
+    /// Older parts might expire before it is made.
+    earliest_ms: u64,
+    longest_ms: u64,
 }
 
 /// From 1. Tier 0 is the local index.
@@ -62,6 +72,7 @@ impl Database {
                 None => {
                     let busy: Vec<_> = all.values().map(|it| it.volume.rounds()).collect();
                     let plan = match tier {
+                        0 if self.fits_under_limit() => None,
                         0 => self.plan_shelving(config, objects)?,
                         _ => self.plan_merge(tier, &busy, config, objects)?,
                     };
@@ -80,6 +91,15 @@ impl Database {
         Ok(false)
     }
 
+    fn term(&self) -> Term {
+        let keep_ms = self.history().keep_ms.lock().unwrap_or(u64::MAX);
+        let longest_ms = keep_ms / VOLUMES_PER_LIMIT;
+        Term {
+            earliest_ms: self.history().newest_ms().saturating_sub(keep_ms - 2 * longest_ms),
+            longest_ms,
+        }
+    }
+
     fn plan_shelving(
         &self,
         config: VolumeConfig,
@@ -90,8 +110,11 @@ impl Database {
         let large = index.runs().iter().filter(|run| Some(run.bytes()) > self.room_for_index());
         let large: Vec<_> = large.flat_map(|run| run.rounds()).collect();
         let may_end = |end| !large.iter().any(|rounds| rounds.start < end && end < rounds.end);
-        let stretch =
-            history.holdings.lock().ready_for_shelf(index.rounds(), config.least_bytes, may_end);
+        let Term { earliest_ms, longest_ms } = self.term();
+        let is_fit =
+            |rounds: &_, part: PartName| index.covers(rounds) && part.first_ms() >= earliest_ms;
+        let is_enough = |bytes, span_ms| bytes >= config.least_bytes || span_ms >= longest_ms;
+        let stretch = history.holdings.lock().ready_for_shelf(is_fit, is_enough, may_end);
         let (Some((oldest, first_part)), Some((newest, last_part))) =
             (stretch.first(), stretch.last())
         else {
@@ -113,7 +136,9 @@ impl Database {
         Ok(Some(Plan {
             rounds,
             headers: [first.previous, last.hash()],
-            first_ms: first.highest_time_ms(),
+            times_ms: [first.highest_time_ms(), last.highest_time_ms()],
+            written_ms: (stretch.iter())
+                .try_fold(0, |latest, it| history.written_ms(it.1).map(|ms| ms.max(latest)))?,
             part_bytes: stretch.iter().map(|(_, part)| part.bytes()).sum(),
             secret: index.secret(),
             inputs,
@@ -150,13 +175,19 @@ impl Database {
     ) -> io::Result<Option<Plan>> {
         let mut volumes = self.history().volumes.all();
         let is_busy = |volume: &Volume| busy.iter().any(|it| it.contains(&volume.rounds().start));
-        volumes.retain(|volume| tier_of(volume, config) == tier && !is_busy(volume));
+        let Term { earliest_ms, longest_ms } = self.term();
+        volumes.retain(|it| {
+            tier_of(it, config) == tier && !is_busy(it) && it.label.first_ms >= earliest_ms
+        });
         // A new disk hashes keys with another secret.
         let mut rows = volumes.chunk_by(|older, newer| {
             older.rounds().end == newer.rounds().start
                 && older.label.summary.secret == newer.label.summary.secret
         });
-        let Some(row) = rows.find_map(|row| row.first_chunk::<MERGED_VOLUMES>()) else {
+        let is_short = |[first, .., last]: &&[Arc<Volume>; MERGED_VOLUMES]| {
+            last.label.last_ms.saturating_sub(first.label.first_ms) <= longest_ms
+        };
+        let Some(row) = rows.find_map(|row| row.array_windows().find(is_short)) else {
             return Ok(None);
         };
         let open = |volume: &Arc<Volume>| {
@@ -167,7 +198,8 @@ impl Database {
         Ok(Some(Plan {
             rounds: first.rounds().start..last.rounds().end,
             headers: [first.label.header_before, last.label.last_header],
-            first_ms: first.label.first_ms,
+            times_ms: [first.label.first_ms, last.label.last_ms],
+            written_ms: row.iter().fold(0, |latest, it| it.label.written_ms.max(latest)),
             part_bytes: row.iter().map(|volume| volume.label.part_bytes).sum(),
             secret: first.label.summary.secret,
             inputs: row.iter().map(open).collect::<io::Result<_>>()?,
@@ -181,7 +213,9 @@ impl Database {
         config: VolumeConfig,
         objects: &Arc<dyn Objects>,
     ) -> io::Result<Making> {
-        let Plan { rounds, headers: [header_before, last_header], first_ms, part_bytes, .. } = plan;
+        let Plan { rounds, headers: [header_before, last_header], written_ms, part_bytes, .. } =
+            plan;
+        let [first_ms, last_ms] = plan.times_ms;
         let (head, disk) = (self.history().head, &self.history().disk);
         let name = VolumeName { first: rounds.start, last: rounds.end - 1, id: disk.secret() };
         disk.create(&name.with(BEGUN_SUFFIX))?;
@@ -194,6 +228,8 @@ impl Database {
             header_before,
             last_header,
             first_ms,
+            last_ms,
+            written_ms,
             part_bytes,
             piece_pages,
             summary,
@@ -237,6 +273,10 @@ impl Database {
         let (mut upload, summary) = output.end()?;
         upload.flush()?;
         volume.label.summary = summary;
+        // The next start would miss the parts that have expired meanwhile.
+        if rounds.start < self.expired_before() {
+            return Ok(None);
+        }
         put_checked(objects, &volume.label.name.to_string(), &volume.sealed())?;
         history.add_volume(volume).map(|()| None)
     }

@@ -6,7 +6,7 @@ use super::label::{LABEL_BYTES, key_of};
 use super::pages::put_checked;
 use super::{Objects, Volume, VolumeName};
 use crate::files::ignore_missing;
-use crate::history::holdings::covers;
+use crate::history::holdings::{covers, with};
 use crate::history::part::STORED_SUFFIX;
 use crate::history::{Filled, History};
 use crate::{Database, is_damage};
@@ -117,10 +117,33 @@ impl Database {
         needless.map_or(Ok(false), |it| self.history().give_up_volume(it).map(|()| true))
     }
 
+    /// Whether a limit on history's age keeps the index and the tables well within their room.
+    pub(super) fn fits_under_limit(&self) -> bool {
+        let (history, bytes) = (self.history(), self.shared.config.history_bytes);
+        let tables = history.holdings.lock().stored().count() as u64;
+        let has_limit = history.keep_ms.lock().is_some();
+        has_limit
+            && Some(2 * history.index_bytes()) <= self.room_for_index()
+            && 2 * tables * BYTES_PER_TABLE <= bytes
+    }
+
+    /// For a volume that an earlier disk left in the store. Does nothing unless it has expired.
+    pub fn discard_if_expired(&self, name: VolumeName) -> io::Result<()> {
+        let (history, file) = (self.history(), name.with(WASTE_SUFFIX));
+        let is_known =
+            self.volumes().contains(&name) || history.volumes.waste.lock().contains(&file);
+        if name.last < self.deletable_before() && !is_known {
+            history.disk.create(&file)?;
+            history.volumes.waste.lock().push(file);
+        }
+        Ok(())
+    }
+
     /// The oldest go first, while the local index is too large.
     pub(super) fn drop_shelved_runs(&self) {
         let (history, room) = (self.history(), self.room_for_index().unwrap_or(u64::MAX));
-        let (mut runs, shelved) = (history.index().runs().to_vec(), history.volumes.rounds());
+        let mut runs = history.index().runs().to_vec();
+        let shelved = with(history.volumes.rounds(), 0..self.expired_before());
         let mut bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
         runs.sort_by_key(|run| run.rounds().next().map(|rounds| rounds.start));
         for run in runs {
