@@ -7,7 +7,7 @@ use std::time::Duration;
 use headwater_api::{ErrorCode, SavedBalance};
 use headwater_format::{AppliedRound, Asset, Hash, Unit};
 use headwater_head::{ReadValue, Reply, Request};
-use headwater_store::{Database, Lens, Party};
+use headwater_store::{Database, Party};
 use tokio::time::sleep;
 
 use crate::app::App;
@@ -56,8 +56,7 @@ fn change_since(
         let Some(round) = db.round(number)?.filter(|it| it.header.hash() == header) else {
             return Ok(None);
         };
-        let applied = AppliedRound::new(&round, None);
-        change += Lens::of(asset).movements(&applied, party).map(|it| it.change()).sum::<i128>();
+        change += party.change_in(&AppliedRound::new(&round, None), asset);
         header = round.header.previous;
     }
     Ok(Some(change))

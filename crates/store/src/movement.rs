@@ -75,6 +75,12 @@ impl Party {
             Self::Everyone => true,
         }
     }
+
+    /// What the round adds to its balance. Only an owner's total counts open offers.
+    pub fn change_in(self, round: &AppliedRound, asset: Asset) -> i128 {
+        let lens = Lens { asset: Some(asset), offers: matches!(self, Self::Owner(_)) };
+        lens.movements(round, self).map(|it| it.change() + it.change_in_offers()).sum()
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -127,3 +127,30 @@ fn an_accounts_feed_has_its_sub_accounts_in_one_order() {
     head.restart();
     check(&head);
 }
+
+#[test]
+fn a_round_that_makes_or_ends_an_offer_changes_each_balance_as_the_state_has_it() {
+    let (mut head, alice) = (Head::of_version_3(), address(ALICE));
+    let price = Some(Price { asset: Asset::COIN, amount: 1 });
+    let offer = Some(Offer { taker: address(BOB), price, until: None }.into());
+    let mut book = Book::of(ALICE);
+    let made = book.link(vec![head.coins[0]], vec![Output { offer, ..Output::new(100, alice) }]);
+    let (entry, terms) = (EntryId::of_output(made.id(), 0), &made.body.outputs[0]);
+    let taken = Offered::new(entry, terms.entry(), *terms.offer.clone().unwrap());
+    let ending = Link::new(alice, alice, vec![]).taking(Some(taken));
+    let back = vec![Output::new(100, alice)];
+    let ended = by_alice(ending.into_body(MANIFEST.head_id(), made.id(), vec![entry], back));
+    let held = |head: &Head| {
+        let total = head.state.owner_total(&alice.owner, Asset::COIN);
+        [head.state.balance(&alice, Asset::COIN).0, total].map(i128::from)
+    };
+    for transfer in [made, ended] {
+        let (before, number) = (held(&head), save(&mut head, &[transfer]));
+        let round = head.db.applied_round(number).unwrap();
+        for (at, party) in
+            [Party::Address(alice), Party::Owner(alice.owner)].into_iter().enumerate()
+        {
+            assert_eq!(party.change_in(&round, Asset::COIN), held(&head)[at] - before[at]);
+        }
+    }
+}
