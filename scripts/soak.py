@@ -81,13 +81,14 @@ class Watcher:
                 self.wrong.append(f"member {index}, of snapshot {snapshot}: {answer}")
 
 
+def process_of(config: Path) -> int | None:
+    commands = Path("/proc").glob("[0-9]*/cmdline")
+    return next((int(it.parent.name) for it in commands if str(config) in text_if_any(it)), None)
+
+
 def sizes_of(config: Path) -> list[int]:
     """Memory, files, disk and store. It fails while the member is down."""
-    commands = Path("/proc").glob("[0-9]*/cmdline")
-    found = next((it for it in commands if str(config) in text_if_any(it)), None)
-    if not found:
-        raise ProcessLookupError
-    pages = int(found.with_name("statm").read_text().split()[1])
+    pages = int(Path(f"/proc/{process_of(config)}/statm").read_text().split()[1])
     data, store = ([*(config.parent / name).rglob("*")] for name in ["data", "store"])
     mib = (sum(it.stat().st_size for it in files) >> 20 for files in [data, store])
     return [pages >> 8, len(data), *mib]

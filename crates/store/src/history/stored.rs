@@ -94,6 +94,12 @@ impl Database {
         covers(&before.filter(|it| it.end > rounds.start).collect::<RangeSet<_>>(), rounds)
     }
 
+    /// Whether other stored parts have all its rounds. Only then may an object that reads as damaged
+    /// be deleted, as it may be the reply that was damaged.
+    pub fn is_replaced(&self, part: PartName) -> bool {
+        self.has_stored(&part.rounds()) && !self.history().holdings.lock().stored().has(part)
+    }
+
     /// Whether any of these rounds is neither at hand, past the operator's limit, nor undone by a settlement.
     pub fn lacks_any(&self, rounds: &Range<u64>) -> bool {
         let end = self.final_snapshot().map_or(rounds.end, |last| rounds.end.min(last + 1));

@@ -206,6 +206,15 @@ fn a_part_that_the_store_has_lost_is_made_whole_and_stored_again() {
 }
 
 #[test]
+fn an_object_that_was_only_misread_is_never_taken_for_replaced() {
+    let past = Past::new(Head::busy(), 200);
+    let (db, (part, bytes)) = (&past.head.db, upload(&past.head.db).pop_first().unwrap());
+    assert!(!db.on_examined(part, &bytes[..bytes.len() - 1]).unwrap() && !db.is_replaced(part));
+    assert!(db.on_read_back(part, &bytes).unwrap());
+    assert!(files(&past.head, &part.to_string()).is_empty() && !db.is_replaced(part));
+}
+
+#[test]
 fn a_full_disk_is_forecast_stops_the_log_in_time_and_loses_nothing() {
     let mut past = Past::new(Head::busy(), 200);
     let (now_ms, used) = (past.head.state.header().time_ms, past.head.disk.used_bytes());

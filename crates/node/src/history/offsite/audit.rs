@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow};
 use headwater_files::{Settlement, pretty_json};
-use headwater_store::PartName;
+use headwater_store::{Database, PartName};
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
@@ -209,9 +209,16 @@ impl Offsite {
     async fn examine(&self, part: PartName) -> Result<()> {
         let found = self.get_from_own_store(part).await?;
         let (exists, remains) = (found.is_some(), found.unwrap_or_default());
-        let is_kept = self.on_disk(move |db| db.on_examined(part, &remains)).await?;
+        let was_damaged = self.findings.borrow().damaged.contains(&part);
+        let examine = move |db: &Database| {
+            Ok((db.on_examined(part, &remains)?, was_damaged && part.is_name_of(&remains)))
+        };
+        let (is_kept, is_sound) = self.on_disk(examine).await?;
         let mut findings = self.findings.borrow_mut();
         findings.suspects.remove(&part);
+        if is_sound {
+            findings.damaged.remove(&part);
+        }
         if !is_kept {
             warn!(
                 "{part} is gone or damaged there: the object store gets it again if anyone has it"
@@ -223,7 +230,7 @@ impl Offsite {
 
     async fn delete_replaced(&self) -> Result<()> {
         let damaged = self.findings.borrow().damaged.clone();
-        for part in damaged.into_iter().filter(|part| self.db.has_stored(&part.rounds())) {
+        for part in damaged.into_iter().filter(|part| self.db.is_replaced(*part)) {
             // The sound part may have taken its place.
             if self.get_from_own_store(part).await?.is_some_and(|it| !part.is_name_of(&it)) {
                 self.bucket.delete(part).await?;
