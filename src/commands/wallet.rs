@@ -31,7 +31,7 @@ enum Action {
         /// The accounts have paid no id in an earlier head, and replace no others that have.
         #[arg(long, conflicts_with = "after")]
         first: bool,
-        /// A journal that this one follows, or the earlier head's archive. None of its ids is paid again. Give it once for each.
+        /// A journal that this one follows, or the earlier head's archive. None of its ids is paid again. Give it once for each. After another head, new orders need a `created_at`.
         #[arg(long, value_name = "FOLDER")]
         after: Vec<PathBuf>,
     },

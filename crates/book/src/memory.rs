@@ -27,10 +27,8 @@ pub(crate) struct Memory {
     pub has_ended: bool,
     /// The head before, if its journal was not that far. Any account may then have had a book there.
     pub unread_head: Option<HeadId>,
-    /// When the head before settled. An id that was created before then may have failed there.
+    /// When the head before settled, or 0. An id that was created before then may have failed there.
     pub earlier_settled_ms: u64,
-    /// A journal of the next head has been begun from this one, and will hear of no more endings.
-    pub is_handed_on: bool,
 }
 
 impl Memory {
@@ -55,6 +53,8 @@ pub(crate) struct Progress {
     pub adopted_by: BTreeMap<Scope, [TransferId; 2]>,
     /// The time of its first adoption, by when all its ids had ended.
     pub adopted_ms: Option<u64>,
+    /// No adoption takes in anything that was saved after this snapshot.
+    pub adopted_through: u64,
     /// An adoption takes in all of it that has been read.
     pub is_covered: bool,
     /// What its adoptions vouch for between them.

@@ -150,8 +150,12 @@ impl Record {
             }
             // It comes last only if history cannot show it.
             (Origin::Journal, _) => true,
+            // It failed in the head before.
+            (Origin::Settlement, Link { .. }) => !known.is_paid(),
             // It was in doubt, and history has turned up.
-            (_, Origin::Settlement) => known.ending == Ending::Unpaid(Unpaid::Stopped),
+            (_, Origin::Settlement) => {
+                known.doubted_until_ms.is_some() || known.ending == Ending::Unpaid(Unpaid::Stopped)
+            }
             _ => false,
         }
     }

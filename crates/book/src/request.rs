@@ -124,6 +124,10 @@ pub enum Refusal {
     },
     /// The head has settled without the id, and the next head could not know that it had failed here.
     Settled,
+    /// The order has no date, so it may have failed in the head before, which settled at this time.
+    Undated {
+        settled_ms: u64,
+    },
     /// Only for a command: its journal has the id for another head or account.
     Elsewhere(Box<Scope>),
     /// Only for a command or a whole batch: the address has only this much.

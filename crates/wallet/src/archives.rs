@@ -22,20 +22,24 @@ pub struct Archived {
     pub folder: PathBuf,
     /// The snapshot on which that head has settled. The archive reaches it.
     pub settled: HeaderRef,
+    pub settled_ms: u64,
 }
 
 pub fn write(journal: &Path, archives: &[Archived]) -> Result<()> {
-    let rows = archives.iter().map(|it| (it.head, it.folder.as_os_str().as_bytes(), it.settled));
+    let rows = archives
+        .iter()
+        .map(|it| (it.head, it.folder.as_os_str().as_bytes(), it.settled, it.settled_ms));
     doubled::write(&journal.join(FILE), &Vec::from_iter(rows))
 }
 
 pub fn read(journal: &Path) -> Result<Vec<Archived>> {
     let path = journal.join(FILE);
     let rows: Vec<_> = path.exists().then(|| doubled::read(&path)).transpose()?.unwrap_or_default();
-    let archived = |(head, folder, settled)| Archived {
+    let archived = |(head, folder, settled, settled_ms)| Archived {
         head,
         folder: OsString::from_vec(folder).into(),
         settled,
+        settled_ms,
     };
     Ok(rows.into_iter().map(archived).collect())
 }

@@ -155,9 +155,8 @@ fn release(
     let (mut free, mut settled) = (BTreeSet::new(), BTreeSet::new());
     for (key, reply) in keys.iter().zip(replies) {
         match reply.as_ref().map(|it| it.state) {
-            Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }) => {
-                _ = settled.insert(*key)
-            }
+            Ok(State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. })
+            | Err(Refusal::Settled) => _ = settled.insert(*key),
             Ok(State::Ended { .. }) | Err(Refusal::Conflict(_)) => {}
             _ => free.extend(Some(key).filter(|key| is_unsigned(key, reply))),
         }

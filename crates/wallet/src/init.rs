@@ -60,8 +60,9 @@ impl Setup {
         let (mut earlier, mut archived, mut settled_ms) = (Vec::new(), Vec::new(), 0);
         let mut settlement_of = async |head| {
             let Settlement { header, time_ms } = self.settlement_of(head).await?;
-            settled_ms = settled_ms.max(time_ms.unwrap_or(Time::now().0));
-            anyhow::Ok(header.reference())
+            let time_ms = time_ms.unwrap_or(Time::now().0.max(header.highest_time_ms()));
+            settled_ms = settled_ms.max(time_ms);
+            anyhow::Ok((header.reference(), time_ms))
         };
         let (mut old_head, mut settled) = (None, None);
         for folder in &folders {
@@ -86,20 +87,25 @@ impl Setup {
                     );
                     Some(u64::MAX)
                 }
-                false => Some(settlement_of(head).await.with_context(name)?.number),
+                false => Some(settlement_of(head).await.with_context(name)?.0.number),
             };
             earlier.push((cache.reach()?, folder, cache, tasks));
         }
         if settled == Some(u64::MAX) {
             settled_ms = Time::now().0;
         }
+        if settled_ms > 0 {
+            warn!(
+                "in this head, every new order needs a `created_at`: only that tells it from one that \
+                 failed when the head before settled"
+            );
+        }
         earlier.sort_by(|a, b| a.0.cmp(&b.0));
         Journal::create(&self.journal, self.head, |folder, cache| {
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
-            for (_, old_folder, mut old, its_tasks) in earlier {
+            for (_, old_folder, old, its_tasks) in earlier {
                 SubAccounts::inherit(old_folder, folder, self.head)?;
                 tasks.extend(cache.inherit(self.head, &old, its_tasks, settled)?);
-                settled.map_or(Ok(()), |_| old.note_handed_on())?;
             }
             cache.note_earlier_settlement(settled_ms)?;
             for &Archived { head, .. } in &archived {
@@ -167,12 +173,12 @@ impl Setup {
     async fn archived(
         &self,
         folder: &Path,
-        settlement_of: impl AsyncFnOnce(HeadId) -> Result<HeaderRef>,
+        settlement_of: impl AsyncFnOnce(HeadId) -> Result<(HeaderRef, u64)>,
     ) -> Result<Archived> {
         let archive = Archive::open(folder).context("it is neither a journal nor an archive")?;
         let head = archive.manifest().head_id();
         ensure!(head != self.head, "it is this head's archive, and its members have the same");
-        let settled @ HeaderRef { number, .. } = settlement_of(head).await?;
+        let (settled @ HeaderRef { number, .. }, settled_ms) = settlement_of(head).await?;
         self.verifier.vouch_for(archive.manifest(), archive.manifest().first()).await?;
         ensure!(
             archive.snapshots().is_some_and(|kept| kept.contains(&number)),
@@ -184,7 +190,7 @@ impl Setup {
                 && archive.manifest().with_hash(it.manifest_hash()).is_some()),
             "its snapshot {number} or its manifest is not the one on which its head settled"
         );
-        Ok(Archived { head, folder: folder.canonicalize()?, settled })
+        Ok(Archived { head, folder: folder.canonicalize()?, settled, settled_ms })
     }
 
     /// Until then, a wallet there could still pay any id.

@@ -304,6 +304,16 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
             ErrorCode::InsufficientFunds,
             format!("the account has {has}: deposit more, or pay less"),
         ),
+        Refusal::Undated { settled_ms } => {
+            let message = format!(
+                "{id} has no `created_at`, so it may have failed in the head before this one, which \
+                 settled at {}. Send it again with the time when its order was first made, as \
+                 `created_at`",
+                Time(*settled_ms)
+            );
+            let history_from_ms = Some(*settled_ms);
+            return ApiError { history_from_ms, ..ApiError::new(ErrorCode::Pruned, message) };
+        }
         Refusal::HistoryGone { until_ms } => {
             let message = format!(
                 "history from the head's start until {} is gone, and may have paid {id}. If its \

@@ -58,7 +58,7 @@ async fn a_resend_pays_nothing_again_and_a_failed_order_stays_failed() {
     let again = wallet.pay("wage", 250).await;
     assert_eq!((&again["transfer"], &again["earlier_head"]), (&paid["transfer"], &paid["head"]));
     assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
-    assert_eq!(wallet.pay("new", 1).await["status"], "saved");
+    pay_anew(&wallet, "new").await;
     assert_eq!(wallet.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
     wallet.process.stop().await.unwrap();
 
@@ -66,7 +66,7 @@ async fn a_resend_pays_nothing_again_and_a_failed_order_stays_failed() {
     let bare = firm.serve("bare", &config, |home| _ = run(home, "wallet init")).await;
     let is_refused = |it: &Value| it["error"]["code"] == "pruned";
     bare.until(Method::POST, "/v1/payments", &bare.order("wage", 250), is_refused).await;
-    assert_eq!(paid_in_next_head(&firm).await, 1);
+    assert_eq!(paid_in_next_head(&firm).await, 7);
 }
 
 #[tokio::test]
@@ -85,8 +85,14 @@ async fn an_archive_stands_in_for_a_lost_journal() {
     };
     let wallet = firm.serve("next", &config, after).await;
     assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
-    assert_eq!(wallet.pay("new", 1).await["status"], "saved");
-    assert_eq!(paid_in_next_head(&firm).await, 1);
+    pay_anew(&wallet, "new").await;
+
+    wallet.process.stop().await.unwrap();
+    std::fs::remove_dir_all(firm.folder.path().join("next/journal/cache")).unwrap();
+    wallet.crash().await;
+    assert_eq!(wallet.pay("wage", 250).await["transfer"], paid["transfer"]);
+    assert_eq!(send_dated(&wallet, "undated", None).await["error"]["code"], "pruned");
+    assert_eq!(paid_in_next_head(&firm).await, 7);
 }
 
 #[tokio::test]
@@ -148,7 +154,7 @@ async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_
     firm.process.stop().await.unwrap();
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
     let wallet = firm.serve("next", &config, after).await;
-    assert_eq!(wallet.pay("asked", 1).await["status"], "saved");
+    pay_anew(&wallet, "asked").await;
     assert_eq!(asked["error"]["code"], "not_found", "{asked}");
 }
 
@@ -156,8 +162,13 @@ async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_
 async fn send_dated(wallet: &Service, id: &str, created_at: Option<Time>) -> Value {
     let mut order = wallet.order(id, 7);
     order["created_at"] = json!(created_at);
-    let is_over = |it: &Value| it["final"] == true || is_sent_on(it);
+    let is_over =
+        |it: &Value| it["final"] == true || is_sent_on(it) || it["error"]["code"] == "pruned";
     wallet.until(Method::POST, "/v1/payments", &order, is_over).await
+}
+
+async fn pay_anew(wallet: &Service, id: &str) {
+    assert_eq!(send_dated(wallet, id, Some(Time::now())).await["status"], "saved");
 }
 
 fn is_sent_on(reply: &Value) -> bool {
@@ -191,7 +202,7 @@ async fn an_order_that_failed_only_at_another_wallet_is_not_paid_in_the_next_hea
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_journal_that_is_given_counts_and_ends_no_more_ids_by_itself() {
+async fn every_journal_that_is_given_counts_and_nothing_is_paid_that_one_fails_later() {
     let (firm, config, paid) = firm_of_two_heads().await;
     let other = firm.serve("second", &firm.config, init).await;
     firm.serve("behind", &firm.config, init).await.process.stop().await.unwrap();
@@ -211,8 +222,9 @@ async fn every_journal_that_is_given_counts_and_ends_no_more_ids_by_itself() {
     assert_eq!(next.status_when(|_| true).await["accounts"]["desk"]["sub_accounts"], 1);
 
     firm.crash().await;
-    assert!(is_sent_on(&send_dated(&firm, "new", None).await));
-    assert_eq!(next.pay("new", 7).await["status"], "saved");
+    assert_eq!(send_dated(&firm, "later", None).await["code"], "head_settled");
+    assert_eq!(send_dated(&next, "later", None).await["error"]["code"], "pruned");
+    pay_anew(&next, "new").await;
     assert_eq!(paid_in_next_head(&firm).await, 7);
 }
 
@@ -240,21 +252,23 @@ async fn a_token_that_is_taken_away_after_the_settlement_works_nowhere() {
     );
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The next head's wallet gets the same bytes as if it were new, and has the same files.
-    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-    #[should_panic(expected = "known issue: paid after head_settled")]
-    async fn an_order_with_no_date_and_no_head_stays_failed_without_its_journal() {
-        let (firm, config, _) = firm_of_two_heads().await;
-        let other = firm.serve("second", &firm.config, init).await;
-        settle(&firm).await;
-        assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
-        assert_eq!(other.pay("elsewhere", 7).await["code"], "head_settled");
-        firm.process.stop().await.unwrap();
-        let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-        firm.serve("next", &config, after).await.pay("elsewhere", 7).await;
-        assert!(paid_in_next_head(&firm).await == 0, "known issue: paid after head_settled");
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_with_no_date_and_no_head_stays_failed_without_its_journal() {
+    let ((firm, config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
+    let other = firm.serve("second", &firm.config, init).await;
+    settle(&firm).await;
+    assert_eq!(firm.pay("late", 7).await["code"], "head_settled");
+    assert_eq!(other.pay("elsewhere", 7).await["code"], "head_settled");
+    firm.process.stop().await.unwrap();
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let next = firm.serve("next", &config, after).await;
+    for id in ["elsewhere", "new"] {
+        let error = &send_dated(&next, id, None).await["error"];
+        assert_eq!(error["code"], "pruned");
+        assert!(text(&error["message"]).contains("as `created_at`"), "{error}");
     }
+    assert_eq!(send_dated(&next, "elsewhere", before).await["code"], "head_settled");
+    assert_eq!(paid_in_next_head(&firm).await, 0);
+    pay_anew(&next, "new").await;
+    assert_eq!(paid_in_next_head(&firm).await, 7);
 }

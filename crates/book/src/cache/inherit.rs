@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::io;
 
-use headwater_format::HeadId;
+use headwater_format::{HeadId, encode};
 use headwater_mutants::mutant;
 
-use super::{Cache, HEARSAY, Rows, for_each_record};
+use super::{Cache, FAILED, HEARSAY, RECORD, Rows, for_each_record};
 use crate::memory::{Memory, Progress};
 use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
@@ -19,19 +19,10 @@ impl<R: Rows> Cache<R> {
         Ok((self.memory()?.map(|it| it.has_ended), Reverse(gone_until_ms), through))
     }
 
-    /// Once the next head's journal has inherited from this one.
-    pub fn note_handed_on(&mut self) -> io::Result<()> {
-        self.edit_memory(|it| it.is_handed_on = true)
-    }
-
-    /// Has every id fail that was created before this time, at which an earlier head settled.
+    /// Has no id paid that may have been created before this time, at which an earlier head settled.
     pub fn note_earlier_settlement(&mut self, time_ms: u64) -> io::Result<()> {
-        self.edit_memory(|it| it.earlier_settled_ms = it.earlier_settled_ms.max(time_ms))
-    }
-
-    fn edit_memory(&mut self, edit: impl FnOnce(&mut Memory)) -> io::Result<()> {
         let mut memory = self.memory()?.ok_or_else(|| io::Error::other("the journal is empty"))?;
-        edit(&mut memory);
+        memory.earlier_settled_ms = memory.earlier_settled_ms.max(time_ms);
         self.set_memory(&memory)?;
         self.write(true)
     }
@@ -72,6 +63,9 @@ impl<R: Rows> Cache<R> {
                 {
                     let keeps_date = why == Unpaid::Settled && !mutant("wallet-hands-on-no-date");
                     let created_at_ms = old.created_at_ms(key)?.filter(|_| keeps_date);
+                    if keeps_date && record.doubted_until_ms.is_none() {
+                        self.put(encode(&(RECORD, key, FAILED)), &())?;
+                    }
                     tasks.push(Task {
                         created_at_ms,
                         ..Task::unpaid(id.clone(), record.order, why)
@@ -98,6 +92,10 @@ impl<R: Rows> Cache<R> {
             for_each_record(&old.rows, &[HEARSAY], |page| copy(page, true))?;
         }
         self.copy_dates(&old.rows)?;
+        // So that they stay failed even if a thief is first to link them.
+        for task in tasks.iter().filter(|it| is_next_head && it.verdict == Some(Unpaid::Settled)) {
+            self.set_created_at_ms(task.key, task.created_at_ms.unwrap_or(0))?;
+        }
         // A journal of an older release has no book, and shows only by its memos how far it has got.
         let sources = old.sources()?;
         let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;

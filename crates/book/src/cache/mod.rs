@@ -30,6 +30,8 @@ const RECORD: u8 = b'r';
 const CREATED: u8 = b'c';
 /// The same: an ending that an older release took on a member's word.
 const HEARSAY: u8 = b'h';
+/// The same, with no value: the head before is known to have settled without the id.
+const FAILED: u8 = b'f';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
 /// Only a command's cache has this row, and the rows below.
@@ -211,6 +213,10 @@ impl<R: Rows> Cache<R> {
 
     pub(crate) fn set_created_at_ms(&mut self, key: IdHash, time_ms: u64) -> io::Result<()> {
         self.put(encode(&(RECORD, key, CREATED)), &time_ms)
+    }
+
+    pub(crate) fn has_failed_before(&self, key: IdHash) -> io::Result<bool> {
+        Ok(self.get(&encode(&(RECORD, key, FAILED)))?.is_some())
     }
 
     pub(crate) fn hearsay(&self, key: IdHash) -> io::Result<Option<Record>> {

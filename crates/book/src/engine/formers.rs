@@ -9,6 +9,7 @@ use crate::*;
 
 /// A reused address was swept to the account only after another former address was. A thief with
 /// both keys could write the same, so its later payments count only if their money has arrived.
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LateSweep {
     pub from: Address,
     /// The snapshot of the sweep's last transfer.

@@ -105,11 +105,20 @@ impl<R: Rows> Engine<R> {
     pub(super) fn take_next_link(&mut self, book: Scope) -> io::Result<bool> {
         let (source, is_elsewhere) = (Source::Book(book), book.head != self.head());
         let progress = &self.sources[source];
+        let is_own = progress.is_listed || Some(source) == self.book();
         let frame = self.reader.stack.last_mut().expect("a source is being read");
+        // A thief could otherwise adopt a book of its own, and go on ending ids there with no key of ours.
+        let through = match frame.adoption {
+            Some(it) if it.by.head == book.head => it.snapshot,
+            None if !is_own => progress.adopted_through,
+            _ => u64::MAX,
+        };
+        let is_past = frame.links.front().is_some_and(|it| it.1.snapshot > through)
+            && !mutant("wallet-adopts-later-links");
         let is_goal = |it: Adoption| {
             it.note == Some(Note::Book { of: book, last: Some(progress.position.last) })
         };
-        if !frame.is_retry && (progress.is_read || frame.adoption.is_some_and(is_goal)) {
+        if !frame.is_retry && (progress.is_read || is_past || frame.adoption.is_some_and(is_goal)) {
             frame.is_done = true;
         } else if let Some((id, link)) = frame.links.front() {
             let adopted = adopted_by(book, *id, link).filter(|_| !frame.has_descended);

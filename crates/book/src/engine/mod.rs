@@ -14,6 +14,7 @@ mod offers;
 mod preparing;
 mod reading;
 mod reports;
+mod settlements;
 mod signing;
 mod tasks;
 

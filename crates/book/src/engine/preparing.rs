@@ -29,7 +29,8 @@ pub struct Preparation {
     told: Option<Bar>,
     /// Each with whether history that was gone is to be asked for again.
     pub unread: Vec<(Source, bool)>,
-    has_asked_for_gaps: bool,
+    /// Those that lacked history at the start, until it has been asked for.
+    pub unasked_gaps: Option<BTreeSet<Source>>,
     /// A nonce of this run's is in the book.
     pub has_probed: bool,
     /// The addresses whose entries have all been spent, for the sake of their memos.
@@ -209,9 +210,8 @@ impl<R: Rows> Engine<R> {
                 book.into_iter().for_each(|book| self.list_book(book));
             }
         }
-        let asks_for_gaps = !std::mem::replace(&mut self.preparation.has_asked_for_gaps, true);
-        let gaps =
-            self.doubted().filter(|it| asks_for_gaps && it.scope().is_some()).map(|it| (it, true));
+        let gaps: BTreeSet<_> = self.doubted().filter(|it| it.scope().is_some()).collect();
+        let gaps = &gaps & self.preparation.unasked_gaps.get_or_insert_with(|| gaps.clone());
         let is_due = |it: &Progress| {
             it.is_listed || (it.is_unfinished && !mutant("wallet-leaves-a-reading-unfinished"))
         };
@@ -220,7 +220,7 @@ impl<R: Rows> Engine<R> {
             .iter()
             .filter(|it| is_due(it.1) && Some(it.0) != self.book())
             .map(|it| (it.0, false));
-        self.preparation.unread = listed.chain(gaps).collect();
+        self.preparation.unread = listed.chain(gaps.into_iter().map(|it| (it, true))).collect();
     }
 
     fn read_listed(&mut self) -> io::Result<()> {

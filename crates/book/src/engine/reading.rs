@@ -169,6 +169,9 @@ impl<R: Rows> Engine<R> {
         let Frame { source, adoption, is_retry, read, end, .. } =
             self.reader.stack.pop().expect("a source is being read");
         self.reader.is_far_behind = false;
+        if let Some(gaps) = self.preparation.unasked_gaps.as_mut().filter(|_| is_retry) {
+            gaps.remove(&source);
+        }
         if self.sources[source].is_unfinished && !is_retry {
             self.sources.edit(source).is_unfinished = false;
         }
@@ -194,19 +197,14 @@ impl<R: Rows> Engine<R> {
         let progress = self.sources.edit(source);
         progress.adopted_by.entry(by).or_insert([link; 2])[1] = link;
         progress.adopted_ms = progress.adopted_ms.or((!is_disowned).then_some(time_ms));
+        let is_here = source.scope().is_some_and(|it| it.head == by.head);
+        progress.adopted_through =
+            progress.adopted_through.max(if is_here { snapshot } else { u64::MAX });
+        let is_unread = !is_here && progress.through == 0;
         progress.is_covered |= match note {
             Some(Note::Book { last: Some(last), .. }) => last == progress.position.last,
             _ => true,
         };
-        // A journal that was not told when that head settled knows only that it was before this.
-        let is_elsewhere = source.scope().is_some_and(|it| it.head != by.head);
-        if is_elsewhere
-            && by.head == self.memory.head
-            && (progress.through > 0 || progress.is_read)
-            && self.memory.earlier_settled_ms == 0
-        {
-            self.memory.earlier_settled_ms = time_ms;
-        }
         if let Some(Note::Memos { vouches, .. }) = note.filter(|_| !is_disowned) {
             let trusts = mutant("wallet-trusts-any-adopter");
             progress.vouched = progress.vouched.with(if trusts { Vouches::ALL } else { vouches });
@@ -224,7 +222,7 @@ impl<R: Rows> Engine<R> {
             progress.heir.get_or_insert(heir);
             self.accounts.note_heir(of.account, heir, false);
         }
-        if gone == Some(u64::MAX) || matches!(source, Source::Memos(it) if it.head == by.head) {
+        if gone == Some(u64::MAX) || is_unread || (is_here && matches!(source, Source::Memos(_))) {
             self.set_gone(source, gone.map(|it| it.min(adopted_ms.unwrap_or(time_ms))));
         }
         match source {

@@ -45,10 +45,12 @@ impl<R: Rows> Engine<R> {
             Err(self.refusal_to_wait())
         } else if let Some(record) = self.cache.record(key)? {
             let created_at_ms = self.first_date(key, request)?;
-            match self.can_tell(&record) {
+            let may_give_way =
+                !self.knows_all() && self.follows_failure(key, &record, created_at_ms)?;
+            match self.can_tell(&record) && !may_give_way {
                 true => {
                     let record = self.learn(key, record, &request.id, created_at_ms)?;
-                    Ok(self.report_record(record))
+                    self.keep_failed(key, request, record)?
                 }
                 false => Err(self.refusal_to_wait()),
             }
@@ -83,11 +85,12 @@ impl<R: Rows> Engine<R> {
         Ok(!is_refused && !self.open.contains_key(&key) && self.cache.record(key)?.is_none())
     }
 
-    /// Until all is read, an ending may give way to an earlier one. One that was told stays.
+    /// Until all is read, an ending may give way to an earlier one. One that was told with no doubt stays.
     fn can_tell(&self, record: &Record) -> bool {
         let is_old_payment = record.is_paid()
             && matches!(record.origin, Origin::Memo { rank: 0, .. } | Origin::Journal);
-        let is_sure = record.id.is_some()
+        let is_sure = (record.id.is_some()
+            && (record.doubted_until_ms.is_none() || mutant("wallet-tells-doubted-endings-early")))
             || self.knows_all()
             || (is_old_payment && self.has_caught_up())
             || mutant("wallet-tells-endings-early");
@@ -121,10 +124,12 @@ impl<R: Rows> Engine<R> {
         // A crash can keep a record, and lose the memory that it is to be followed.
         self.memory.payouts.follow(&known);
         let doubted_until_ms = self.doubt_of(&known, created_at_ms);
-        if known.id.is_some() && doubted_until_ms == known.doubted_until_ms {
+        let failure = self.earlier_failure(key, &known, created_at_ms)?;
+        if known.id.is_some() && doubted_until_ms == known.doubted_until_ms && failure.is_none() {
             return Ok(known);
         }
-        Ok(self.cache.add(key, Record { id: Some(id.into()), doubted_until_ms, ..known })?.0)
+        let record = failure.unwrap_or(Record { doubted_until_ms, ..known });
+        Ok(self.cache.add(key, Record { id: Some(id.into()), ..record })?.0)
     }
 
     /// A task of the order log.
@@ -160,7 +165,7 @@ impl<R: Rows> Engine<R> {
         Ok(request.created_at_ms.map(|given| given.min(first)))
     }
 
-    fn note_date(&mut self, task: &Task) -> io::Result<()> {
+    pub(super) fn note_date(&mut self, task: &Task) -> io::Result<()> {
         task.created_at_ms.map_or(Ok(()), |time_ms| self.cache.set_created_at_ms(task.key, time_ms))
     }
 
@@ -181,12 +186,17 @@ impl<R: Rows> Engine<R> {
     /// For an id that is neither pending nor known to have ended.
     fn refuse(&self, task: &Task, is_look: bool) -> Option<Refusal> {
         let doubt = self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none());
+        let undated = self.refuse_undated(task);
         let must_wait = match self.standing() {
             Standing::Current => self.needs_ledger() && self.is_command,
             Standing::CatchingUp => {
                 let is_unsure =
                     self.may_have_forgotten || self.reader.is_far_behind || self.is_command;
-                is_look || doubt.is_some() || is_unsure || self.memory.has_ended
+                is_look
+                    || doubt.is_some()
+                    || undated.is_some()
+                    || is_unsure
+                    || self.memory.has_ended
             }
             Standing::StandingBy | Standing::Barred(_) => true,
         };
@@ -197,27 +207,12 @@ impl<R: Rows> Engine<R> {
             // A look records nothing, so it gets no ending: a service's must hold in the next head.
             _ if self.has_ended() && (!is_look || self.is_command) => self.refuse_to_fail(task),
             _ if is_look => Some(Refusal::NotFound),
+            _ if undated.is_some() => undated,
             _ => from
                 .and_then(|it| self.bar_of(it))
                 .map(Refusal::Barred)
                 .or(self.is_full_for(task, 1).then_some(Refusal::Busy)),
         }
-    }
-
-    /// A settled head takes no link. So an id fails there only if the next head can know that: by its
-    /// date, or else by this journal.
-    fn refuse_to_fail(&self, task: &Task) -> Option<Refusal> {
-        let can_be_known = match task.created_at_ms.zip(self.status?.settled_ms) {
-            Some((created_at_ms, settled_ms)) => created_at_ms < settled_ms,
-            None => !self.memory.is_handed_on,
-        };
-        (!can_be_known && !self.is_command).then_some(Refusal::Settled)
-    }
-
-    /// What was created before the earlier head settled may have failed there.
-    fn verdict_by_date(&self, task: &Task) -> Option<Unpaid> {
-        let is_earlier = task.created_at_ms.is_some_and(|it| it < self.memory.earlier_settled_ms);
-        is_earlier.then_some(Unpaid::Settled).or(task.verdict)
     }
 
     /// One address must not take the room of all.
@@ -251,28 +246,6 @@ impl<R: Rows> Engine<R> {
                 _ => self.enqueue(key),
             }
         }
-    }
-
-    /// The book has ended without the id, which shows as much as a link would. It is listed last.
-    fn settled_record(&self, task: Task, place: u64) -> Record {
-        let ending = Ending::Unpaid(self.verdict(&task, Unpaid::Settled));
-        Record {
-            id: Some(task.id),
-            order: task.order,
-            ..Record::new(ending, Some(place), Origin::Settlement)
-        }
-    }
-
-    fn next_place(&self) -> u64 {
-        self.memory.last_place.max(self.read_through() + 1) + 1
-    }
-
-    fn fail_as_settled(&mut self, task: Task) -> io::Result<Record> {
-        // The next head needs the date to link the same ending.
-        self.note_date(&task)?;
-        // Durable before a list can show it, or a later id could get a place that a reader has passed.
-        (self.memory.last_place, self.save_due_ms) = (self.next_place(), 0);
-        Ok(self.settled_record(task, self.memory.last_place))
     }
 
     /// The wallet has caught up, so it knows what is to become of each pending id.
@@ -322,6 +295,7 @@ impl<R: Rows> Engine<R> {
             if !record.is_paid() && record.order.is_none() {
                 record.order = task.order.clone();
             }
+            record = self.earlier_failure(key, &record, task.created_at_ms)?.unwrap_or(record);
         }
         let is_pending = task.is_some();
         let record = self.cache.add(key, record)?.0;

@@ -92,16 +92,23 @@ impl World {
         let request = self.order_for(wallet, id, 0);
         let with = |action| Request { action, ..request.clone() };
         let reply = match self.request(wallet, request.clone())? {
-            Some(Err(Refusal::HistoryGone { .. })) => self.request(wallet, with(Action::Cancel))?,
+            Some(Err(Refusal::HistoryGone { .. } | Refusal::Undated { .. })) => {
+                self.request(wallet, with(Action::Cancel))?
+            }
             reply => reply,
         };
         Ok(match reply {
             Some(Ok(report)) if report.state.is_final() => {
                 for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
                     let seen = self.engine(wallet).request(look).expect("its cache is whole");
+                    // Money that has moved is never hidden.
+                    let is_loot = self.invoices.all[id].is_forestalled()
+                        && seen.as_ref().is_ok_and(|it| {
+                            matches!(it.state, State::Ended { ending: Ending::Saved(_), .. })
+                        });
                     require!(
                         W2,
-                        seen.as_ref() == Ok(&report),
+                        seen.as_ref() == Ok(&report) || is_loot,
                         "{id} is {report:?}, and a look gives {seen:?}"
                     );
                 }
@@ -134,7 +141,7 @@ impl World {
             let is_here = invoice
                 .paid
                 .as_ref()
-                .is_some_and(|it| it.head == self.head.id && !invoice.is_loose);
+                .is_some_and(|it| it.head == self.head.id && invoice.loose != Some(it.transfer));
             require!(
                 W2,
                 !is_here || lacks || listed.contains(&IdHash::of(id)),

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::rc::Rc;
 
-use headwater_book::Rows;
+use headwater_book::{Ending, Rows};
 
+use super::gaps::Gaps;
 use crate::dice::Dice;
 
 pub type Table = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -21,6 +22,17 @@ pub struct Disk {
     /// What the checks remember of this journal: the ids that it has taken, and those it has called final.
     pub taken: BTreeSet<String>,
     pub ended: BTreeSet<String>,
+    /// What its rows still have of those endings, and of the orders of the head before.
+    pub told: BTreeMap<String, Ending>,
+    pub inherited: BTreeSet<String>,
+    /// Its rows lack nothing from before this time.
+    pub whole_ms: u64,
+    /// What they lack, and what they could after a power cut.
+    pub gaps: Gaps,
+    pub unsynced_gaps: Gaps,
+    /// Ids for which it has been shown a thief's payment, and those that it then lacked the history of.
+    pub shown_loot: BTreeSet<String>,
+    pub misled: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -33,6 +45,10 @@ pub struct Disk {
 impl Disk {
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let kept = dice.index(self.unsynced.len() + 1);
+        if kept < self.unsynced.len() {
+            (self.told, self.whole_ms) = Default::default();
+            self.gaps = self.unsynced_gaps.clone();
+        }
         self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
         self.rows = self.synced.clone();
         self.seal = self.seal.map(|_| None);
@@ -40,6 +56,9 @@ impl Disk {
 
     pub fn forget_rows(&mut self) {
         (self.rows, self.synced, self.unsynced) = Default::default();
+        (self.told, self.inherited, self.whole_ms, self.gaps, self.unsynced_gaps) =
+            Default::default();
+        (self.shown_loot, self.misled) = Default::default();
         self.seal = Some(None);
     }
 
@@ -97,6 +116,7 @@ impl Rows for SharedDisk {
             return Err(io::ErrorKind::StorageFull.into());
         }
         if is_durable {
+            disk.unsynced_gaps = disk.gaps.clone();
             disk.synced.extend(disk.unsynced.drain(..).flatten());
         }
         Ok(())

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use headwater_book::*;
-use headwater_format::{Address, HeadId, TransferId};
+use headwater_format::{Address, Body, HeadId, TransferId};
 
 use super::head::{Applied, Head};
 use super::world::World;
@@ -21,22 +21,46 @@ pub struct Invoice {
     /// The unpaid ending that a caller was told, other than `stopped`.
     pub told: Option<Unpaid>,
     pub is_stopped: bool,
-    /// A command doubts more, and a service may go on with its journal.
-    is_stopped_by_command: bool,
+    /// A wallet has had a reason to stop it, and whether such a link is its first ending.
+    was_in_doubt: bool,
+    is_stopped_first: bool,
     sendings: u64,
     pub is_cancelled: bool,
     /// Since it was first sent, its address has had less than all open orders need.
     pub was_short: bool,
     /// A whole batch has promised it its money.
     is_promised: bool,
-    /// A link or a memo of the firm's has ended it.
-    pub has_ended: bool,
+    /// The time of the header in which a link or a memo first ended it.
+    pub ended_ms: Option<u64>,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
+    /// The thief's payments under this id.
+    pub loot: Vec<TransferId>,
     /// When the address had been swept away at which a thief wrote a memo for it.
     pub forged_after_ms: Option<u64>,
-    /// A wallet with a replaced key has signed its payment, which nobody can stop.
-    pub is_loose: bool,
+    /// A payment that a wallet with a replaced key has signed, and that nobody can stop.
+    pub loose: Option<TransferId>,
+}
+
+impl Invoice {
+    pub fn has_ended(&self) -> bool {
+        self.ended_ms.is_some()
+    }
+
+    pub fn end_in(&mut self, head: &Head) {
+        self.ended_ms.get_or_insert(head.time_ms(head.saved()));
+    }
+
+    /// By an older wallet's memo.
+    pub fn cancel_in(&mut self, head: &Head) {
+        (self.told, self.is_cancelled) = (Some(Unpaid::Cancelled), true);
+        self.end_in(head);
+    }
+
+    /// It failed as its head settled, and a thief was first to link it in the next.
+    pub fn is_forestalled(&self) -> bool {
+        self.told == Some(Unpaid::Settled) && self.forged == Some(true)
+    }
 }
 
 pub struct Paid {
@@ -54,10 +78,6 @@ pub struct Invoices {
     /// For each later address of an account its first, and for the first its last.
     pub origins: BTreeMap<Address, Address>,
     pub presents: BTreeMap<Address, Address>,
-    /// A wallet may lack history up to this time.
-    pub doubted_until_ms: Option<u64>,
-    /// Nobody can read the head before, so its ids may have ended at any time up to their adoption.
-    pub lacks_archive: bool,
     /// Only one wallet spends, and it has its orders.
     pub keeps_promises: bool,
 }
@@ -80,10 +100,6 @@ impl Invoices {
         Order { from: self.origin(order.from), ..order.clone() }
     }
 
-    pub fn excuse_doubt(&mut self, until_ms: u64) {
-        self.doubted_until_ms = self.doubted_until_ms.max(Some(until_ms));
-    }
-
     pub fn note_request(&mut self, request: &Request, head: &Head) {
         let is_stale =
             request.action.order().is_some_and(|it| self.present(self.origin(it.from)) != it.from);
@@ -95,7 +111,7 @@ impl Invoices {
     }
 
     fn note_shortfalls(&mut self, head: &Head) {
-        let is_open = |it: &Invoice| it.sendings > 0 && !it.has_ended;
+        let is_open = |it: &Invoice| it.sendings > 0 && !it.has_ended();
         let mut needs = BTreeMap::new();
         for order in self.all.values().filter(|it| is_open(it)).flat_map(|it| &it.orders) {
             *needs.entry(order.from).or_insert(0) += order.output.amount;
@@ -110,14 +126,10 @@ impl Invoices {
         for transfer in applied {
             self.on_transfer(head, transfer)?;
             let note = transfer.body.link().and_then(|it| Note::read(&it.note));
-            if let Some(Note::Unpaid(key, _)) = note {
-                self.all.get_mut(&self.by_key[&key]).expect("it has a key").has_ended = true;
-            }
-            if let Some(Note::Book { of, .. } | Note::Memos { of, .. }) = note
-                && of.head != head.id
-                && self.lacks_archive
-            {
-                self.excuse_doubt(head.time_ms(head.saved()));
+            if let Some(Note::Unpaid(key, why)) = note {
+                let invoice = self.all.get_mut(&self.by_key[&key]).expect("it has a key");
+                invoice.is_stopped_first |= why == Unpaid::Stopped && !invoice.has_ended();
+                invoice.end_in(head);
             }
         }
         self.note_shortfalls(head);
@@ -153,16 +165,46 @@ impl Invoices {
             invoice.valid_until.is_none_or(|it| head.header().ledger_height <= it),
             "{id} is paid late"
         );
-        require!(W2, !invoice.is_stopped || invoice.is_loose, "{id} is paid after it was stopped");
+        require!(
+            W2,
+            !invoice.is_stopped || invoice.loose == Some(transfer),
+            "{id} is paid after it was stopped"
+        );
         require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
         invoice.paid =
             Some(Paid { head: head.id, transfer, snapshot: head.saved(), order, withdrawal });
-        invoice.has_ended = true;
+        invoice.end_in(head);
         Ok(())
     }
 }
 
 impl World {
+    pub fn check_signed(&mut self, wallet: usize, body: &Body) -> Verdict {
+        let Some(Note::Unpaid(key, Unpaid::Stopped)) =
+            body.link().and_then(|it| Note::read(&it.note))
+        else {
+            return Ok(());
+        };
+        let id = self.invoices.by_key[&key].clone();
+        let doubts = self.may_doubt(wallet, self.invoices.all[&id].created_at_ms);
+        let invoice = self.invoices.all.get_mut(&id).expect("it has a key");
+        invoice.was_in_doubt |= doubts || invoice.loose.is_some();
+        require!(W3, invoice.was_in_doubt, "a link stops {id} for history that cannot hold it");
+        Ok(())
+    }
+
+    /// Only `stopped` can give way, once history turns up.
+    fn check_stays(&mut self, wallet: usize, id: &str, ending: Ending) -> Verdict {
+        let disk = &mut *self.wallets[wallet].disk.0.borrow_mut();
+        let is_thiefs =
+            self.invoices.all[id].is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled);
+        if !is_thiefs && let Some(told) = disk.told.insert(id.into(), ending) {
+            let stays = told == ending || told == Ending::Unpaid(Unpaid::Stopped);
+            require!(W2, stays, "{id} was {told:?} by this journal, and is {ending:?}");
+        }
+        Ok(())
+    }
+
     pub fn check_batch(
         &mut self,
         wallet: usize,
@@ -219,6 +261,7 @@ impl World {
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
                     disk.borrow_mut().taken.insert(id.clone());
+                    self.check_stays(wallet, id, *ending)?;
                 }
                 let is_loot = order.as_ref().is_some_and(|it| it.output.reference != id.as_bytes());
                 match *ending {
@@ -268,22 +311,23 @@ impl World {
     fn check_verdict(&mut self, wallet: usize, request: &Request, why: Unpaid) -> Verdict {
         let (id, height) = (&request.id, self.heads().map(|it| it.header().ledger_height).max());
         let created_at_ms = self.invoices.all[id].created_at_ms;
-        let may_lack = self.may_doubt(wallet, created_at_ms);
-        let is_forged = self.may_read_forged(wallet, id);
+        let (doubts, can_date) =
+            (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
         let Invoices { all, keeps_promises, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
-            let is_due = seems_old || invoice.is_loose || invoice.is_stopped_by_command;
+            let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
+            let is_due = seems_old || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
-            invoice.is_stopped_by_command |= self.wallets[wallet].is_command;
+            invoice.was_in_doubt |= doubts;
             return Ok(());
         }
         require!(W2, invoice.paid.is_none(), "{id} is paid, and said to be {why:?}");
-        let is_written = invoice.has_ended || why == Unpaid::Settled;
+        let is_written = invoice.has_ended() || why == Unpaid::Settled;
         require!(W2, is_written, "{id} is {why:?} before the head shows that");
         let (is_true, path) = match why {
             Unpaid::TooLittle => {
@@ -301,10 +345,9 @@ impl World {
             _ => (invoice.is_cancelled, "wallet: an order is cancelled"),
         };
         self.paths.reach(path);
-        require!(W2, is_true || is_forged, "{id} is {why:?} for no reason");
-        // No link shows `head_settled` in the old head, so a thief can be first in the next.
-        let is_forestalled = invoice.told == Some(Unpaid::Settled) && invoice.forged == Some(true);
-        let may_differ = is_forestalled || (may_lack && invoice.forged.is_some());
+        require!(W2, is_true || invoice.forged == Some(true), "{id} is {why:?} for no reason");
+        // Nothing tells it from an id that is new in this head.
+        let may_differ = invoice.is_forestalled() && !can_date;
         let told = *invoice.told.get_or_insert(why);
         require!(W2, told == why || may_differ, "{id} was {told:?}, and is {why:?}");
         Ok(())

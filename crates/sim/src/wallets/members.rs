@@ -53,6 +53,12 @@ impl World {
     }
 
     pub fn answer(&mut self, wallet: usize, question: Question) -> Event {
+        let answer = self.make_answer(wallet, question.clone());
+        self.note_denial(wallet, &question, &answer);
+        answer
+    }
+
+    fn make_answer(&mut self, wallet: usize, question: Question) -> Event {
         let (lies, saved) = (self.lies_to(wallet), self.head.saved());
         // The snapshot that it passes off as the newest.
         let newest = if lies && self.dice.percent(70) {
@@ -125,7 +131,6 @@ impl World {
         if lies && page.gone_until_ms.is_some() {
             let until_ms = page.links.first().map_or(self.head.time_ms(newest), |it| it.time_ms);
             page.gone_until_ms = Some(until_ms);
-            self.invoices.excuse_doubt(until_ms);
         } else if lies && !page.links.is_empty() && self.dice.percent(30) {
             page.links.remove(self.dice.index(page.links.len()));
         }

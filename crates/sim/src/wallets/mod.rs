@@ -6,6 +6,7 @@
 mod callers;
 mod calm;
 mod disk;
+mod gaps;
 mod head;
 mod invoices;
 mod members;
@@ -123,7 +124,11 @@ impl Story {
             self.live()?;
         }
         self.calm_down()?;
-        self.world.come_to_rest()
+        self.world.come_to_rest()?;
+        if self.has(Trouble::GoneHistory) && self.world.wallets.len() > 1 {
+            self.world.give_up_an_order()?;
+        }
+        Ok(())
     }
 
     fn live_before_version_3(&mut self) -> Verdict {
@@ -274,9 +279,6 @@ impl Story {
                     .dice
                     .within(0..=world.head.saved())
                     .max(world.dice.one_of(&[0, 0, world.head.saved()]));
-                if world.head.gone_through > 0 {
-                    world.invoices.excuse_doubt(world.head.time_ms(world.head.gone_through));
-                }
                 if world.dice.percent(50) && self.has(Trouble::OtherJournals) {
                     self.cause(Trouble::OtherJournals)?;
                 }

@@ -104,14 +104,20 @@ impl World {
         }
         let settled_ms = self.head.settled_ms.expect("it has settled");
         cache.note_earlier_settlement(settled_ms).expect("the disk takes every write");
-        // An order with no date, which only another journal had, is new to the next head.
-        let Disk { taken, .. } = if old_cache.is_some() { old.copy() } else { Disk::default() };
-        for (id, invoice) in self.invoices.all.iter_mut().filter(|it| !it.1.has_ended) {
-            let is_known = invoice.created_at_ms.map_or(taken.contains(id), |it| it < settled_ms);
-            invoice.told = is_known.then_some(Unpaid::Settled);
-            invoice.is_stopped = false;
+        for invoice in self.invoices.all.values_mut().filter(|it| !it.has_ended()) {
+            // Any wallet may have said so.
+            invoice.told = (invoice.created_at_ms < Some(settled_ms)).then_some(Unpaid::Settled);
         }
-        self.invoices.lacks_archive = !has_archive;
+        if old_cache.is_some() {
+            let (Disk { told, taken, ended, whole_ms, gaps, shown_loot, misled, .. }, new) =
+                (old.copy(), &mut *disk.0.borrow_mut());
+            // A power cut can lose an ending that no link shows.
+            let is_kept = |id: &String| told.contains_key(id) || !ended.contains(id);
+            (new.shown_loot, new.misled) = (shown_loot, misled);
+            new.inherited = taken.into_iter().filter(is_kept).collect();
+            (new.told, new.whole_ms, new.unsynced_gaps, new.gaps) =
+                (told, whole_ms, gaps.clone(), gaps);
+        }
         self.last_head = Some((std::mem::replace(&mut self.head, next), has_archive));
         (self.first_disk, self.has_adopted) = (Some(disk.copy()), false);
         for wallet in 0..self.wallets.len() {

@@ -111,8 +111,7 @@ impl World {
             0 => {
                 if self.spend_all(from, &kept, Vec::new(), Some(Memo::Cancelled(key)))?.is_some() {
                     let invoice = self.invoices.all.get_mut(&id).expect("it is open");
-                    (invoice.told, invoice.is_cancelled, invoice.has_ended) =
-                        (Some(Unpaid::Cancelled), true, true);
+                    invoice.cancel_in(&self.head);
                     past.cancelled.insert(id, self.head.saved());
                 }
             }
@@ -181,7 +180,7 @@ impl World {
         let Some(former) = self.dice.pick(formers) else { return Ok(()) };
         self.fund_now(former, 3000)?;
         let kept = past.earmarks.get(&former).cloned().unwrap_or_default();
-        let ended = self.invoices.all.iter().filter(|it| it.1.has_ended).map(|it| it.0.clone());
+        let ended = self.invoices.all.iter().filter(|it| it.1.has_ended()).map(|it| it.0.clone());
         if let Some(id) =
             self.dice.pick(ended.collect::<Vec<_>>()).filter(|_| self.dice.percent(70))
         {
@@ -195,14 +194,19 @@ impl World {
             let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
             invoice.forged_after_ms = swept_ms.chain(invoice.forged_after_ms).min();
             invoice.forged = Some(false);
-            return self.spend_all(former, &kept, outputs, Some(memo)).map(drop);
+            let spent = self.spend_all(former, &kept, outputs, Some(memo))?;
+            let loot = spent.filter(|_| memo == Memo::Paid(key)).map(|it| it.id());
+            self.invoices.all.get_mut(&id).expect("it was picked").loot.extend(loot);
+            return Ok(());
         }
         // A standby that nobody has given the new key signs a payment.
         let (id, from) = (self.open_invoice(), self.invoices.origin(former));
         let invoice = self.invoices.all.get_mut(&id).expect("it is open");
-        (invoice.orders[0].from, invoice.created_at_ms, invoice.is_loose) = (from, None, true);
+        (invoice.orders[0].from, invoice.created_at_ms) = (from, None);
         let output = invoice.orders[0].output.clone();
         let payment = self.earmark(past, former, IdHash::of(&id), &output)?;
+        self.invoices.all.get_mut(&id).expect("it is open").loose =
+            payment.as_ref().map(Transfer::id);
         self.hoard.extend(payment);
         Ok(())
     }
@@ -265,6 +269,12 @@ impl World {
         let tasks = import.open_tasks(tasks).expect("it is whole");
         import.finish().expect("the disk takes every write");
         disk.0.borrow_mut().orders = order_log::commit(self.head.id, 0, &tasks);
+        // Earlier releases took a member's word.
+        for (id, invoice) in self.invoices.all.iter().filter(|_| release >= 6) {
+            let paid = invoice.paid.as_ref().map(|it| Ending::Saved(it.transfer));
+            let told = paid.or(invoice.told.map(Ending::Unpaid));
+            disk.0.borrow_mut().told.extend(told.map(|it| (id.clone(), it)));
+        }
         disk
     }
 

@@ -8,37 +8,15 @@ use super::head::Head;
 use super::world::World;
 use crate::Verdict;
 
-/// How far past history that is gone a command may doubt an id.
-const COMMAND_MARGIN_MS: u64 = 3_600_000;
-
 impl World {
     pub fn heads(&self) -> impl Iterator<Item = &Head> {
         self.last_head.iter().map(|it| &it.0).chain([&self.head])
     }
 
-    /// Whether history that this wallet may lack reaches up to that time.
-    pub fn may_doubt(&self, wallet: usize, time_ms: Option<u64>) -> bool {
-        let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
-        // If the link that adopts the head before is gone, only a wallet that pays can write another.
-        let pays = self.wallets[wallet]
-            .engine
-            .as_ref()
-            .is_some_and(|it| it.standing() == Standing::Current);
-        let lacks_adoption =
-            (self.first_disk.is_some() && !self.has_adopted) || (self.feigns_gaps && !pays);
-        let is_unbounded = self.invoices.lacks_archive && lacks_adoption;
-        is_unbounded
-            || self.invoices.doubted_until_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
-    }
-
-    /// A thief's ending stands if it came first, or if what shows it to be late may be gone.
-    pub fn may_read_forged(&self, wallet: usize, id: &str) -> bool {
-        let it = &self.invoices.all[id];
-        let may_miss_sweep =
-            it.forged_after_ms.is_some() && self.may_doubt(wallet, it.forged_after_ms);
-        it.forged.is_some_and(|is_first| {
-            is_first || may_miss_sweep || self.may_doubt(wallet, it.created_at_ms)
-        })
+    /// Whether it can know that the order is from the head before.
+    pub fn can_date(&self, wallet: usize, request: &Request) -> bool {
+        request.created_at_ms.is_some()
+            || self.wallets[wallet].disk.0.borrow().inherited.contains(&request.id)
     }
 
     pub fn check_refusal(&mut self, wallet: usize, request: &Request, why: &Refusal) -> Verdict {
@@ -56,6 +34,9 @@ impl World {
                 let first = invoices.at_origin(first);
                 let is_made = invoice.orders.contains(&first) || self.may_read_forged(wallet, id);
                 require!(W2, is_made, "{id} is said to have an order that nobody made");
+                let is_hidden = !invoice.orders.contains(&first) && invoice.is_forestalled();
+                let must_fail = is_hidden && !may_lack && self.can_date(wallet, request);
+                require!(W2, !must_fail, "{id} had failed, and is now a thief's");
                 let mut listed = self.wallets[wallet].signers.iter().map(|it| it.address);
                 let is_stale = listed.any(|it| invoices.present(invoices.origin(it)) != it);
                 // What is gone may be all that ties a former address to its account.
@@ -71,12 +52,18 @@ impl World {
             }
             Refusal::NotFound => {
                 // Only the journal has `head_settled`, so damage can lose it.
-                let must_know = disk.ended.contains(id) && invoice.has_ended && !may_lack;
+                let must_know = disk.ended.contains(id) && invoice.has_ended() && !may_lack;
                 require!(W2, !must_know, "{id} had ended, and is lost");
                 request.action == Action::Look
             }
             Refusal::Settled => {
                 self.head.settled_ms.is_some_and(|it| request.created_at_ms >= Some(it))
+            }
+            Refusal::Undated { settled_ms } => {
+                self.paths.reach("wallet: an order with no date is refused in the next head");
+                let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
+                let is_new = request.action.order().is_some() && request.created_at_ms.is_none();
+                is_new && truth == Some(*settled_ms)
             }
             Refusal::Barred(bar) => self.is_founded(wallet, *bar),
             Refusal::StandingBy => self.wallets[wallet].stands_by,

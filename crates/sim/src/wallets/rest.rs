@@ -31,6 +31,30 @@ impl World {
         wallets.into_iter().try_for_each(|it| self.check_funds(it))
     }
 
+    /// A wallet with no journal cancels an order that is older than history, while one that has missed
+    /// nothing gets it.
+    pub fn give_up_an_order(&mut self) -> Verdict {
+        let (id, last) = (self.open_invoice(), self.wallets.len() - 1);
+        self.run_us(4 * SECOND_US)?;
+        let other = self.open_invoice();
+        self.await_final(0..1, vec![other])?;
+        self.head.gone_through = self.head.saved();
+        self.wallets[last].disk = self.new_disk();
+        self.start(last, Role::Service, self.signers.clone());
+        let cancellation = Request { action: Action::Cancel, ..self.order_for(last, &id, 0) };
+        self.request(last, cancellation)?;
+        let pause_us = self.dice.up_to(2 * SECOND_US);
+        self.run_us(pause_us)?;
+        self.await_final(0..last + 1, vec![id.clone()])?;
+        let invoice = &self.invoices.all[&id];
+        let paths = [
+            "wallet: a fresh wallet stops an order in time",
+            "wallet: a fresh wallet stops an order too late",
+        ];
+        self.paths.reach_if(invoice.is_stopped, paths[usize::from(invoice.paid.is_some())]);
+        Ok(())
+    }
+
     fn check_funds(&mut self, wallet: usize) -> Verdict {
         let orders = self.invoices.all.values().flat_map(|it| &it.orders);
         let addresses: std::collections::BTreeSet<_> =

@@ -7,6 +7,7 @@ mod market;
 mod payouts;
 mod reuses;
 mod stops;
+mod thieves;
 
 use headwater_book::old::{Import, Memo};
 use headwater_book::*;
@@ -55,7 +56,6 @@ impl World {
 
     fn lose_history(&mut self) {
         self.head.gone_through = self.head.saved();
-        self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
     }
 
     /// It is created now, and may be sent for either account. Returns its output.
@@ -215,7 +215,6 @@ fn a_thiefs_digest_does_not_pass_what_is_left_of_memos_for_all() {
             of.account,
             Note::Memos { of, heir: None, digest: Some(Digest::default()), vouches: Vouches::ALL },
         )?;
-        world.invoices.excuse_doubt(world.wall_ms());
         world.head.gone_through = old;
         world.serve(1)?;
         world.pay(1, "rent", MAIN)
@@ -307,7 +306,6 @@ fn history_that_has_turned_up_is_read_to_its_end_after_a_crash() {
         let old = world.head.saved();
         world.upgrade()?;
         world.serve(0)?;
-        world.invoices.excuse_doubt(world.wall_ms());
         // Only the book tells the second wallet of the side account.
         for (gone_through, life_us) in [(old, SECOND_US), (0, 150 * seed), (0, SECOND_US)] {
             world.head.gone_through = gone_through;

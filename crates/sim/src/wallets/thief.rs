@@ -53,21 +53,23 @@ impl World {
         // An id that nobody has thought of yet is as good as taken, and no check can follow it.
         let now_ms = self.head.time_ms(self.head.saved());
         let ids = self.invoices.all.iter().filter(|it| {
-            it.1.created_at_ms <= Some(now_ms) && (it.1.has_ended || self.has_adopted)
+            it.1.created_at_ms <= Some(now_ms) && (it.1.has_ended() || self.has_adopted)
         });
         let id = self
             .dice
-            .pick(ids.filter(|it| !it.1.is_loose).map(|it| it.0.clone()).collect::<Vec<_>>());
+            .pick(ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect::<Vec<_>>());
         let id =
             id.filter(|_| self.has_adopted && self.first_disk.is_none() && self.dice.percent(60));
         let mut link = Link::new(book, from, Vec::new());
         let Some(id) = id else {
-            link.note = self.false_adoption()?;
+            let is_riddle;
+            (link.note, is_riddle) = self.false_adoption()?;
             let transfer = self.link_with(&thief.keys, link, None, Vec::new());
             if self.run_now(&transfer)? {
                 thief.links.push(transfer.id());
                 self.paths.reach("wallet: a thief adopts");
-                self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
+                let riddle = (transfer.id(), self.head.time_ms(self.head.saved()));
+                self.riddles.extend(is_riddle.then_some(riddle));
             }
             return Ok(());
         };
@@ -80,22 +82,25 @@ impl World {
             coin.filter(|_| is_paid),
             loot.filter(|_| is_paid).into_iter().collect(),
         );
-        let is_first = !self.invoices.all[&id].has_ended;
+        let is_first = !self.invoices.all[&id].has_ended();
         if self.run_now(&transfer)? {
             self.paths.reach("wallet: a thief ends an id");
             let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
-            (invoice.forged, invoice.has_ended) = (invoice.forged.max(Some(is_first)), true);
+            invoice.forged = invoice.forged.max(Some(is_first));
+            invoice.loot.extend(is_paid.then(|| transfer.id()));
+            invoice.end_in(&self.head);
         }
         Ok(())
     }
 
-    fn false_adoption(&mut self) -> Verdict<Vec<u8>> {
+    /// With whether it may lead to something that nobody can read.
+    fn false_adoption(&mut self) -> Verdict<(Vec<u8>, bool)> {
         let (head, own, vouches) = (self.head.id, outsider("thief"), Vouches::ALL);
         let elsewhere = Scope { head: HeadId([9; 32]), account: own };
         let firms = Scope { head, account: self.any_address().account() };
         let some_last = Some(TransferId([9; 32])).filter(|_| self.dice.percent(50));
         let note = match self.dice.index(6) {
-            0 => return Ok(vec![200, 1, 2]),
+            0 => return Ok((vec![200, 1, 2], true)),
             1 => Note::Book { of: elsewhere, last: some_last },
             2 => Note::Memos { of: elsewhere, heir: Some(firms.account), digest: None, vouches },
             3 => Note::Book { of: firms, last: some_last },
@@ -110,14 +115,16 @@ impl World {
             }
             _ => {
                 self.write_own_book(own, firms)?;
-                self.invoices.excuse_doubt(self.head.time_ms(self.head.saved()));
                 Note::Book {
                     of: Scope { head, account: own },
-                    last: Some(self.head.record(own).last),
+                    last: some_last.map(|_| self.head.record(own).last),
                 }
             }
         };
-        Ok(note.bytes())
+        Ok((
+            note.bytes(),
+            matches!(note, Note::Book { of, .. } | Note::Memos { of, .. } if of != firms),
+        ))
     }
 
     /// It adopts one of the firm's in turn, or one that cannot be read.

@@ -12,6 +12,7 @@ use headwater_format::{
 };
 
 use super::disk::{Disk, SharedDisk};
+use super::gaps::Gaps;
 use super::head::{Head, LANES, witnessed};
 use super::invoices::Invoices;
 use crate::agenda::Agenda;
@@ -79,6 +80,9 @@ pub struct Wallet {
     /// Its member lies.
     pub is_lied_to: bool,
     pub has_heard_lies: bool,
+    /// In this run: what it was denied of history, and whether it has got to pay.
+    pub denied: Gaps,
+    pub has_paid: bool,
     /// Its transfers arrive in order.
     sent_until_us: u64,
     ids: BTreeMap<IdHash, String>,
@@ -106,6 +110,8 @@ pub struct World {
     /// As the operator would list them now.
     pub signers: Vec<Signer>,
     pub disowned: Vec<TransferId>,
+    /// A thief's links that adopt what nobody can read, each with its time.
+    pub riddles: Vec<(TransferId, u64)>,
     /// An old journal has an ending that a member made up.
     pub has_false_hearsay: bool,
     pub keys_made: usize,
@@ -146,6 +152,7 @@ impl World {
             invoices: Invoices::default(),
             signers: (0..=dice.index(3)).map(account).collect(),
             disowned: Vec::new(),
+            riddles: Vec::new(),
             has_false_hearsay: false,
             wallets: (0..=dice.index(3)).map(|_| Wallet::default()).collect(),
             keys_made: 0,
@@ -259,6 +266,9 @@ impl World {
             }
             cache.begin(head).expect("the disk takes every write");
         }
+        if let Some((Head { settled_ms: Some(time_ms), .. }, true)) = self.last_head {
+            cache.note_earlier_settlement(time_ms).expect("the disk takes every write");
+        }
         let may_have_forgotten = disk.0.borrow().seal.is_some_and(|it| it != Some(cache.sum()));
         let tasks = order_log::read::<Task>(&disk.0.borrow().orders).tasks;
         disk.0.borrow_mut().orders = order_log::commit(head, 0, &tasks);
@@ -286,6 +296,7 @@ impl World {
             commits: 1,
             ..Wallet::default()
         };
+        self.note_misleadings(index);
         self.agenda.after(0, Step::Tick(run));
     }
 
@@ -379,10 +390,20 @@ impl World {
             wallet.signers.iter().map(|it| it.address).eq(self.signers.iter().map(|it| it.address));
         let book = engine.summary().book;
         let has_book = self.signers.iter().all(|it| self.head.record(it.address).book == book);
-        if lists_all && has_book && engine.standing() == Standing::Current && !engine.is_settled() {
+        let Summary { standing, pending, read_through, .. } = engine.summary();
+        let pays = standing == Standing::Current && !engine.is_settled();
+        wallet.has_paid |= pays;
+        if lists_all && has_book && pays {
             self.has_adopted = true;
-            self.first_disk.take_if(|_| engine.summary().pending == 0 && !wallet.is_command);
+            self.first_disk.take_if(|_| pending == 0 && !wallet.is_command);
+            if !self.lacks(index, None) && read_through <= self.head.saved() {
+                self.wallets[index].disk.0.borrow_mut().whole_ms = self.head.time_ms(read_through);
+            }
         }
+        if notices.contains(&Notice::CaughtUp) {
+            self.note_caught_up(index);
+        }
+        transfers.iter().try_for_each(|it| self.check_signed(index, &it.body))?;
         for question in questions {
             self.trace(|| format!("wallet {index} asks {:.200}", format!("{question:?}")));
             let delay_us = self.delay_us();

@@ -199,6 +199,8 @@ impl Contents {
             damage.push(format!("its list of earlier heads' archives is lost ({why:#})"));
             Vec::new()
         });
+        // A cache that was set aside has lost this.
+        archives.iter().try_for_each(|it| cache.note_earlier_settlement(it.settled_ms))?;
         Ok(Self { head, cache, tasks, archives, old_addresses, may_have_forgotten, damage })
     }
 }

@@ -9,8 +9,8 @@ fn with_loose_payment(seed: u64) -> Verdict<(World, Past, headwater_format::Tran
     world.deposit(former, 100);
     world.wait(1)?;
     let output = world.invoice("rent", 5);
-    world.invoices.all.get_mut("rent").unwrap().is_loose = true;
     let payment = world.earmark(&mut past, former, IdHash::of("rent"), &output)?.unwrap();
+    world.invoices.all.get_mut("rent").unwrap().loose = Some(payment.id());
     world.lose_history();
     Ok((world, past, payment))
 }

@@ -146,3 +146,82 @@ fn a_liar_cannot_show_an_address_without_its_payments_although_all_its_money_has
         assert_needs("wallet-skims-at-any-member", Promise::W1, story, is_saved);
     }
 }
+
+impl World {
+    /// It follows the head from before version 3, with an unused side account that lists an unused
+    /// former address.
+    fn followed(seed: u64, role: Role) -> Verdict<(Self, Address)> {
+        let (mut world, forgotten) = with_forgotten_key(seed)?;
+        world.pay_as_before("water", MAIN)?;
+        world.replace_side_key(3);
+        world.start(0, role, world.signers.clone());
+        world.wait(2).map(|()| (world, forgotten))
+    }
+
+    fn take_over_and_pay(&mut self, id: &str) -> Verdict<Reply> {
+        self.upgrade()?;
+        self.tell(0, Event::TakeOver)?;
+        self.pay(0, id, MAIN)
+    }
+}
+
+/// Each role, at an account that has spent, at an unused one, and at its idle former address.
+fn followers() -> impl Iterator<Item = (Role, usize)> {
+    [Role::Service, Role::Standby].into_iter().flat_map(|role| [MAIN, 3, 2].map(|at| (role, at)))
+}
+
+#[test]
+fn strangers_that_sweep_while_a_wallet_runs_put_no_id_in_doubt_though_their_history_is_gone()
+-> Verdict {
+    for ((role, number), is_gone) in followers().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, _) = World::followed(0, role)?;
+        world.invoice("power", 7);
+        world.fund_now(account(100).address, 1)?;
+        world.wait(1)?;
+        if is_gone {
+            world.lose_history();
+        }
+        let sweeps = world.sweep_in_strangers(account(number).address)?;
+        let mut reply = world.take_over_and_pay("power")?;
+        // At an unused address, nothing tells them from a key that the file has forgotten.
+        if number != MAIN {
+            assert!(is_held_for_former(&reply), "{role:?} {number}: {reply:?}");
+            world.disowned = sweeps;
+            world.start(0, role, world.signers.clone());
+            reply = world.take_over_and_pay("power")?;
+        }
+        assert!(is_saved(&reply), "{role:?} {number} {is_gone}: {reply:?}");
+        assert_eq!(world.engine(0).summary().gone_until_ms, None);
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_do_they_hide_a_forgotten_key_from_a_wallet_that_is_paused_or_lied_to() -> Verdict {
+    for (seed, (role, number)) in
+        (0..).zip(followers().chain(followers()).filter(|it| it.1 != MAIN))
+    {
+        let (mut world, forgotten) = World::followed(seed, role)?;
+        match seed < 4 {
+            true => world.wallets[0].frozen_until_us = world.agenda.now_us() + SECOND_US,
+            false => world.wallets[0].is_lied_to = true,
+        }
+        let to = account(number).address;
+        world.disowned = world.sweep_in_strangers(to)?;
+        world.wait(1)?;
+        world.send_all(forgotten, to, Memo::Moved)?;
+        assert!(is_held_for_former(&world.take_over_and_pay("rent")?));
+        world.serve(0)?;
+        assert!(is_held_for_former(&world.pay(0, "rent", MAIN)?));
+        world.signers[SIDE].formers.push(forgotten);
+        world.serve(0)?;
+        assert!(is_saved(&world.cancel(0, "rent")?));
+    }
+    Ok(())
+}
+
+fn is_held_for_former(reply: &Reply) -> bool {
+    let state = reply.as_ref().map(|it| it.state);
+    awaits_former(reply)
+        || matches!(state, Ok(State::Pending(Delay::Barred(Bar::UnlistedFormer(..)))))
+}

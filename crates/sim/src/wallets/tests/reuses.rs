@@ -9,9 +9,21 @@ impl World {
     fn former_ends(&mut self) -> Verdict<BTreeMap<Address, Option<u64>>> {
         self.upgrade()?;
         self.wallets[0].disk = self.new_disk();
-        self.serve(0)?;
-        let side = self.address(SIDE);
-        Ok(self.engine(0).formers(side).unwrap().into_iter().collect())
+        self.start(0, Role::Service, self.signers.clone());
+        self.watch_feed()
+    }
+
+    /// A reader credits what it is shown, so the feed must be the same from the moment that it is known.
+    fn watch_feed(&mut self) -> Verdict<BTreeMap<Address, Option<u64>>> {
+        let (side, mut first) = (self.address(SIDE), None);
+        for _ in 0..10_000 {
+            self.run_us(200)?;
+            let engine = self.engine(0);
+            if let Some(now) = engine.formers(side).map(|it| (it, engine.late_sweep(side))) {
+                assert_eq!(&now, first.get_or_insert_with(|| now.clone()));
+            }
+        }
+        Ok(first.unwrap().0.into_iter().collect())
     }
 
     /// Returns where each address that is now a former one was last given up.
@@ -26,13 +38,11 @@ impl World {
 
     fn cancel_as_before(&mut self, id: &str) -> Verdict {
         self.invoice(id, 5);
-        let invoice = self.invoices.all.get_mut(id).unwrap();
-        (invoice.told, invoice.is_cancelled, invoice.has_ended) =
-            (Some(Unpaid::Cancelled), true, true);
         let memo = Some(Memo::Cancelled(IdHash::of(id)));
         assert!(
             self.spend_all(self.address(SIDE), &Default::default(), Vec::new(), memo)?.is_some()
         );
+        self.invoices.all.get_mut(id).unwrap().cancel_in(&self.head);
         Ok(())
     }
 }
@@ -139,16 +149,23 @@ fn a_thief_with_two_former_keys_adds_nothing_to_the_feed() -> Verdict {
             let mut ends = world.move_side_along(keys)?;
             let ([first, second], side) =
                 ([SIDE, 2].map(|it| account(it).address), world.address(SIDE));
+            world.start(0, Role::Standby, world.signers.clone());
+            world.wait(2)?;
             if is_emptied {
                 world.send_all(side, world.address(MAIN), Memo::Moved)?;
             }
             world.fund_now(second, 1)?;
             world.send_all(second, first, Memo::Moved)?;
             world.fund_now(first, 500)?;
+            world.wait(1)?;
             let loot = vec![Output::new(500, outsider("thief"))];
             world.spend_all(first, &Default::default(), loot, None)?;
             world.send_all(first, side, Memo::Moved)?;
             ends.extend(world.move_side_along(later_keys)?);
+            if later_keys.is_empty() {
+                world.head.is_upgraded = true;
+                assert_eq!(world.watch_feed()?, ends, "{keys:?} at a wallet that was running");
+            }
             assert_eq!(world.former_ends()?, ends, "{keys:?} {later_keys:?}");
         }
     }
@@ -214,5 +231,28 @@ fn a_late_sweep_brings_only_payments_into_the_feed_whose_money_it_hands_over() -
             assert_eq!(feed_before_a_late_sweep(fates)?, [true, arrives[1], arrives[2]]);
         }
     }
+    Ok(())
+}
+
+/// Only a holder of the reused address's key could cancel there, whoever swept to it.
+#[test]
+fn disowning_a_sweep_back_frees_the_wallet_and_no_id_that_was_cancelled_after_it() -> Verdict {
+    let mut world = World::scripted(0, false)?;
+    world.move_side_to(2)?;
+    let second = world.replace_side_key(SIDE);
+    let sweep_back = world.send_all(second, world.address(SIDE), Memo::Moved)?;
+    world.cancel_as_before("rent")?;
+    world.move_side_to(3)?;
+    world.upgrade()?;
+    world.signers[SIDE].formers.retain(|it| *it != second);
+    world.disowned.push(sweep_back);
+    world.serve(0)?;
+    assert!(has_ended(Unpaid::Cancelled)(&world.pay(0, "rent", SIDE)?));
+    world.invoice("water", 5);
+    assert_eq!(
+        world.request(0, Request::new("water".into(), Action::Look))?,
+        Some(Err(Refusal::NotFound))
+    );
+    assert!(is_saved(&world.pay(0, "water", SIDE)?));
     Ok(())
 }

@@ -1,0 +1,121 @@
+//! Orders that a settlement has overtaken.
+//!
+//! A settled head takes no link, so no book shows that an id has failed there. Both heads go by its
+//! date instead: an id fails in the first unless it was created after the settlement, and is paid in
+//! the next only if it was.
+
+use std::io;
+
+use headwater_mutants::mutant;
+
+use super::Engine;
+use crate::*;
+
+const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
+
+impl<R: Rows> Engine<R> {
+    /// In the head that has settled: the next one would pay it.
+    pub(super) fn refuse_to_fail(&self, task: &Task) -> Option<Refusal> {
+        let settled_ms = self.status?.settled_ms.unwrap_or(self.clock.time_ms());
+        (task.created_at_ms >= Some(settled_ms)).then_some(Refusal::Settled)
+    }
+
+    /// The book has ended without the id, which shows as much as a link would. It is listed last.
+    pub(super) fn settled_record(&self, task: Task, place: u64) -> Record {
+        Record {
+            doubted_until_ms: self.doubt(task.created_at_ms).and(self.gone_until_ms()),
+            id: Some(task.id),
+            order: task.order,
+            ..Record::new(FAILED, Some(place), Origin::Settlement)
+        }
+    }
+
+    pub(super) fn next_place(&self) -> u64 {
+        self.memory.last_place.max(self.read_through() + 1) + 1
+    }
+
+    pub(super) fn fail_as_settled(&mut self, task: Task) -> io::Result<Record> {
+        // The next head needs the date to link the same ending.
+        self.note_date(&task)?;
+        // Durable before a list can show it, or a later id could get a place that a reader has passed.
+        (self.memory.last_place, self.save_due_ms) = (self.next_place(), 0);
+        Ok(self.settled_record(task, self.memory.last_place))
+    }
+
+    fn may_have_failed_before(&self, created_at_ms: Option<u64>) -> bool {
+        let undated =
+            if mutant("wallet-pays-undated-orders-in-the-next-head") { u64::MAX } else { 0 };
+        created_at_ms.unwrap_or(undated) < self.memory.earlier_settled_ms
+    }
+
+    /// It may as well be a new order, so its id stays free.
+    pub(super) fn refuse_undated(&self, task: &Task) -> Option<Refusal> {
+        let is_unknown = task.created_at_ms.is_none() && self.may_have_failed_before(None);
+        let settled_ms = self.memory.earlier_settled_ms;
+        (is_unknown && task.verdict.is_none()).then_some(Refusal::Undated { settled_ms })
+    }
+
+    pub(super) fn verdict_by_date(&self, task: &Task) -> Option<Unpaid> {
+        self.may_have_failed_before(task.created_at_ms).then_some(Unpaid::Settled).or(task.verdict)
+    }
+
+    /// Whether this is an ending of this head, for an id that had failed in the one before. Its date
+    /// shows that, or that head's journal.
+    pub(super) fn follows_failure(
+        &self,
+        key: IdHash,
+        shown: &Record,
+        created_at_ms: Option<u64>,
+    ) -> io::Result<bool> {
+        let is_other =
+            shown.head.is_none() && (shown.ending, shown.doubted_until_ms) != (FAILED, None);
+        if self.memory.earlier_settled_ms == 0
+            || !is_other
+            || mutant("wallet-lets-a-thief-forestall")
+        {
+            return Ok(false);
+        }
+        if self.cache.has_failed_before(key)? {
+            return Ok(true);
+        }
+        let is_first = !shown.is_paid()
+            && shown.ending != Ending::Unpaid(Unpaid::Stopped)
+            && self.doubt_of(shown, created_at_ms).is_none();
+        let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
+        Ok(first_ms.is_some()
+            && self.may_have_failed_before(first_ms)
+            && (is_first || self.doubt(first_ms).is_none()))
+    }
+
+    /// That failure stands against an unpaid ending of this head, which may be a thief's.
+    pub(super) fn earlier_failure(
+        &self,
+        key: IdHash,
+        shown: &Record,
+        created_at_ms: Option<u64>,
+    ) -> io::Result<Option<Record>> {
+        let is_late = !shown.is_paid()
+            && self.knows_all()
+            && self.follows_failure(key, shown, created_at_ms)?;
+        let (origin, doubted_until_ms) = (Origin::Settlement, None);
+        Ok(is_late.then(|| Record { ending: FAILED, origin, doubted_until_ms, ..shown.clone() }))
+    }
+
+    /// A payment is never hidden. But one for another order does not undo this order's failure.
+    pub(super) fn keep_failed(
+        &self,
+        key: IdHash,
+        request: &Request,
+        shown: Record,
+    ) -> io::Result<Reply> {
+        let order = request.action.order();
+        let is_late =
+            shown.is_paid() && self.follows_failure(key, &shown, request.created_at_ms)?;
+        let reply = request.action.checked(Ok(self.report_record(shown)));
+        if reply.is_ok() || !is_late {
+            return Ok(reply);
+        }
+        let state = State::Ended { ending: FAILED, snapshot: None, payout: None };
+        Ok(Ok(Report { order: order.cloned(), former: None, head: None, state }))
+    }
+}

@@ -1,0 +1,114 @@
+//! What each journal was really denied of history. Nothing else excuses a doubt.
+
+use std::collections::BTreeSet;
+
+use headwater_book::*;
+use headwater_format::TransferId;
+
+use super::world::World;
+
+/// How far past memos that are gone a command may doubt an id.
+const COMMAND_MARGIN_MS: u64 = 3_600_000;
+
+#[derive(Clone, Default)]
+pub struct Gaps {
+    links_ms: Option<u64>,
+    memos_ms: Option<u64>,
+    /// In heads of which it has no archive.
+    unread: BTreeSet<Source>,
+}
+
+impl Gaps {
+    pub fn widen(&mut self, by: &Self) {
+        self.links_ms = self.links_ms.max(by.links_ms);
+        self.memos_ms = self.memos_ms.max(by.memos_ms);
+        self.unread.extend(&by.unread);
+    }
+}
+
+impl World {
+    pub fn note_denial(&mut self, wallet: usize, question: &Question, answer: &Event) {
+        let mut gap = Gaps::default();
+        match (question, answer) {
+            (_, Event::Links(page)) => gap.links_ms = page.gone_until_ms,
+            (_, Event::Spends(page)) => gap.memos_ms = page.gone_until_ms,
+            (Question::Links { book, .. }, _) => gap.unread = [Source::Book(*book)].into(),
+            (Question::Spends { of, .. }, _) => gap.unread = [Source::Memos(*of)].into(),
+            _ => return,
+        }
+        let wallet = &mut self.wallets[wallet];
+        let disk = &mut *wallet.disk.0.borrow_mut();
+        let is_shown = |loot: &TransferId| match answer {
+            Event::Links(page) => page.links.iter().any(|it| it.body.id() == *loot),
+            Event::Spends(page) => page.spends.iter().any(|it| it.transfer == *loot),
+            _ => false,
+        };
+        let robbed = self.invoices.all.iter().filter(|it| it.1.loot.iter().any(is_shown));
+        disk.shown_loot.extend(robbed.map(|it| it.0.clone()));
+        for gaps in [&mut wallet.denied, &mut disk.gaps, &mut disk.unsynced_gaps] {
+            gaps.widen(&gap);
+        }
+    }
+
+    /// It asks for its gaps at each start, so it now lacks only what this run was denied.
+    pub fn note_caught_up(&mut self, wallet: usize) {
+        let wallet = &self.wallets[wallet];
+        wallet.disk.0.borrow_mut().gaps = wallet.denied.clone();
+    }
+
+    /// A payment that was read behind a gap stays when history turns up. It could be the firm's own, for
+    /// an order that was sent again with a newer date.
+    pub fn note_misleadings(&mut self, wallet: usize) {
+        let mut shown = self.wallets[wallet].disk.0.borrow().shown_loot.clone();
+        shown.retain(|id| self.may_read_forged(wallet, id));
+        self.wallets[wallet].disk.0.borrow_mut().misled.append(&mut shown);
+    }
+
+    /// Whether history that this wallet was denied reaches up to that time.
+    pub fn may_doubt(&self, wallet: usize, time_ms: Option<u64>) -> bool {
+        let margin_ms = if self.wallets[wallet].is_command { COMMAND_MARGIN_MS } else { 0 };
+        let memos_ms = self.wallets[wallet].disk.0.borrow().gaps.memos_ms;
+        let mut riddles =
+            self.riddles.iter().filter(|it| !self.wallets[wallet].disowned.contains(&it.0));
+        memos_ms.is_some_and(|it| time_ms <= Some(it + margin_ms))
+            || riddles.any(|it| time_ms <= Some(it.1))
+            || self.lacks(wallet, time_ms)
+    }
+
+    pub fn lacks(&self, wallet: usize, time_ms: Option<u64>) -> bool {
+        let Gaps { links_ms, memos_ms, ref unread } = self.wallets[wallet].disk.0.borrow().gaps;
+        let adopted = unread.iter().filter_map(|it| self.shown_adopted_ms(wallet, *it));
+        let mut ends = links_ms.into_iter().chain(memos_ms).chain(adopted);
+        ends.any(|it| time_ms <= Some(it))
+    }
+
+    /// A source in the head before may have ended ids up to its adoption. That is any time, for a wallet
+    /// that has been shown none.
+    fn shown_adopted_ms(&self, wallet: usize, source: Source) -> Option<u64> {
+        self.last_head.as_ref().filter(|it| source.scope().is_some_and(|of| of.head == it.0.id))?;
+        let wallet = &self.wallets[wallet];
+        let Summary { book, read_through, .. } = wallet.engine.as_ref()?.summary();
+        let adopts = |it: &&SavedLink| match it.body.link().and_then(|it| Note::read(&it.note)) {
+            Some(Note::Book { of, .. }) => source == Source::Book(of),
+            Some(Note::Memos { of, .. }) => source == Source::Memos(of),
+            _ => false,
+        };
+        let all = self.head.links.values().flatten().map(|it| &it.1).filter(adopts);
+        let denied_ms = wallet.disk.0.borrow().gaps.links_ms;
+        let is_shown = |it: &&SavedLink| {
+            let is_read = it.snapshot <= read_through && it.body.link().map(|it| it.book) == book;
+            wallet.has_paid || (is_read && Some(it.time_ms) > denied_ms)
+        };
+        Some(all.filter(is_shown).map(|it| it.time_ms).max().unwrap_or(u64::MAX))
+    }
+
+    /// A thief's payment shows if it came first, or if the wallet was denied what shows it to be late:
+    /// the first ending, or the sweep away from the address of its memo.
+    pub fn may_read_forged(&self, wallet: usize, id: &str) -> bool {
+        let (it, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.borrow());
+        let is_denied = |time_ms| time_ms >= disk.whole_ms && self.lacks(wallet, Some(time_ms));
+        let mut proofs = it.ended_ms.into_iter().chain(it.forged_after_ms);
+        !it.loot.is_empty()
+            && (it.forged == Some(true) || disk.misled.contains(id) || proofs.any(is_denied))
+    }
+}
