@@ -47,4 +47,4 @@ In the other there was no such wallet, and the order is new. The next head's wal
 | Never say `head_settled` to an undated order. | It leaves no wrong answer. But such an order would never end if no head follows, which breaks the promise that a pending id ends, and callers that send until the reply is final. |
 | Write the ending on the main ledger. | A wallet has no funds there, and each id would cost a fee. |
 
-So that case stays, as a stated assumption and a test that is expected to fail. `named_payees`, which the docs' example sets, rules it out for payments.
+That case stayed at first, as a stated assumption. [The first way out](allowances-that-hid-faults.md) has since ended it.

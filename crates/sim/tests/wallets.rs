@@ -114,7 +114,6 @@ caught_by_seeds! {
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1 | W2,
     leaves_earmarks: "wallet-leaves-earmarks" breaks W1 | W2,
     makes_looks_wait: "wallet-makes-looks-wait" breaks W2,
-    moves_orders_to_the_next_head: "wallet-moves-orders-to-the-next-head" breaks W1 | W2,
     pays_after_moving: "wallet-pays-after-moving" breaks W1 | W2,
     pays_late: "wallet-pays-late" breaks W1 | W2,
     pays_undated_orders_in_the_next_head: "wallet-pays-undated-orders-in-the-next-head" breaks W2,

@@ -35,6 +35,9 @@ impl World {
     /// nothing gets it.
     pub fn give_up_an_order(&mut self) -> Verdict {
         let (id, last) = (self.open_invoice(), self.wallets.len() - 1);
+        if self.dice.percent(30) {
+            self.request(0, self.order_for(0, &id, 0))?;
+        }
         self.run_us(4 * SECOND_US)?;
         let other = self.open_invoice();
         self.await_final(0..1, vec![other])?;

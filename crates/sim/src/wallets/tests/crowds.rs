@@ -149,11 +149,16 @@ fn a_liar_cannot_show_an_address_without_its_payments_although_all_its_money_has
 
 impl World {
     /// It follows the head from before version 3, with an unused side account that lists an unused
-    /// former address.
-    fn followed(seed: u64, role: Role) -> Verdict<(Self, Address)> {
+    /// former address. If a stranger's history `is_gone`, its journal has its own.
+    fn followed(seed: u64, role: Role, is_gone: bool) -> Verdict<(Self, Address)> {
         let (mut world, forgotten) = with_forgotten_key(seed)?;
         world.pay_as_before("water", MAIN)?;
         world.replace_side_key(3);
+        world.fund_now(account(100).address, 1)?;
+        if is_gone {
+            world.wallets[0].disk = world.old_journal(&Past::default(), 7, false);
+            world.lose_history();
+        }
         world.start(0, role, world.signers.clone());
         world.wait(2).map(|()| (world, forgotten))
     }
@@ -174,13 +179,9 @@ fn followers() -> impl Iterator<Item = (Role, usize)> {
 fn strangers_that_sweep_while_a_wallet_runs_put_no_id_in_doubt_though_their_history_is_gone()
 -> Verdict {
     for ((role, number), is_gone) in followers().flat_map(|it| [(it, false), (it, true)]) {
-        let (mut world, _) = World::followed(0, role)?;
+        let (mut world, _) = World::followed(0, role, is_gone)?;
         world.invoice("power", 7);
-        world.fund_now(account(100).address, 1)?;
-        world.wait(1)?;
-        if is_gone {
-            world.lose_history();
-        }
+        world.invoices.all.get_mut("power").unwrap().created_at_ms = None;
         let sweeps = world.sweep_in_strangers(account(number).address)?;
         let mut reply = world.take_over_and_pay("power")?;
         // At an unused address, nothing tells them from a key that the file has forgotten.
@@ -201,7 +202,7 @@ fn nor_do_they_hide_a_forgotten_key_from_a_wallet_that_is_paused_or_lied_to() ->
     for (seed, (role, number)) in
         (0..).zip(followers().chain(followers()).filter(|it| it.1 != MAIN))
     {
-        let (mut world, forgotten) = World::followed(seed, role)?;
+        let (mut world, forgotten) = World::followed(seed, role, false)?;
         match seed < 4 {
             true => world.wallets[0].frozen_until_us = world.agenda.now_us() + SECOND_US,
             false => world.wallets[0].is_lied_to = true,

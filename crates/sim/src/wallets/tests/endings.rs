@@ -148,8 +148,8 @@ fn an_order_that_is_newer_than_a_gap_stays_failed_in_the_next_head() {
 }
 
 #[test]
-fn so_does_one_whose_cancellation_was_pending_in_another_journal() {
-    let story = |seed| {
+fn so_does_one_whose_cancellation_was_pending_in_another_journal() -> Verdict {
+    for seed in 0..SEEDS {
         let mut world = World::scripted(seed, true)?;
         world.invoice("rent", 5);
         world.start(0, Role::Service, world.signers.clone());
@@ -159,11 +159,40 @@ fn so_does_one_whose_cancellation_was_pending_in_another_journal() {
         world.settle();
         world.serve(1)?;
         assert!(has_ended(Unpaid::Settled)(&world.pay(1, "rent", MAIN)?));
-        world.resend_in_next_head("rent")
-    };
-    // With neither the archive nor a journal that saw the end, it may have been paid.
-    let is_right = |it: &Reply| has_ended(Unpaid::Settled)(it) || has_ended(Unpaid::Stopped)(it);
-    assert_needs("wallet-hands-on-verdicts", Promise::W2, story, is_right);
+        assert!(has_failed(&world.resend_in_next_head("rent")?));
+    }
+    Ok(())
+}
+
+/// With neither the archive nor a journal that saw the end, it may have been paid.
+fn has_failed(reply: &Reply) -> bool {
+    has_ended(Unpaid::Settled)(reply) || has_ended(Unpaid::Stopped)(reply)
+}
+
+/// An older release failed an order whatever its date.
+#[test]
+fn so_does_one_that_was_pending_with_a_date_after_the_settlement() {
+    for rule in ["wallet-moves-orders-to-the-next-head", "wallet-hands-on-verdicts"] {
+        let story = |seed| {
+            let mut world = World::scripted(seed, true)?;
+            world.wallets.truncate(1);
+            world.serve(0)?;
+            world.invoice("rent", 5);
+            world.invoices.all.get_mut("rent").unwrap().created_at_ms =
+                Some(world.wall_ms() + 2000);
+            let mut request = world.order_for(0, "rent", MAIN);
+            if rule == "wallet-hands-on-verdicts" {
+                request.action = Action::Cancel;
+            }
+            assert!(is_pending(&world.request(0, request)?.unwrap()));
+            world.settle();
+            world.go_to_next_head()?;
+            world.invoices.all.get_mut("rent").unwrap().told = Some(Unpaid::Settled);
+            world.serve(0)?;
+            world.pay(0, "rent", MAIN)
+        };
+        assert_needs(rule, Promise::W2, story, has_failed);
+    }
 }
 
 #[test]

@@ -1,0 +1,56 @@
+# Allowances that hid faults
+
+**The problem.** One loss was known: an order that was told `head_settled` could be paid in the next head. And the wallets' simulator had five allowances that were wider than the promises, so more could be hiding.
+
+## Orders with no date
+
+[The next head cannot tell](what-only-a-journal-knew.md#what-cannot-be-mended) such an order from a new one, so one of the two heads must refuse it.
+
+**The rule.** An id fails in a settled head unless it was created after the settlement, and is paid in the next head only if it was.
+
+| Option | Verdict |
+|---|---|
+| The old head refuses, and never says `head_settled` to it. | It breaks no caller in the next head. But a pending id would never end if no head follows, and it does nothing about what wallets of 0.7.0 have said. |
+| A `to` that names the new head counts as a date. | Wrong. A caller who looks its payee up again sends the old order with the new address. |
+| A flag by which the operator says that `wallet init` got every journal. | That is the old assumption with a switch, and a restored backup makes it false unseen. |
+| **The next head refuses it, with 410 `pruned`.** | Chosen. Callers of 0.7.0 know that code and `created_at` already, and `--after` is new, so nothing that worked stops. |
+
+The mark on a journal that was handed on could go. So could the guess that a head had settled when it was adopted: the list of archives now has the time, so all wallets draw the same line.
+
+## The allowances
+
+The simulator now notes, for each journal, what members really denied it. That shrinks when a run has caught up, and grows back if a power cut loses the rows. Each journal also remembers what it has told.
+
+| Was excused | Is excused now |
+|---|---|
+| Any doubt, at every wallet, once any history had gone. | A doubt up to the time of a gap that this journal was shown. |
+| A thief's ending, and a changed ending, in the same case. | No unpaid ending of a thief's. A thief's payment only at a journal that was denied the first ending or the sweep. No journal may change what it has told, but for `stopped`. |
+| Any payment after `stopped`, if a replaced key had signed one. | That very transfer. |
+| `stopped` everywhere, once a command had said it. | Nothing. A link that stops an id needs a doubt at the wallet that signs it, and other wallets may say `stopped` only if that link came first. |
+| A thief who links a failed id first in the next head. | The thief's payment in a look, and its ending for a request that nothing dates. Both are stated limits. |
+| Endless doubt, if members could feign gaps. | Only while the wallet has been shown no adoption of the source that it cannot read. |
+
+## What they had hidden
+
+The first 5,919 seeds had 60 failures. About half were a look at a thief's payment, which the check did not excuse yet.
+
+| Fault | The rule now |
+|---|---|
+| **A thief adopted a book of its own, and went on ending ids there after the key had changed.** A new journal then called a paid id cancelled. One seed in 6,000 showed the milder form, a needless `stopped`, and a story shows this one. | An adoption takes in no link from a later snapshot. |
+| While history that had turned up was being read, the doubt was lifted too early. A thief's cancellation of a paid id was told. Reading the code found this. | An ending that was in doubt waits until all is read. |
+| `head_settled` became `stopped` if the next head lost history, even at the journal that had said it. | The new journal keeps which ids have surely failed. |
+| A thief's link, or a doubting wallet's `stopped`, replaced `head_settled`. | A date from before the settlement comes before every link of this head. |
+| A command said `head_settled` to an order from after the settlement, which a service sends on. | One rule for both. |
+| `stopped` in a settled head stayed after history had turned up. | It is kept as `head_settled` with a doubt, like any other ending. |
+| A take-over during the start made a wallet skip asking for its gaps. | A gap stays on the list until it has been asked for. |
+| A disowned link still set the time of a doubt, if another link adopted the same thing. | The first link that counts sets it. |
+
+I tried three ways to let a cancellation that turns up later replace a thief's payment that was read behind a gap: by turn, by a mark on the payment, and by reading the memos again.
+Each would also hide a real payment of an order that was sent again with a newer date, or of two books that are joined. So the payment stays, and that is a stated limit.
+
+## Stories that are told again
+
+A fresh wallet cancels while an informed one gets the order. Strangers sweep while a service or a standby runs, also at an idle former address and with their history gone. A thief sweeps under a running wallet.
+Every story of a feed samples it 10,000 times while the wallet catches up. None of these found a fault.
+
+One has a new ending. In 0.7.0, disowning a sweep back freed an id that was cancelled after it. `disowned` is a setting of one wallet, so another would then call a paid id cancelled. The id now stays cancelled, and the story demands that.
