@@ -5,7 +5,7 @@ Eight streams of work landed side by side. This lists what they left, with the f
 ## Checks that are weaker than in 0.7.0
 
 These come first, because they could hide a wrong answer. A model reader who wrote none of them compared them with 0.7.0's, and judged the [allowances in the wallets' simulator](checks-that-a-rewrite-lost.md).
-That no id is paid twice is still demanded with no exception. Nobody has yet tightened the checks below to see whether the engine passes.
+That no id is paid twice is still demanded with no exception. The allowances and the wallets' stories below [have since been mended](allowances-that-hid-faults.md).
 
 | Allowance | Why it is too wide |
 |---|---|

@@ -196,7 +196,8 @@ impl<R: Rows> Engine<R> {
         let is_disowned = self.is_disowned(link);
         let progress = self.sources.edit(source);
         progress.adopted_by.entry(by).or_insert([link; 2])[1] = link;
-        progress.adopted_ms = progress.adopted_ms.or((!is_disowned).then_some(time_ms));
+        progress.adopted_ms =
+            progress.adopted_ms.into_iter().chain((!is_disowned).then_some(time_ms)).min();
         let is_here = source.scope().is_some_and(|it| it.head == by.head);
         progress.adopted_through =
             progress.adopted_through.max(if is_here { snapshot } else { u64::MAX });

@@ -184,8 +184,9 @@ fn strangers_that_sweep_while_a_wallet_runs_put_no_id_in_doubt_though_their_hist
         world.invoices.all.get_mut("power").unwrap().created_at_ms = None;
         let sweeps = world.sweep_in_strangers(account(number).address)?;
         let mut reply = world.take_over_and_pay("power")?;
-        // At an unused address, nothing tells them from a key that the file has forgotten.
-        if number != MAIN {
+        // At an unused address, nothing tells them from a key that the file has forgotten. The
+        // simulator's old journals count every address as used.
+        if number != MAIN && !is_gone {
             assert!(is_held_for_former(&reply), "{role:?} {number}: {reply:?}");
             world.disowned = sweeps;
             world.start(0, role, world.signers.clone());
