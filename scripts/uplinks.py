@@ -16,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from contextlib import suppress
 from pathlib import Path
 
@@ -34,7 +35,8 @@ def run(command: str) -> str:
 class Uplinks:
     """One class of loopback traffic for each node, with all that its sockets send."""
 
-    def __init__(self, nodes: list[int], mbit: int) -> None:
+    def __init__(self, nodes: list[int], mbit: int, spares_mates: bool) -> None:
+        self.spared_ports = {group_port(pid) for pid in nodes if spares_mates}
         self.classes = {pid: f"1:{at}" for at, pid in enumerate(nodes, 1)}
         self.known: set[tuple[str, str]] = set()
         run("tc qdisc add dev lo root handle 1: htb")
@@ -47,16 +49,24 @@ class Uplinks:
 
     def sort_sockets(self) -> None:
         for own, far, pid in re.findall(r":(\d+) +\S+:(\d+) .*pid=(\d+)", run("ss -Htnp")):
-            if int(pid) in self.classes and (own, far) not in self.known:
+            is_spared = bool(self.spared_ports & {own, far})
+            if int(pid) in self.classes and (own, far) not in self.known and not is_spared:
                 self.known.add((own, far))
                 ports = f"match ip sport {own} 0xffff match ip dport {far} 0xffff"
                 rule = f"protocol ip prio 1 u32 {ports} flowid {self.classes[int(pid)]}"
                 run(f"tc filter add dev lo parent 1: {rule}")
 
 
+def settings_of(pid: int) -> Path:
+    return Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
+
+
+def group_port(pid: int) -> str:
+    return str(tomllib.loads(settings_of(pid).read_text())["group"]["listen"]).split(":")[-1]
+
+
 def log_of(pid: int) -> str:
-    settings = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2]
-    return Path(settings).with_name("node.log").read_text()
+    return settings_of(pid).with_name("node.log").read_text()
 
 
 def term_led(pid: int) -> int:
@@ -82,6 +92,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=int, default=UNCAPPED_MBIT, help="each node's upload")
     parser.add_argument("--leader-mbit", type=int, help="one leader's upload")
     parser.add_argument("--leader-share", type=float, help="of the time in which one leader runs")
+    parser.add_argument("--spare-mates", action="store_true", help="cap no link within a group")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     args = parser.parse_intermixed_args()
     if INSIDE not in os.environ:
@@ -93,7 +104,7 @@ def main() -> None:
     def meanwhile(_: Path, nodes: list[int]) -> None:
         slow_at_s = time.monotonic() + LEAD_S + RAMP_S + CALM_S
         until_s = slow_at_s - CALM_S + args.seconds
-        uplinks = Uplinks(nodes, args.mbit)
+        uplinks = Uplinks(nodes, args.mbit, args.spare_mates)
         while time.monotonic() < slow_at_s:
             uplinks.sort_sockets()
             time.sleep(0.25)
@@ -111,7 +122,7 @@ def main() -> None:
                 uplinks.sort_sockets()
         logs = "".join(map(log_of, nodes))
         notes.append(f"{logs.count('pings are late')} auditions")
-        notes.extend(re.findall(r"hands over .* because (.*)", logs))
+        notes.extend(re.findall(r"(?:hands over|no longer leads) .* because (.*)", logs))
 
     settings = ["members=3", "weights=[1, 1, 1]", "owners=[20000, 20000, 20000]"]
     settings += [f"machines={args.machines}", f"entries={args.entries}"]

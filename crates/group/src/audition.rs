@@ -5,9 +5,14 @@
 //! so would any leader under too great a load. So it has one follower *audition*: that one uses twice
 //! the processor time that the leader has been getting, and sends the other follower twice as many
 //! bytes a second. Only if its own pings stay prompt meanwhile is the leader slow.
+//!
+//! The way to other firms may be another, so peers say how long the leader's messages wait on it. If
+//! that is where it lags, or there is no third node, the follower sends its bytes to the peers.
 //! `journal/a-slow-leader.md` has the measurements.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use headwater_head::Member;
+use headwater_mutants::mutant;
 
 use crate::Effect;
 use crate::consensus::Seat;
@@ -22,6 +27,8 @@ const LAGGING_PERIODS: u32 = 3;
 const WORK_FACTOR: u64 = 2;
 const WAIT_FRACTION: u64 = 4;
 const AUDITION_PINGS: u64 = AUDITION_US / LAG_PING_US;
+/// Each ping to a peer is a call of its own.
+const AUDITION_CALLS: u64 = 5;
 /// A leader that sends so much in the time of one ping has no thin link.
 const MOST_BALLAST_BYTES: u64 = 2 << 20;
 
@@ -55,6 +62,7 @@ pub(crate) enum Probe {
 pub(crate) struct Work {
     processor_us: u64,
     bytes: u64,
+    is_toward_peers: bool,
 }
 
 /// Periods in a row in which the leader's pings were late.
@@ -62,6 +70,8 @@ struct Streak {
     periods: u32,
     /// The lowest of their means.
     wait_us: u64,
+    /// In one of them, only peers found it late.
+    is_toward_peers: bool,
     /// At the end of the first, and when that was.
     used: Option<(Usage, u64)>,
 }
@@ -86,10 +96,10 @@ pub(crate) struct Lag {
 }
 
 impl Lag {
-    pub fn watch(&mut self, mates: &Mates, out: &mut Dispatch) {
+    pub fn watch(&mut self, member: &Member, mates: &Mates, out: &mut Dispatch) {
         let now_us = out.now_us();
         if self.period_ends_us <= now_us {
-            self.end_period(out);
+            self.end_period(member.queued_us(), out);
         }
         if self.is_under_way {
             return out.wake_by(self.period_ends_us);
@@ -114,14 +124,18 @@ impl Lag {
         }
     }
 
-    fn end_period(&mut self, out: &mut Dispatch) {
+    fn end_period(&mut self, queued_us: u64, out: &mut Dispatch) {
         let so_far_us = self.due_us.map_or(0, |due_us| out.now_us().saturating_sub(due_us));
         let wait_us = self.waited_us.checked_div(self.pings).unwrap_or(so_far_us);
         (self.pings, self.waited_us, self.period_ends_us) = (0, 0, out.now_us() + LAG_PERIOD_US);
-        if wait_us < self.least_us.unwrap_or(0) + LAGGING_US {
+        let is_toward_peers = wait_us < self.least_us.unwrap_or(0) + LAGGING_US;
+        if is_toward_peers && (queued_us < LAGGING_US || mutant("lag-only-toward-mates")) {
             return self.streak = None;
         }
-        let streak = self.streak.get_or_insert(Streak { periods: 0, wait_us, used: None });
+        let wait_us = if is_toward_peers { queued_us } else { wait_us };
+        let streak =
+            self.streak.get_or_insert(Streak { periods: 0, wait_us, is_toward_peers, used: None });
+        streak.is_toward_peers |= is_toward_peers;
         (streak.periods, streak.wait_us) = (streak.periods + 1, streak.wait_us.min(wait_us));
         out.push(Effect::Measure);
         out.wake_by(0);
@@ -134,8 +148,11 @@ impl Lag {
         let scaled = |of: fn(&Usage) -> u64| {
             of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US / (now_us - then_us)
         };
-        let work =
-            Work { processor_us: scaled(|it| it.processor_us), bytes: scaled(|it| it.sent_bytes) };
+        let work = Work {
+            processor_us: scaled(|it| it.processor_us),
+            bytes: scaled(|it| it.sent_bytes),
+            is_toward_peers: streak.is_toward_peers,
+        };
         let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
             && work.bytes <= AUDITION_PINGS * MOST_BALLAST_BYTES;
         // Each audition adds to the load.
@@ -154,7 +171,9 @@ impl Lag {
 
 /// A follower's side.
 pub(crate) struct Audition {
-    leader: Seat,
+    pub leader: Seat,
+    pub is_toward_peers: bool,
+    pings: u64,
     began_us: u64,
     ballast_bytes: u64,
     sent: u64,
@@ -164,13 +183,17 @@ pub(crate) struct Audition {
 }
 
 impl Audition {
-    pub fn begin(leader: Seat, work: Work, out: &mut Dispatch) -> Self {
+    pub fn begin(leader: Seat, work: Work, has_third: bool, out: &mut Dispatch) -> Self {
         out.push(Effect::Work { processor_us: work.processor_us, within_us: AUDITION_US });
-        let is_light = headwater_mutants::mutant("audition-without-the-load");
-        let ballast_bytes = if is_light { 0 } else { work.bytes / AUDITION_PINGS };
+        let is_toward_peers = work.is_toward_peers || !has_third;
+        let pings = if is_toward_peers { AUDITION_CALLS } else { AUDITION_PINGS };
+        let is_light = mutant("audition-without-the-load");
+        let ballast_bytes = if is_light { 0 } else { work.bytes / pings };
         let (sent, answered, waited_us, has_worked) = Default::default();
         Self {
             leader,
+            is_toward_peers,
+            pings,
             began_us: out.now_us(),
             ballast_bytes,
             sent,
@@ -190,22 +213,23 @@ impl Audition {
         }
     }
 
+    /// The next that is due: its number, when it was due, and its ballast.
+    pub fn take_ping(&mut self, out: &mut Dispatch) -> Option<(usize, u64, Vec<u8>)> {
+        let due_us = self.began_us + self.sent * AUDITION_US / self.pings;
+        (self.sent < self.pings && out.is_due(due_us)).then(|| {
+            self.sent += 1;
+            (self.sent as usize, due_us, vec![0; self.ballast_bytes as usize])
+        })
+    }
+
     /// Returns whether it is over. The leader hears only of one that was managed.
     pub fn advance(&mut self, mates: &Mates, out: &mut Dispatch) -> bool {
         if out.is_due(self.began_us + AUDITION_US + AUDITION_US / 4) {
             return true;
         }
-        while self.sent < AUDITION_PINGS
-            && let due_us = self.began_us + self.sent * LAG_PING_US
-            && out.is_due(due_us)
-        {
-            let ping = Probe::Ping { due_us, ballast: vec![0; self.ballast_bytes as usize] };
-            mates.send(self.leader.other(), Body::Probe(ping), out);
-            self.sent += 1;
-        }
-        let is_managed = self.answered == AUDITION_PINGS && self.has_worked;
+        let is_managed = self.answered == self.pings && self.has_worked;
         if is_managed {
-            let wait_us = self.waited_us / AUDITION_PINGS;
+            let wait_us = self.waited_us / self.pings;
             mates.send(self.leader, Body::Probe(Probe::Managed { wait_us }), out);
         }
         is_managed

@@ -10,8 +10,8 @@ pub enum Notice {
     Follows { leader: String, term: u64 },
     #[error("leads its group, in term {term}")]
     Leads { term: u64 },
-    #[error("no longer leads its group, as it did in term {term}")]
-    Deposed { term: u64 },
+    #[error("no longer leads its group, as it did in term {term}, because {why}")]
+    Deposed { term: u64, why: &'static str },
     #[error("hands over to node {to}, because {why}")]
     HandsOver { to: String, why: String },
     #[error("node {0} counts again")]

@@ -81,7 +81,10 @@ pub enum Message {
     /// Those of the receiver's group. It opens each greeting, and each call.
     Retired(Vec<Retirement>),
     /// The receiver's transfers are arriving, so a ping of its may be waiting behind them.
-    Hearing,
+    Hearing {
+        /// How long its last ping did. The receiver sends the next.
+        queued_us: u32,
+    },
     /// As `Fetched`, but in a call, which has no connection for bulk data.
     Served {
         asked: Fetch,
@@ -94,6 +97,11 @@ pub enum Message {
     /// The sender's log has the uncertified rounds up to this one with version 1 headers.
     RanInVersion1 {
         through: u64,
+    },
+    /// A ping in a call, with which a group's follower tries what its link can carry.
+    Ballast {
+        due_us: u64,
+        bytes: Vec<u8>,
     },
 }
 

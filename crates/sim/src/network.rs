@@ -10,6 +10,8 @@ use crate::node::Task;
 use crate::world::{Action, World};
 
 const REDIAL_US: u64 = 150_000;
+/// A real link to a peer reports each read that brings only part of a message.
+const PARTIAL_READ_US: usize = 50_000;
 
 pub enum Packet {
     Hello,
@@ -147,12 +149,17 @@ impl World {
             let bytes = encode(message);
             let longest = &mut self.nodes[from].longest_to_peer;
             *longest = bytes.len().max(*longest);
-            if !message.is_bulk() {
-                return self.send_bytes(link, bytes);
+            let span_us = self.upload_to_peer(from, bytes.len());
+            let leaves_us = span_us.end;
+            self.show_arriving(link, span_us, PARTIAL_READ_US);
+            match leaves_us {
+                _ if message.is_bulk() => {}
+                0 => return self.send_bytes(link, bytes),
+                _ => return self.agenda.after(leaves_us, Action::SendBytes(link, bytes)),
             }
             self.fingerprint.mix((self.agenda.now_us(), link, &bytes));
             let delay_us = self.latency_us(self.setup.delay_us);
-            self.agenda.after(delay_us, Action::ArriveBulk((index, 1 - side), bytes));
+            self.agenda.after(leaves_us + delay_us, Action::ArriveBulk((index, 1 - side), bytes));
         }
     }
 

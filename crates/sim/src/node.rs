@@ -104,6 +104,9 @@ pub struct Node {
     pub usage: group::Usage,
     /// Takes the place of its group's, if a script sets it.
     pub bandwidth: Option<u64>,
+    /// Bytes a second toward other members, and until when that link is taken.
+    pub bandwidth_to_peers: Option<u64>,
+    pub(crate) sending_until_us: u64,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -165,6 +168,8 @@ impl Node {
             longest_to_peer: 0,
             usage: group::Usage::default(),
             bandwidth: None,
+            bandwidth_to_peers: None,
+            sending_until_us: 0,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

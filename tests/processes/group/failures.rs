@@ -91,10 +91,19 @@ async fn all_three_machines_wait_for_logs_that_give_errors() {
 
 #[tokio::test]
 async fn a_leader_with_a_slow_disk_hands_over() {
+    hands_over_with_syncs_of(Duration::from_millis(500)).await;
+}
+
+#[tokio::test]
+async fn so_does_one_whose_disk_is_only_sluggish() {
+    hands_over_with_syncs_of(Duration::from_millis(40)).await;
+}
+
+async fn hands_over_with_syncs_of(delay: Duration) {
     let net = &Net::funded(group_spec()).await;
     pay_through(net, async |_| {
         let leader = leader_with_slack(net).await;
-        net.set_sync_delay(GROUP.machine(leader), Duration::from_millis(500)).unwrap();
+        net.set_sync_delay(GROUP.machine(leader), delay).unwrap();
         wait_for_log(machine(net, leader), "because its disk is slow").await;
         wait_for_progress(net, leader_among(net, &others(leader)).await).await;
         others(leader).into()

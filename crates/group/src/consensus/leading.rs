@@ -119,17 +119,23 @@ impl Consensus {
     pub fn step_down(&mut self, term: u64, now_us: u64) {
         self.raft.step_down(term);
         self.note_role(now_us);
+        self.why_deposed = "it has stepped down";
     }
 
     /// Stops leading, and leaves the others time to notice that and to elect one of themselves.
-    pub fn resign(&mut self, now_us: u64) {
+    pub fn resign(&mut self, why: &'static str, now_us: u64) {
         self.step_down(0, now_us);
+        self.why_deposed = why;
         self.timers.on_leader_gone(now_us + LONELY_US);
     }
 
     pub(super) fn note_role(&mut self, now_us: u64) {
         let term = (self.raft.state == StateRole::Leader).then(|| self.term());
-        if self.leading.take_if(|leading| Some(leading.term) != term).is_some() {
+        if let Some(ended) = self.leading.take_if(|leading| Some(leading.term) != term) {
+            self.why_deposed = match ended.heir {
+                Some(_) => "it has handed over",
+                None => "its followers missed its heartbeats, or lost their links to it",
+            };
             self.timers.on_leader_heard(now_us);
             self.timers.on_leader_gone(now_us + LOOK_US);
         }
@@ -206,7 +212,10 @@ impl Consensus {
         let stuck_at_us = leading.heard_us + stuck_us;
         let gives_up_at_us = if is_echoed { stuck_at_us } else { stuck_at_us.min(lonely_at_us) };
         if gives_up_at_us <= now_us {
-            return self.resign(now_us);
+            return self.resign(
+                if is_echoed { "no follower has answered for 2 s" } else { "it hears no follower" },
+                now_us,
+            );
         }
         if leading.hand_over_until_us.take_if(|until_us| *until_us <= now_us).is_some() {
             self.raft.abort_transfer();

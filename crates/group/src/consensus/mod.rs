@@ -93,6 +93,8 @@ pub struct Consensus {
     beats: [Option<Beat>; 2],
     wake_at_us: u64,
     leading: Option<Leading>,
+    /// Why it last stopped leading.
+    pub why_deposed: &'static str,
     /// The term and seat of the leader that has sent this node an image, and every entry since.
     joined: Option<(u64, Seat)>,
     /// Each write under way, and the library's number for it unless an image has outdated that.
@@ -113,6 +115,7 @@ impl Consensus {
             beats: [None; 2],
             wake_at_us: now_us,
             leading: None,
+            why_deposed: "",
             joined: None,
             writes: VecDeque::new(),
             last_write: 0,

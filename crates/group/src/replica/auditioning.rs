@@ -1,5 +1,7 @@
 //! The replica's side of [auditions](crate::audition).
 
+use headwater_head::Message;
+
 use super::Replica;
 use crate::Notice;
 use crate::audition::{Audition, Probe, Usage};
@@ -10,16 +12,25 @@ use crate::interface::Body;
 impl Replica {
     pub(super) fn watch_lag(&mut self) {
         if self.stage.is_leading() {
-            self.handover.lag.watch(&self.mates, &mut self.out);
+            self.handover.lag.watch(&self.member, &self.mates, &mut self.out);
         }
         self.audition.take_if(|it| it.advance(&self.mates, &mut self.out));
+        while let Some(audition) = &mut self.audition
+            && let Some((number, due_us, ballast)) = audition.take_ping(&mut self.out)
+        {
+            if audition.is_toward_peers {
+                let ping = Message::Ballast { due_us, bytes: ballast };
+                self.call(self.probes.peer_in_turn(number), Some(ping));
+            } else {
+                let ping = Body::Probe(Probe::Ping { due_us, ballast });
+                self.mates.send(audition.leader.other(), ping, &mut self.out);
+            }
+        }
     }
 
     pub(super) fn on_used(&mut self, usage: Usage) {
         let leader = self.consensus.as_ref().filter(|_| self.stage.is_leading());
-        let is_sound = |seat: Seat, trouble: Option<_>| {
-            trouble.is_none() && self.mates.health(seat).is_some_and(|it| it.has_both_mates)
-        };
+        let is_sound = |_, trouble: Option<_>| trouble.is_none();
         if let Some(seat) = leader.and_then(|it| best(it, &self.mates, is_sound))
             && let Some(work) = self.handover.lag.on_used(usage, self.now.mono_us)
         {
@@ -39,7 +50,8 @@ impl Replica {
                 self.audition.iter_mut().for_each(|it| it.on_pong(due_us, now_us));
             }
             Probe::Audition(work) => {
-                self.audition = Some(Audition::begin(seat, work, &mut self.out))
+                let has_third = self.mates.health(seat.other()).is_some();
+                self.audition = Some(Audition::begin(seat, work, has_third, &mut self.out))
             }
             Probe::Managed { wait_us } => self.handover.on_audition(wait_us, now_us),
         }

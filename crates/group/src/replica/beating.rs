@@ -41,7 +41,7 @@ impl Replica {
             && self.member.outlook().stuck_at_us.is_some_and(|at_us| self.out.is_due(at_us))
             && !mutant("lead-while-stuck")
         {
-            consensus.resign(self.now.mono_us);
+            consensus.resign("a round has run for 2 s", self.now.mono_us);
         }
     }
 

@@ -42,6 +42,10 @@ impl Probes {
         self.bits(|path| path.was_reached(PATH_US, now_us))
     }
 
+    pub fn peer_in_turn(&self, turn: usize) -> usize {
+        self.0[turn % self.0.len()].peer
+    }
+
     fn bits(&self, applies: impl Fn(&Path) -> bool) -> u16 {
         self.0.iter().filter(|it| applies(it)).fold(0, |all, it| all | 1 << it.peer)
     }
@@ -93,6 +97,9 @@ impl Replica {
     pub(super) fn on_called(&mut self, peer: usize, message: head::Message) {
         let paths = self.probes.0.iter_mut().filter(|path| path.peer == peer);
         paths.for_each(|path| path.reached_us = Some(self.now.mono_us));
-        self.tell(GroupNews::FromPeer { peer, message });
+        match (message, &mut self.audition) {
+            (head::Message::Pong(due_us), Some(it)) => it.on_pong(due_us, self.now.mono_us),
+            (message, _) => self.tell(GroupNews::FromPeer { peer, message }),
+        }
     }
 }

@@ -120,7 +120,8 @@ impl Replica {
         if self.consensus.as_ref().is_some_and(|it| it.is_leader() && it.term() == term) {
             return;
         }
-        self.out.notify(Notice::Deposed { term });
+        let why = self.consensus.as_ref().map_or("it has left the elections", |it| it.why_deposed);
+        self.out.notify(Notice::Deposed { term, why });
         self.stage = Stage::Following;
         self.log.on_deposed();
         self.copying.on_deposed();

@@ -304,6 +304,11 @@ impl Member {
         }
     }
 
+    /// How long this leader's messages wait on their way, by the word of the peer that gets them soonest.
+    pub fn queued_us(&self) -> u64 {
+        self.role.voter().map_or(0, |it| it.stalls.silence.queued_us(self.keeper.out.now_us()))
+    }
+
     pub fn condition(&self) -> Condition {
         self.report().condition()
     }

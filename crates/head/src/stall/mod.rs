@@ -6,6 +6,7 @@ mod closers;
 mod debts;
 mod lateness;
 mod proposals;
+mod queues;
 mod reminders;
 mod silence;
 mod standings;

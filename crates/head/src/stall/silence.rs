@@ -4,6 +4,7 @@
 
 use headwater_mutants::mutant;
 
+use super::queues::Queue;
 use crate::config::LinkId;
 use crate::interface::Effect;
 use crate::links::Links;
@@ -19,6 +20,9 @@ struct Path {
     /// When the peer last said that this member's transfers are arriving, and when it was last told so.
     heard_by_us: u64,
     told_us: u64,
+    /// How long it said that this member's messages wait on their way, and how long its own do.
+    queued_us: u64,
+    inbound: Queue,
     /// The shortest on this link.
     round_trip_us: Option<u64>,
     /// While there is no link, when that will have lasted too long.
@@ -53,12 +57,25 @@ impl Silence {
         let path = &mut self.paths[peer];
         if links.is_group(peer) && path.told_us + HEARING_US <= out.now_us() {
             path.told_us = out.now_us();
-            links.send(peer, Message::Hearing, out);
+            links.send(peer, Message::Hearing { queued_us: path.inbound.wait_us as u32 }, out);
         }
     }
 
-    pub fn on_hearing(&mut self, peer: usize, now_us: u64) {
-        self.paths[peer].heard_by_us = now_us;
+    pub fn on_ping(&mut self, peer: usize, sent_us: u64, now_us: u64) {
+        self.paths[peer].inbound.on_ping(sent_us, now_us);
+    }
+
+    pub fn on_hearing(&mut self, peer: usize, queued_us: u32, now_us: u64) {
+        (self.paths[peer].heard_by_us, self.paths[peer].queued_us) = (now_us, queued_us.into());
+    }
+
+    /// How long this member's messages have lately waited on their way to any peer, at the least.
+    pub fn queued_us(&self, now_us: u64) -> u64 {
+        let lately = self
+            .paths
+            .iter()
+            .filter(|it| it.link.is_some() && now_us < it.heard_by_us + UNLINKED_US);
+        lately.map(|it| it.queued_us).min().unwrap_or(0)
     }
 
     pub fn ask(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
@@ -118,9 +135,9 @@ mod tests {
                 peers.on_transfers(1, &links, out);
             }
             let is_told =
-                |it: &Effect| matches!(it, Effect::Send { message: Message::Hearing, .. });
+                |it: &Effect| matches!(it, Effect::Send { message: Message::Hearing { .. }, .. });
             if out.take_effects().iter().any(is_told) {
-                own.on_hearing(1, mono_us);
+                own.on_hearing(1, 0, mono_us);
             }
             own.watch(1, true, &links, out);
             own.silent() != 0

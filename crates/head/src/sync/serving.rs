@@ -52,6 +52,9 @@ impl Serving {
         match (self.guests.on_asked(link), message) {
             (Some(peer), Message::Fetch(asked))
                 if self.on_fetch(Some(peer), link, asked, out).is_ok() => {}
+            (Some(_), Message::Ballast { due_us, .. }) => {
+                out.push(Effect::Send { links: vec![link], message: Message::Pong(due_us) })
+            }
             _ => self.guests.send_away(link, out),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use headwater_format::encoded_len;
 use headwater_group::Event as AnyEvent;
 use headwater_head::{Event, Incarnation, LinkId, Message};
 
@@ -57,10 +58,11 @@ impl World {
             .reach_if(matches!(answer, Message::Served { .. }), "group: a follower asked a peer");
         let called = AnyEvent::Called { peer: self.nodes[far].member, message: answer };
         self.schedule(caller, delay_us, Task::Group(called));
+        let leaves_us = self.upload_to_peer(caller, message.as_ref().map_or(0, encoded_len)).end;
         let next = message.map_or(Event::LinkDown { link }, |message| {
             self.calls.open.insert(link, Call { caller, run, message: None });
             Event::Message { link, message }
         });
-        self.schedule(far, 2 * delay_us, Task::Event(next));
+        self.schedule(far, leaves_us + 2 * delay_us, Task::Event(next));
     }
 }

@@ -1,6 +1,6 @@
 //! When a group with no leader closes the head, and when it must not.
 
-use headwater_format::{Answer, Phase, Terms};
+use headwater_format::{Answer, Phase, Terms, Transfer};
 use headwater_head::{CloseHold, Condition, Failure, NodeRole, Reply, Request};
 use headwater_mutants::with_mutant;
 use headwater_sim::{Damage, Fault, Setup, Verdict, World, name_of};
@@ -12,6 +12,14 @@ use crate::script::Script;
 
 fn with_limit(stall_limit_blocks: u64) -> Setup {
     Setup { terms: Terms { stall_limit_blocks, ..setup().terms }, ..setup() }
+}
+
+/// Returns one that a node which misses those trades will take. It may refuse a later one, and then
+/// counts no stall.
+fn trade_past_a_payment(world: &mut World) -> Verdict<Transfer> {
+    let payment = world.payment();
+    world.trade(3)?;
+    Ok(payment)
 }
 
 fn stays_open(world: &mut World) -> Verdict {
@@ -391,10 +399,11 @@ fn a_node_that_was_away_starts_no_close_once_both_others_have_lost_their_disks()
     assert_script_catches("count-a-start-as-heard", || {
         let (mut world, leader, [other, away]) = grouped(impatient())?;
         world.crash(away, false);
-        world.trade(3)?;
+        let outdated = trade_past_a_payment(&mut world)?;
         (0..2).for_each(|peer| world.crash(peer, false));
         [leader, other].into_iter().try_for_each(|node| world.wipe(node))?;
         world.start(away)?;
+        world.send_transfer(away, &outdated);
         world.pay(away, 1)?;
         stays_open(&mut world)?;
         world.restart(roles(&world).0)?;
@@ -415,13 +424,14 @@ fn nor_does_it_once_one_has_lost_its_disk_and_the_other_is_retired() {
     assert_script_catches("count-a-start-as-heard", || {
         let (mut world, gone, [wiped, away]) = grouped(impatient())?;
         world.crash(away, false);
-        world.trade(3)?;
+        let outdated = trade_past_a_payment(&mut world)?;
         [0, 1, gone].into_iter().for_each(|node| world.crash(node, false));
         world.wipe(wiped)?;
         world.start(away)?;
         world.run_blocks(2)?;
         let reply = world.reply_to(away, Request::Retire { node: name_of(gone) })?;
         assert_eq!(reply, Some(Reply::Accepted));
+        world.send_transfer(away, &outdated);
         world.pay(away, 1)?;
         assert_eq!(world.leader_of(GROUP), Some(away));
         stays_open(&mut world)
@@ -438,11 +448,12 @@ fn after_a_restore(later: usize) -> Verdict<(World, [usize; 3])> {
         world.run_blocks(3)?;
     }
     world.crash(away, false);
-    world.trade(3)?;
+    let outdated = trade_past_a_payment(&mut world)?;
     [0, 1, down, restored].into_iter().for_each(|node| world.crash(node, false));
     world.inject(Fault::LoseData { node: restored, damage: Damage::Wipe })?;
     world.nodes[restored].disk = snapshot;
     [restored, away].into_iter().try_for_each(|node| world.start(node))?;
+    world.send_transfer(away, &outdated);
     world.pay(away, 1)?;
     Ok((world, [down, restored, away]))
 }

@@ -4,12 +4,15 @@ use headwater_head::NodeTrouble;
 use headwater_sim::{Fault, Verdict, World};
 
 use crate::groups::{GROUP, grouped, setup};
+use crate::hearing::PAIRING_US;
 use crate::mutants::assert_script_catches;
 use crate::script::{Script, funded};
 
 const SECOND_US: u64 = 1_000_000;
 /// Bytes a second. A round's entries take tens of milliseconds on it.
 const THIN_LINK: u64 = 50_000;
+/// Likewise for a member's own transfers and its votes.
+const THIN_WAY_OUT: u64 = 5_000;
 
 /// Keeps a payment under way. The `starved` nodes run for a fifth of the time.
 fn trade_for(world: &mut World, for_us: u64, starved: &[usize]) -> Verdict {
@@ -17,7 +20,9 @@ fn trade_for(world: &mut World, for_us: u64, starved: &[usize]) -> Verdict {
     for tick in 0..for_us / 5_000 {
         if ticket.is_none_or(|it| world.outcome(it).is_some()) {
             let payment = world.payment();
-            ticket = Some(world.send_transfer(0, &payment));
+            // Only a member's own transfers fill its link to the others.
+            let is_thin = world.nodes.iter().any(|it| it.bandwidth_to_peers.is_some());
+            ticket = Some(world.send_transfer(if is_thin { GROUP } else { 0 }, &payment));
         }
         for &node in starved.iter().filter(|_| tick % 20 == 0) {
             world.inject_for(Fault::Pause { node }, 80_000)?;
@@ -55,6 +60,30 @@ fn a_leader_with_a_thin_link_hands_over_within_three_seconds() -> Verdict {
 }
 
 #[test]
+fn so_does_one_whose_link_is_thin_only_toward_other_firms() {
+    assert_script_catches("lag-only-toward-mates", || {
+        hands_over_once(NodeTrouble::Slow, |world, leader| {
+            world.nodes[leader].bandwidth_to_peers = Some(THIN_WAY_OUT);
+            Vec::new()
+        })
+    });
+}
+
+#[test]
+fn so_does_the_leader_of_a_pair() -> Verdict {
+    for is_starved in [false, true] {
+        let (mut world, leader, [partner, gone]) = grouped(setup())?;
+        world.vanish(gone);
+        world.run_us(PAIRING_US)?;
+        // It sends each entry once, and not twice.
+        world.nodes[leader].bandwidth = Some(THIN_LINK / 2).filter(|_| !is_starved);
+        trade_for(&mut world, 3 * SECOND_US, &[leader][..is_starved.into()])?;
+        assert_eq!(world.leader_of(GROUP), Some(partner));
+    }
+    Ok(())
+}
+
+#[test]
 fn so_does_one_with_little_processor_time() -> Verdict {
     hands_over_once(NodeTrouble::Slow, |_, leader| vec![leader])
 }
@@ -84,6 +113,28 @@ fn no_hand_over_follows_from_a_load_that_would_fill_any_nodes_link() {
             Vec::new()
         })
     });
+}
+
+#[test]
+fn nor_from_a_thin_way_out_that_all_have_or_that_the_peers_have() {
+    assert_script_catches("audition-without-the-load", || {
+        keeps_its_leader(|world, _| {
+            (0..2).for_each(|it| world.nodes[it].bandwidth_to_peers = Some(THIN_WAY_OUT));
+            Vec::new()
+        })?;
+        keeps_its_leader(|world, nodes| {
+            nodes.iter().for_each(|&it| world.nodes[it].bandwidth_to_peers = Some(THIN_WAY_OUT));
+            Vec::new()
+        })
+    });
+}
+
+#[test]
+fn nor_from_peers_that_are_slow_to_read() -> Verdict {
+    keeps_its_leader(|world, nodes| {
+        nodes.iter().for_each(|&it| world.nodes[it].bandwidth_to_peers = Some(100_000_000));
+        vec![0, 1]
+    })
 }
 
 #[test]
