@@ -69,11 +69,11 @@ fn a_member_that_loads_only_after_it_has_seen_the_settlement_runs_the_round_that
 
 #[test]
 fn a_member_that_cannot_write_the_final_round_gives_it_to_peers_that_lost_theirs() {
-    let conditions = || -> Verdict<_> {
+    let conditions = |fault| -> Verdict<_> {
         let mut world = closed_on_a_chosen_round()?;
         world.run_blocks(11)?;
         (1..3).try_for_each(|peer| world.wipe(peer))?;
-        world.inject(Fault::WriteErrors { node: 0 })?;
+        world.inject(fault)?;
         world.start(0)?;
         world.run_us(30_000_000)?;
         let meanwhile = world.status_of(1)?.condition;
@@ -81,5 +81,12 @@ fn a_member_that_cannot_write_the_final_round_gives_it_to_peers_that_lost_theirs
         world.run_us(30_000_000)?;
         Ok([meanwhile, world.status_of(1)?.condition])
     };
-    assert_eq!(conditions().unwrap(), [Condition::Settled; 2]);
+    for fault in [
+        Fault::WriteErrors { node: 0 },
+        Fault::FullDisk { node: 0 },
+        Fault::ReadOnlyDisk { node: 0 },
+        Fault::HungDisk { node: 0 },
+    ] {
+        assert_eq!(conditions(fault).unwrap(), [Condition::Settled; 2], "{fault:?}");
+    }
 }
