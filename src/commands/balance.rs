@@ -65,7 +65,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     }
     let client = args.node.client()?;
     super::block_on(async {
-        let manifest = client.newest_manifest().await?;
+        let manifest = client.newest_manifest().await?.on_its_word();
         let address = address.in_head(manifest.head_id())?;
         let client = client.in_asset(args.asset.among(&manifest.units())?.asset);
         if args.last_saved {
@@ -87,7 +87,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 }
 
 async fn of_owner(client: Client, owner: PublicKey, args: &Args, out: Output) -> Result<()> {
-    let manifest = client.newest_manifest().await?;
+    let manifest = client.newest_manifest().await?.on_its_word();
     let (head, unit) = (manifest.head_id(), args.asset.among(&manifest.units())?);
     let (client, show) =
         (client.in_asset(unit.asset), |amount: i128| unit.show(amount.unsigned_abs()));

@@ -12,7 +12,7 @@ use headwater_wallet::Verifier;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, NodeArgs, naming_stalls, within};
+use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
 use super::prepared::Prepared;
 use crate::output::Output;
 
@@ -51,6 +51,8 @@ pub struct Args {
     timeout: Option<u32>,
     #[command(flatten)]
     node: NodeArgs,
+    #[command(flatten)]
+    ledger: LedgerArgs,
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
@@ -60,10 +62,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
     let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
-    let manifest = match &args.manifest {
+    let shown = within(patience, client.newest_manifest()).await?;
+    let trusted = match &args.manifest {
         Some(file) => read_manifest(file)?,
-        None => within(patience, client.newest_manifest()).await?,
+        None if args.account == args.account.plain().into() => shown.on_its_word(),
+        None => shown.first(),
     };
+    let manifest =
+        args.ledger.follow_amendments(&client.for_head(trusted.head_id()), trusted).await?;
     let (head, client) = (manifest.head_id(), &client.for_head(manifest.head_id()));
     let account = args.account.in_head(head)?;
     let book = args.book.map(|it| it.in_head(head)).transpose().context("--book")?;

@@ -33,13 +33,16 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let timeout = args.timeout.map(|seconds| Duration::from_secs(seconds.into()));
     out.start_logging();
     super::block_on(naming_stalls(&client.clone(), out, async {
-        let manifest = within(timeout.unwrap_or(HEAD_TIMEOUT), client.newest_manifest()).await?;
+        let first = within(timeout.unwrap_or(HEAD_TIMEOUT), client.manifest()).await?;
         let head = fingerprint(prepared.head);
-        ensure!(manifest.head_id() == prepared.head, "{name} is for another head, {head}");
+        ensure!(first.head_id() == prepared.head, "{name} is for another head, {head}");
         let client = client.for_head(prepared.head);
+        let manifest = args.ledger.follow_amendments(&client, first.clone()).await;
         match prepared.purpose()? {
             Purpose::Rekey { rekey, transfer } => {
                 let patience = timeout.unwrap_or(HEAD_TIMEOUT);
+                // A stolen key must not wait for the ledger. The proof then says what it lacks.
+                let manifest = manifest.unwrap_or(first);
                 rekey::send((&client, manifest), rekey, transfer, patience, out).await
             }
             Purpose::Deposit { entry, transfer, .. } => {
@@ -47,7 +50,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 let deadline = Instant::now() + patience;
                 deposit::send(
                     (&prepared, entry, transfer),
-                    (client, manifest),
+                    (client, manifest?),
                     &ledger,
                     deadline,
                     out,

@@ -297,7 +297,7 @@ async fn list(
     out: Output,
 ) -> Result<()> {
     let client = node.client()?;
-    let manifest = client.newest_manifest().await?;
+    let manifest = client.newest_manifest().await?.on_its_word();
     let (address, mut offers) = (address.in_head(manifest.head_id())?, Vec::new());
     let mut query = OffersQuery { limit: Some(MAX_LIMIT), sub_accounts, ..<_>::default() };
     loop {

@@ -165,6 +165,7 @@ async fn terms_change_and_an_asset_is_added() {
     let paid = finish(&net, &approve, 1, 1).await;
     assert_refused(at(&net, 0, &rival), "not written to replace");
     net.deposit_in(&[euro], &[(member(0), 500)]).await.unwrap();
+    crate::made_up_manifests::cannot_change_an_assets_decimals(&net, euro).await;
     // With the first manifest and no ledger, as the same keys still sign.
     let (key, to) = (net.folder(member(0)).join("funds.key"), net.head_address(member(1)));
     let pay =

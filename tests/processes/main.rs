@@ -19,6 +19,7 @@ mod ledger_path;
 mod limited_answers;
 mod limited_tokens;
 mod links;
+mod made_up_manifests;
 mod main_ledger;
 mod other_heads;
 mod own_money;

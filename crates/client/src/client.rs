@@ -88,10 +88,8 @@ impl Client {
         manifest.into_first().map_err(|bad| Error::BadReply(bad.to_string()))
     }
 
-    /// With all before it. Only the first is vouched for by the head's id: a member could make up any
-    /// later one, so check those against the main ledger before believing what they sign.
-    pub async fn newest_manifest(&self) -> Result<Manifest, Error> {
-        match self.json::<Manifest>(self.get("/v1/manifest/newest")).await {
+    pub async fn newest_manifest(&self) -> Result<crate::ShownManifest, Error> {
+        let shown = match self.json::<Manifest>(self.get("/v1/manifest/newest")).await {
             Ok(newest) => {
                 newest.check().map(|()| newest).map_err(|it| Error::BadReply(it.to_string()))
             }
@@ -100,7 +98,8 @@ impl Client {
                 self.manifest().await
             }
             Err(error) => Err(error),
-        }
+        };
+        shown.map(crate::ShownManifest)
     }
 
     /// Each call has the member ask its peers again.

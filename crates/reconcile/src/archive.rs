@@ -79,12 +79,8 @@ impl Archive {
         Ok(archive)
     }
 
-    /// On the member's word. Whoever relies on the archive checks it against a manifest of their own.
+    /// The caller has a proof of `later`.
     pub(crate) fn amend(&mut self, later: Manifest) -> Result<()> {
-        ensure!(
-            later.includes(&self.manifest),
-            "the member's manifest does not follow the archive's"
-        );
         replace(&self.folder.join(MANIFEST_FILE), pretty_json(&later), Readers::Anyone)?;
         self.manifest = later;
         Ok(())

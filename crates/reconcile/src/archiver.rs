@@ -46,7 +46,8 @@ pub struct Saved {
 impl Archiver {
     /// Goes on where the archive ends. A new one starts where the member's history is whole from.
     pub async fn open(client: Client, folder: &Path) -> Result<Self> {
-        let (manifest, name) = (client.newest_manifest().await?, folder.display());
+        let (shown, name) = (client.newest_manifest().await?, folder.display());
+        let head = shown.head_id();
         create_folder(folder, Readers::OwnerOnly)?;
         let lock = File::open(folder).with_context(|| format!("cannot use {name}"))?;
         match lock.try_lock() {
@@ -54,18 +55,18 @@ impl Archiver {
             locked => locked.with_context(|| format!("cannot lock {name}"))?,
         }
         if !folder.join(MANIFEST_FILE).exists() {
-            write_manifest(&folder.join(MANIFEST_FILE), &manifest)?;
+            write_manifest(&folder.join(MANIFEST_FILE), &shown.on_its_word())?;
         }
         let archive = Archive::open(folder)?;
         ensure!(
-            archive.manifest().head_id() == manifest.head_id(),
+            archive.manifest().head_id() == head,
             "{name} is another head's: give each its own"
         );
         let last =
             archive.snapshots().map(|all| archive.rounds_after(all.end() - 1)).transpose()?;
         let chain = match last.and_then(|mut rounds| rounds.pop()) {
-            Some(last) => Chain::resume(&manifest, last.header),
-            None => Chain::new(&manifest, 0),
+            Some(last) => Chain::resume(archive.manifest(), last.header),
+            None => Chain::new(archive.manifest(), 0),
         };
         let (unwritten, written_at) = (Vec::new(), Instant::now());
         Ok(Self {
@@ -174,8 +175,7 @@ impl Archiver {
             fetched => fetched?,
         };
         if rounds.last().is_some_and(|it| it.header.edition() > self.archive.manifest().edition()) {
-            self.archive.amend(self.client.newest_manifest().await?)?;
-            self.chain.set_manifest(self.archive.manifest());
+            self.follow_amendments(&rounds).await?;
         }
         self.chain.extend(&rounds).context("the member sent false history")?;
         let has_moved = !rounds.is_empty();
@@ -185,6 +185,18 @@ impl Archiver {
             self.write()?;
         }
         Ok(has_moved)
+    }
+
+    /// Takes up the manifests that the archive's own leads to, by the end of these `rounds`.
+    async fn follow_amendments(&mut self, rounds: &[AppliedRound]) -> Result<()> {
+        let shown = self.client.newest_manifest().await?;
+        let written = self.archive.snapshots().map(|_| self.archive.last_certificate());
+        let written = written.transpose()?;
+        let later = self.unwritten.iter().chain(rounds).flat_map(|round| &round.certificate);
+        self.archive
+            .amend(shown.proven_by(self.archive.manifest(), written.iter().chain(later)))?;
+        self.chain.set_manifest(self.archive.manifest());
+        Ok(())
     }
 
     fn write(&mut self) -> Result<()> {

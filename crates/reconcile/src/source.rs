@@ -37,7 +37,7 @@ pub struct Backing {
 impl Source {
     pub async fn manifest(&self) -> Result<Manifest> {
         match self {
-            Self::Member(client) => Ok(client.newest_manifest().await?),
+            Self::Member(client) => Ok(client.newest_manifest().await?.on_its_word()),
             Self::Archive(archive) => Ok(archive.manifest().clone()),
         }
     }

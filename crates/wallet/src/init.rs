@@ -179,7 +179,7 @@ impl Setup {
         let head = archive.manifest().head_id();
         ensure!(head != self.head, "it is this head's archive, and its members have the same");
         let (settled @ HeaderRef { number, .. }, settled_ms) = settlement_of(head).await?;
-        self.verifier.vouch_for(archive.manifest(), archive.manifest().first()).await?;
+        self.verifier.vouch_for(archive.manifest()).await?;
         ensure!(
             archive.snapshots().is_some_and(|kept| kept.contains(&number)),
             "it lacks snapshot {number}, on which its head settled: run `headwater archive save`"

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use headwater_client::Client;
-use headwater_format::{Address, HeadAddress, HeadId};
+use headwater_format::{Address, HeadAddress, HeadId, Manifest};
 use headwater_http::{ServiceUrl, Token};
 use headwater_ledger_net::LedgerClient;
 use headwater_wallet::{Node, Setup, Verifier};
@@ -108,6 +108,13 @@ impl Member {
 impl LedgerArgs {
     pub fn is_given(&self) -> bool {
         self.ledger.is_some()
+    }
+
+    /// The head's newest manifest, from a `trusted` one.
+    pub async fn follow_amendments(&self, client: &Client, trusted: Manifest) -> Result<Manifest> {
+        let ledger = self.is_given().then(|| self.client()).transpose()?;
+        let newest = Verifier::new(trusted, ledger, false).follow_amendments(client).await?;
+        Ok(Arc::unwrap_or_clone(newest))
     }
 
     pub fn client(&self) -> Result<LedgerClient> {

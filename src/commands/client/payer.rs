@@ -212,15 +212,17 @@ impl PayerArgs {
             None => {
                 (!self.former.is_empty()).then(|| self.formers(shown.head_id())).transpose()?;
                 // If nothing names the head, the member could as well have made up its first manifest.
-                if self.require_head().is_ok() { shown.first() } else { &shown }.clone()
+                if self.require_head().is_ok() {
+                    shown.first()
+                } else {
+                    return Ok(shown.on_its_word());
+                }
             }
         };
         if trusted.edition() >= shown.edition() {
             return Ok(trusted);
         }
-        let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
-        let newest = Verifier::new(trusted, ledger, false).follow_amendments(client).await?;
-        Ok(Arc::unwrap_or_clone(newest))
+        self.ledger.follow_amendments(client, trusted).await
     }
 
     /// The head's assets, from --manifest or else from the member.

@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::{Router, routing::get};
 use headwater_client::Client;
 use headwater_client::api::*;
-use headwater_format::{Answer, Certificate, Transfer, encode};
+use headwater_format::{Answer, Certificate, Manifest, Transfer, encode};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -69,6 +69,7 @@ pub struct Liar {
     member: Client,
     http: reqwest::Client,
     lie: Arc<Mutex<Lie>>,
+    manifest: Arc<Mutex<Option<Manifest>>>,
     /// Has a handle for each request that it is passing on.
     requests: Arc<Mutex<Arc<()>>>,
 }
@@ -84,6 +85,7 @@ impl Liar {
             member: net.client(member(0)).unwrap(),
             http,
             lie: Arc::default(),
+            manifest: Arc::default(),
             requests: Arc::default(),
         };
         let stream = async |State(liar): State<Self>, upgrade: WebSocketUpgrade| {
@@ -96,6 +98,11 @@ impl Liar {
 
     pub fn tell(&self, lie: Lie) {
         *self.lie.lock().unwrap() = lie;
+    }
+
+    /// It gives this as the newest manifest, besides any other lie.
+    pub fn show(&self, manifest: Manifest) {
+        *self.manifest.lock().unwrap() = Some(manifest);
     }
 
     pub fn open_requests(&self) -> usize {
@@ -162,6 +169,10 @@ impl Liar {
                 StatusCode::OK,
                 serde_json::to_vec(&TransferAnswer::new(None, answer)).unwrap(),
             );
+        }
+        if let (Some(shown), "/v1/manifest/newest") = (&*liar.manifest.lock().unwrap(), uri.path())
+        {
+            return (StatusCode::OK, serde_json::to_vec(shown).unwrap());
         }
         let _open = liar.requests.lock().unwrap().clone();
         let uri = liar.altered(uri).await;

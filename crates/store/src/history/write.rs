@@ -49,8 +49,9 @@ impl Thinning {
             header.number.abs_diff(number) < CERTIFICATE_GAP_ROUNDS
                 && header.time_ms.abs_diff(time_ms) < CERTIFICATE_GAP_MS
         });
-        // A receipt cannot pass over a version 1 header without showing all of it.
-        let keeps = !is_close || header.is_v1() || header.last;
+        // A receipt cannot pass over a version 1 header without showing all of it. An archive takes a
+        // new manifest on the word of the old one's last certificate.
+        let keeps = !is_close || header.is_v1() || header.last || header.turns_to().is_some();
         if keeps {
             self.kept = Some((header.number, header.time_ms));
         }

@@ -1,13 +1,15 @@
 //! Follows the head's amendments. A member could make up a later manifest, so the main ledger must
-//! show one that has other members or keys. Former members could make up earlier history, so that
+//! show it, or the known keys sign it. Former members could make up earlier history, so that
 //! must lead to a certificate of the present ones. See `journal/former-members.md`.
 
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use headwater_client::Client;
-use headwater_format::{BadCertificate, BadReceipt, Header, HeaderProof, HeaderRef, Manifest};
+use headwater_client::{Client, ShownManifest, api::ErrorCode};
+use headwater_format::{
+    BadCertificate, BadReceipt, HeadId, Header, HeaderProof, HeaderRef, Manifest,
+};
 use headwater_reconcile::recent_certificate;
 use tokio::time::timeout;
 
@@ -17,6 +19,7 @@ use super::{Verifier, lie};
 const ASK_EVERY: Duration = Duration::from_secs(3);
 /// Payments go on while the ledger is away.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
+const NOT_ON_LEDGER: &str = "it has a manifest that the main ledger does not show";
 
 /// The newest manifest that a wallet has reason to believe.
 pub struct Known(RwLock<Arc<Manifest>>);
@@ -44,8 +47,10 @@ impl Verifier {
     pub async fn follow_amendments(&self, client: &Client) -> Result<Arc<Manifest>> {
         let shown = client.newest_manifest().await?;
         if shown.edition() > self.manifest().edition() {
-            self.vouch_for(&shown, &self.manifest()).await?;
-            self.manifest.learn(Arc::new(shown));
+            self.manifest.learn(Arc::new(match self.has_ledger() {
+                true => self.on_ledger(self.head, shown.edition()).await?,
+                false => self.certified_manifest(client, &shown).await?,
+            }));
         }
         Ok(self.manifest())
     }
@@ -70,21 +75,34 @@ impl Verifier {
         *asked_at = Some(Instant::now());
     }
 
-    /// Fails unless what the keys of `later` sign is as good as what those of `trusted` do.
-    pub(crate) async fn vouch_for(&self, later: &Manifest, trusted: &Manifest) -> Result<()> {
-        let has_same_keys = later.seating(later.edition()) <= trusted.edition();
-        let cannot_ask = self.ledger.is_none() || later.edition() == 0;
-        if (has_same_keys && cannot_ask) || self.manifest().includes(later) {
-            return Ok(());
+    /// Fails unless the head's id or the main ledger vouches for it. It may be another head's.
+    pub(crate) async fn vouch_for(&self, manifest: &Manifest) -> Result<()> {
+        if manifest.edition() > 0 {
+            let shown = self.on_ledger(manifest.head_id(), manifest.edition()).await?;
+            ensure!(shown.includes(manifest), NOT_ON_LEDGER);
         }
-        let ledger = self.ledger.as_ref().context(
-            "the head's members or keys have changed: give the main ledger's URL, or the manifest \
-             that `headwater amend fetch` writes",
-        )?;
-        let on_ledger = ledger.head(later.head_id()).await?;
-        let is_shown = on_ledger.is_some_and(|head| head.newest_manifest().includes(later));
-        ensure!(is_shown, "it has a manifest that the main ledger does not show");
         Ok(())
+    }
+
+    async fn on_ledger(&self, head: HeadId, edition: u32) -> Result<Manifest> {
+        let newest = self.ledger()?.head(head).await?.map(|head| head.newest_manifest());
+        Ok(newest.filter(|it| it.edition() >= edition).context(NOT_ON_LEDGER)?.through(edition))
+    }
+
+    /// Without the ledger, only the keys that it knows can vouch for a later manifest.
+    async fn certified_manifest(&self, client: &Client, shown: &ShownManifest) -> Result<Manifest> {
+        let certificate = match client.exit_kit().await {
+            // A limited token sees no certificate, and can still pay in the assets that it knows.
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) => return Ok(shown.first()),
+            kit => kit?.certificate,
+        };
+        let proven = shown.proven_by(&self.manifest(), [&certificate]);
+        ensure!(
+            proven.edition() >= shown.edition(),
+            "the member shows a later manifest, which the head's known keys have not signed: give \
+             the main ledger's URL, or the manifest that `headwater amend fetch` writes"
+        );
+        Ok(proven)
     }
 
     /// One that has that header's edition, unless the member lies.

@@ -1,0 +1,53 @@
+//! What a member says that its head's manifest now is. See `journal/a-made-up-manifest.md`.
+
+use headwater_format::{Certificate, HeadId, Manifest};
+
+/// Anyone can write a later manifest that keeps the head's id, with keys and assets of their choice.
+/// So this gives one out only for a stated reason.
+#[derive(Debug, Clone)]
+pub struct ShownManifest(pub(crate) Manifest);
+
+impl ShownManifest {
+    pub fn head_id(&self) -> HeadId {
+        self.0.head_id()
+    }
+
+    pub fn edition(&self) -> u32 {
+        self.0.edition()
+    }
+
+    /// The head's id vouches for it.
+    pub fn first(&self) -> Manifest {
+        self.0.first().clone()
+    }
+
+    /// The newest edition to which `certificates` lead from `trusted`. Each step takes a header that
+    /// names the later manifest, signed by every head key of the earlier one.
+    pub fn proven_by<'a>(
+        &self,
+        trusted: &Manifest,
+        certificates: impl IntoIterator<Item = &'a Certificate>,
+    ) -> Manifest {
+        let (shown, mut proven) = (&self.0, trusted.edition());
+        if !shown.includes(trusted) {
+            return trusted.clone();
+        }
+        for certificate in certificates {
+            let signers = shown.at(certificate.header.edition());
+            let next = certificate.header.next().and_then(|hash| shown.with_hash(hash));
+            let named = next.unwrap_or(signers).edition();
+            if named > proven
+                && signers.speaks_for(shown.at(proven))
+                && certificate.verify_in_its_edition(shown).is_ok()
+            {
+                proven = named;
+            }
+        }
+        shown.through(proven)
+    }
+
+    /// For a reader that nothing ties to a head, or that believes the rest of the member's answer too.
+    pub fn on_its_word(self) -> Manifest {
+        self.0
+    }
+}
