@@ -127,8 +127,25 @@ async fn members_with_many_cores_save_chained_transfers_in_order_across_a_crash(
     net.wait_until_all_saving().await.unwrap();
     tokio::join!(chain(0), chain(1), chain(2));
 
+    assert!(thread_names(&net).iter().filter(|name| *name == "network").count() >= 4);
+}
+
+/// Linux usually has 32,768 process ids, and a mass exit is tried with 3,000 nodes.
+#[tokio::test]
+async fn an_idle_node_keeps_four_threads_besides_those_of_its_network() {
+    let net = Net::funded(spec(2)).await;
+    net.send(0, 1, 5).await;
+    let few_threads = || async {
+        let mut names = thread_names(&net);
+        names.retain(|name| name != "network" && !name.starts_with("iou-"));
+        anyhow::ensure!(names.len() <= 4, "it has {names:?}");
+        Ok(())
+    };
+    wait_for(None, few_threads).await.unwrap();
+}
+
+fn thread_names(net: &Net) -> Vec<String> {
     let threads = std::fs::read_dir(format!("/proc/{}/task", net.member(member(0)).pid().unwrap()));
     let name = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("comm")).ok();
-    let names = threads.unwrap().flatten().filter_map(name);
-    assert!(names.filter(|name| name.trim() == "network").count() >= 4);
+    threads.unwrap().flatten().filter_map(name).map(|name| name.trim().to_owned()).collect()
 }

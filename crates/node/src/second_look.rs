@@ -9,14 +9,15 @@ use headwater_files::{ExitKit, KIT_FILE, UNREAD_KIT_FILE};
 use headwater_format::{Certificate, Manifest};
 use headwater_head::Event;
 use headwater_tower::Best;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::driver::Inputs;
 use crate::read_log;
 
 const PAUSE: Duration = Duration::from_secs(1);
+const TURN_PATIENCE: Duration = Duration::from_millis(100);
 /// How long after a start with errors a node goes on reading, with no close to ask for it.
 const LOOKING: Duration = Duration::from_secs(600);
 
@@ -35,13 +36,17 @@ impl Folder {
         window: &watch::Receiver<()>,
         found: &watch::Sender<Best>,
     ) {
+        // They take turns, so that the three need one thread unless one of them is slow.
+        let turn = &Mutex::new(());
         let follow = |kit: Option<&'static str>| {
             let mut window = window.clone();
             async move {
                 while until.is_none_or(|end| Instant::now() < end) || window.changed().await.is_ok()
                 {
                     let (folder, found) = (self.clone(), found.clone());
+                    let turn = timeout(TURN_PATIENCE, turn.lock()).await;
                     let _ = spawn_blocking(move || folder.read(kit, &found)).await;
+                    drop(turn);
                     sleep(PAUSE).await;
                 }
             }

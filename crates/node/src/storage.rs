@@ -2,7 +2,6 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::thread::Thread;
 
 use anyhow::{Context, Result};
 use headwater_files::{Readers, make_way, read_json, replace};
@@ -19,8 +18,8 @@ const UPGRADE_FILE: &str = "upgraded-at";
 pub struct Stored {
     pub log: Log,
     pub has_log_failed: bool,
-    /// To be unparked when the log has grown.
-    pub history: Thread,
+    /// To be notified when the log has grown.
+    pub history: Arc<tokio::sync::Notify>,
     pub db: Database,
     pub summary: Summary,
 }

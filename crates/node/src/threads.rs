@@ -12,7 +12,9 @@ use crate::voting_thread;
 const DISK_THREADS: usize = 4;
 /// For clients' reads of history, and for small files.
 const BLOCKING_THREADS: usize = 24;
-const IDLE_THREAD_LIFE: Duration = Duration::from_secs(5);
+/// A pool wakes its threads in turn, so one job a second would keep five alive that wait for 5 s.
+/// Thousands of nodes on one machine then run out of process ids.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(100);
 
 pub struct Threads {
     /// The driver, with the connections that carry votes.
@@ -89,6 +91,11 @@ impl Threads {
         .for_each(Runtime::shutdown_background);
         result
     }
+}
+
+/// A pool of one thread, which lasts as long as the process. Use `spawn_blocking` on it.
+pub fn on_demand(name: &str) -> io::Result<&'static Runtime> {
+    Ok(Box::leak(Box::new(build(Builder::new_current_thread(), name, 1)?)))
 }
 
 /// Blocking threads start on demand, and end when idle.

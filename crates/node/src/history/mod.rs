@@ -5,19 +5,20 @@ mod config;
 mod listing;
 mod offsite;
 
-use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
-use std::{fmt, io, mem::take, sync::Arc};
+use std::{fmt, io, mem::take, sync::Arc, thread};
 
 use headwater_format::Manifest;
 use headwater_store::{Backlog, Database};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
 pub(crate) use bucket::Bucket;
 pub use config::HistoryConfig;
 pub(crate) use offsite::use_bucket;
 
-use crate::clock;
+use crate::{clock, threads};
 
 /// Each step then has a few rounds to write.
 const WRITE_PAUSE: Duration = Duration::from_millis(20);
@@ -31,8 +32,8 @@ const BETWEEN_ENDS: Duration = Duration::from_secs(3600);
 const DRAWER_PARTS: usize = 1024;
 const LONGEST_ASIDE_PAUSE: Duration = Duration::from_secs(3600);
 
-/// Returns the thread to unpark when the log has grown.
-pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Thread> {
+/// Returns what to notify when the log has grown.
+pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Notify>> {
     let (keep_ms, mut next_look) = (config.keep_ms(), Instant::now());
     let expire = move |db: &Database| {
         keep_ms.inspect(|keep_ms| db.expire_history(clock::now().wall_ms, *keep_ms));
@@ -82,29 +83,36 @@ pub(crate) fn fill_from_aside(
     repeat(db, "aside", TIDY_PAUSE, step).map(drop)
 }
 
+/// Has a thread only while there is work.
 fn repeat(
     db: &Database,
     name: &'static str,
     pause: Duration,
     mut step: impl FnMut(&Database) -> io::Result<Backlog> + Send + 'static,
-) -> io::Result<Thread> {
-    let db = db.clone();
-    let run = move || {
+) -> io::Result<Arc<Notify>> {
+    let (db, pool, bell) = (db.clone(), threads::on_demand(name)?, Arc::new(Notify::new()));
+    let mut work_off = move || {
         loop {
             let stepped = step(&db);
             report(&db, name, "history cannot be written", stepped.as_ref().err());
-            match stepped {
-                Ok(Backlog::Large) => {}
-                Ok(Backlog::Some) => thread::sleep(pause),
-                Ok(Backlog::None) => {
-                    thread::park_timeout(LOOK_AROUND);
-                    thread::sleep(pause);
-                }
-                Err(_) => thread::sleep(LOOK_AROUND),
+            match stepped? {
+                Backlog::Large => {}
+                Backlog::Some => thread::sleep(pause),
+                Backlog::None => return io::Result::Ok(()),
             }
         }
     };
-    Ok(thread::Builder::new().name(name.into()).spawn(run)?.thread().clone())
+    let rung = bell.clone();
+    tokio::spawn(async move {
+        while let Ok((result, again)) = pool.spawn_blocking(move || (work_off(), work_off)).await {
+            work_off = again;
+            if result.is_ok() {
+                let _ = timeout(LOOK_AROUND, rung.notified()).await;
+            }
+            sleep(result.map_or(LOOK_AROUND, |()| pause)).await;
+        }
+    });
+    Ok(bell)
 }
 
 /// Keeps a task's error for the status, and logs when it starts and ends.

@@ -10,13 +10,14 @@ mod tests;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::thread::Thread;
 
 use headwater_format::encoded_len;
 use headwater_head::Event;
 use headwater_store::{Log, Record};
-use tokio::sync::mpsc;
+use tokio::runtime::Runtime;
+use tokio::sync::{Notify, mpsc};
 use tracing::{info, warn};
 
 pub use self::ring::{Submitter, Tray};
@@ -44,7 +45,7 @@ enum Place {
     Lent(Chore),
 }
 
-type Loan = (Box<Log>, Chore, Vec<Record>);
+type Returned = (Box<Log>, io::Result<()>);
 
 /// The core bounds what waits here: it runs only so many rounds ahead of what is durable, and none
 /// while the log has failed.
@@ -58,26 +59,16 @@ pub struct LogWriter {
     next: Option<(Chore, u64)>,
     /// None once the kernel has refused.
     tray: Option<Tray>,
-    loans: std::sync::mpsc::Sender<Loan>,
-    returns: mpsc::UnboundedReceiver<(Box<Log>, io::Result<()>)>,
-    history: Thread,
+    thread: &'static Runtime,
+    give_back: mpsc::UnboundedSender<Returned>,
+    returns: mpsc::UnboundedReceiver<Returned>,
+    history: Arc<Notify>,
 }
 
 impl LogWriter {
-    /// `history` is unparked whenever the log has grown.
-    pub fn new(log: Log, has_failed: bool, tray: Tray, history: Thread) -> io::Result<Self> {
-        let (loans, lent) = std::sync::mpsc::channel::<Loan>();
+    /// `history` is notified whenever the log has grown.
+    pub fn new(log: Log, has_failed: bool, tray: Tray, history: Arc<Notify>) -> io::Result<Self> {
         let (give_back, returns) = mpsc::unbounded_channel();
-        std::thread::Builder::new().name("log".into()).spawn(move || {
-            for (mut log, chore, records) in lent {
-                let result = match chore {
-                    Chore::Append => log.append(&records),
-                    Chore::Close => log.write_closing_frame(),
-                    Chore::Rest => log.note_rest(),
-                };
-                let _ = give_back.send((log, result));
-            }
-        })?;
         Ok(Self {
             place: Place::Here(Box::new(log)),
             waiting: VecDeque::new(),
@@ -85,7 +76,8 @@ impl LogWriter {
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
             tray: Some(tray),
-            loans,
+            thread: crate::threads::on_demand("log")?,
+            give_back,
             returns,
             history,
         })
@@ -118,8 +110,20 @@ impl LogWriter {
             tray.open().write = Some(write);
             self.place = Place::Submitted(log);
         } else {
-            let _ = self.loans.send((log, chore, records));
+            self.lend(log, chore, records);
         }
+    }
+
+    fn lend(&self, mut log: Box<Log>, chore: Chore, records: Vec<Record>) {
+        let give_back = self.give_back.clone();
+        self.thread.spawn_blocking(move || {
+            let result = match chore {
+                Chore::Append => log.append(&records),
+                Chore::Close => log.write_closing_frame(),
+                Chore::Rest => log.note_rest(),
+            };
+            let _ = give_back.send((log, result));
+        });
     }
 
     /// Lets this thread submit the write that was begun, if any. It polls again at once, unwoken.
@@ -161,7 +165,7 @@ impl LogWriter {
                 {
                     info!(%error, "io_uring cannot be used here, so a thread writes the log");
                     self.tray = None;
-                    let _ = self.loans.send((log, Chore::Append, Vec::new()));
+                    self.lend(log, Chore::Append, Vec::new());
                     return self.poll_end(cx);
                 }
                 let result = log.end_append(result);
@@ -187,7 +191,7 @@ impl LogWriter {
             return Vec::from_iter((!had_failed).then(|| Event::LogFailed(error.to_string())));
         }
         self.next = after(Chore::Close, CLOSING_PAUSE_US);
-        self.history.unpark();
+        self.history.notify_one();
         let durable = Event::Durable { records: self.records };
         std::iter::once(durable).chain(had_failed.then_some(Event::LogMended)).collect()
     }

@@ -15,7 +15,7 @@ fn word_on_disk(folder: &TempDir) -> u64 {
 async fn writer(folder: &TempDir, tray: &Tray) -> LogWriter {
     let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
     let (log, ..) = headwater_store::open(disk, Default::default(), Default::default()).unwrap();
-    let mut writer = LogWriter::new(log, false, tray.clone(), std::thread::current()).unwrap();
+    let mut writer = LogWriter::new(log, false, tray.clone(), Arc::default()).unwrap();
     begin(&mut writer, 1);
     assert!(matches!(end(&mut writer).await[..], [Event::Durable { records: 1 }]));
     writer
