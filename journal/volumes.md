@@ -29,7 +29,7 @@ A store that dropped a posting would make a member deny a saved transfer, and a 
 - One damaged page condemns its whole volume, whose rounds are then `not_here_yet` until their parts are indexed again.
 - Each node of a group has its own volumes, so that none deletes what a mate relies on.
 
-A node with no object store does none of this. **The main job's p99 and peak with a store have not been measured.**
+**The main job's p99 and peak with a store have not been measured.**
 
 ## Measurements
 
@@ -62,10 +62,37 @@ The same run squeezed into 5 minutes, with eleven faults, `history_mib = 16` and
 - We first gave volumes a floor of 64 MiB, which kept them out of every test of real members. Without it, those tests showed that a new disk did not compare an adopted volume with the store's listing, and named no snapshots for a lost part.
 - All of a local run is read for any of its rounds. Cutting volumes of one size from the huge run that an upgrade finds would have taken quadratic time, so such a run becomes one volume.
 
+## Under faults
+
+A model tester ran two members against a small S3 server, on a bucket and disks that 0.7.0 had written. All the while it looked up and resent old transfers, sent rivals of them, and read receipts and a feed.
+The store was away, hung, slow, flaky, empty, forgetful or garbling. It lost, spoilt or swapped pieces, lost labels, its whole index or a part, and went back in time.
+The node was killed at five steps of a move, and got old and new disks. With a peer that kept all history, no answer was wrong in those 18 faults, and all answers were back within 42 s.
+
+With a peer that kept none, the garbling store showed a loss that 0.7.0 has too. A part that read as damaged was salvaged, and then found sound and counted as stored again.
+A damaged object was deleted once its rounds were in stored parts, and that part itself counted as one. A second garbled reply then deleted the only copy. Now only other parts count.
+
+Reading the code showed a wrong answer beside it. An owner's last saved total took unsaved rounds back out without their offers, which that total counts. Both have tests that failed first.
+
+`a_node_settles_once_the_store…` had once timed out at a node that had already settled. Four copies on one core showed it in one run of ten. The node had salvaged the final rounds from log files that were cut and not yet reused,
+so it was halted for only 12 ms, and needed no store. That is right, and the test's premise was wrong. It now trades until no log file has those rounds.
+
+## With a limit on age, and with no store
+
+Under `keep_days`, a volume spans at most a sixteenth of the limit, and expires as a whole. Expiring its parts one by one would have needed the catalog, and so the store, at every start.
+No volume is begun for the oldest eighth. Otherwise a large one would be overtaken by the limit, given up and begun again for ever.
+
+| With no store | Verdict |
+|---|---|
+| A built-in folder as the store | Not built. It writes each part twice, makes every old resend ask twice, and its merges could eat the room that is kept for an exit. |
+| Subfolders that a start lists | Not built. It ends ext4's refusals, but a start and memory still grow, by 375 bytes a part. |
+| *Drawers*, whose names say their rounds | Chosen. A year has 8,000 names, and at most 64 drawers are known part by part. New parts become durable as before, and are only moved later. |
+
+The index of such a node stays on its disk, in a few files. It is a tenth of the history beside it.
+
 ## What is left
 
 1. An audited run of an hour, and the cost to the main job.
 2. Filling in from peers is unchanged, at one offer at a time. Asking for the next offer while one is checked should fill a thin link, but rounds share that link, and would wait behind it. It needs a link of its own.
-3. A node with `keep_days` makes no volumes, and one with no store still has all its parts in one folder.
+3. A volume that a lost disk left in the store, and that no later disk adopts, stays there unless it expires.
 4. Parts that 0.7.0 put in the store stay in its top folder, which each daily audit lists whole.
 5. Errands share one queue of 1,024, so a client that sends many unknown inputs can delay others' old look-ups.

@@ -71,4 +71,4 @@ A process test assumed that a process has stopped once `SIGSTOP` is sent, which 
 
 Two gaps remain. Those stories no longer sample the feed while a wallet catches up, and no process test runs the service's filter for a late sweep.
 
-One failure has no known cause. `a_node_settles_once_the_store…` once timed out on a saturated machine, at a node that had already settled.
+`a_node_settles_once_the_store…` once timed out on a saturated machine, because [its premise did not always hold](volumes.md#under-faults).
