@@ -70,11 +70,13 @@ The node was killed at five steps of a move, and got old and new disks. With a p
 
 With a peer that kept none, the garbling store showed a loss that 0.7.0 has too. A part that read as damaged was salvaged, and then found sound and counted as stored again.
 A damaged object was deleted once its rounds were in stored parts, and that part itself counted as one. A second garbled reply then deleted the only copy. Now only other parts count.
+While such a store garbles and no peer has the rounds, answers are `history_gone`, which is not final. They were right again 25 s after it stopped.
 
 Reading the code showed a wrong answer beside it. An owner's last saved total took unsaved rounds back out without their offers, which that total counts. Both have tests that failed first.
 
 `a_node_settles_once_the_store…` had once timed out at a node that had already settled. Four copies on one core showed it in one run of ten. The node had salvaged the final rounds from log files that were cut and not yet reused,
 so it was halted for only 12 ms, and needed no store. That is right, and the test's premise was wrong. It now trades until no log file has those rounds.
+That never ended in two runs of three, because the log reused its newest free file first, and so could keep the oldest for good. It now takes the oldest.
 
 ## With a limit on age, and with no store
 

@@ -141,8 +141,9 @@ impl Catalog {
         (wanted_bytes, paced_bytes.max(STEP_BYTES as u64).min(wanted_bytes))
     }
 
+    /// The oldest, or its transfers could stay on the disk long after history has let them expire.
     fn take_free_segment(&mut self) -> Option<SegmentId> {
-        self.free_segments().pop().inspect(|id| _ = self.stock.used.remove(id))
+        self.free_segments().first().copied().inspect(|id| _ = self.stock.used.remove(id))
     }
 
     fn free_segments(&self) -> Vec<SegmentId> {
