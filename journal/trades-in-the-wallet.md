@@ -49,6 +49,12 @@ A caller's own early `retract` at first stayed pending until the height came. A 
   Each rule is now removed against the format's table of cheats, where this one names the second.
 - The first timing run failed with "no receipt" for a saved transfer. Holds are logged with the next step's sync, and receipts took the newest set, whose headers the log might lack. They now take the newest set that is logged.
 
+## A price that passed for a sweep
+
+A model tester's taker signed its own link, with a reference that read like an old wallet's memo of a sweep. The head refuses that memo only on a transfer's sole output, while the feed believed it on any.
+So the maker was told not to credit the price, and with a loan's memo a price of 1 was not listed at all. A reference now counts as a memo only in a round from before version 3.
+Refusing more references in the head would also have worked, but changes the format for what is only a reader's mistake.
+
 ## camt.053
 
 Version 001.08 is written with format strings, as it is 30 fixed elements. Generated bindings would add thousands of types to the build.

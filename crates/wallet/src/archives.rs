@@ -103,7 +103,10 @@ impl Reader {
         let wanted = rounds.iter().filter(|round| round.header.number >= first);
         let found: Vec<_> =
             wanted.flat_map(|it| movements(it, Party::Address(of.account))).collect();
-        let (swept_in, spends) = (sweeps_in(&found), spends_in(found));
+        let old = rounds.iter().rfind(|it| it.header.accounts_root().is_none());
+        let has_memos = |snapshot| old.is_some_and(|it| snapshot <= it.header.number);
+        let swept_in = sweeps_in(found.iter().filter(|it| has_memos(it.cursor.snapshot)));
+        let spends = spends_in(found);
         let is_last = through == self.settled;
         Ok(Event::Spends(Spends { spends, swept_in, through, is_last, ..Spends::default() }))
     }

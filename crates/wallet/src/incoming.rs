@@ -237,7 +237,8 @@ impl<'a> Feed<'a> {
             }
             let own = feed.movements.into_iter().filter(|it| it.cursor.snapshot <= last);
             payments.extend(own.filter_map(|it| {
-                Incoming::of(it, (self.name, &formers), &self.service.manifest())
+                let has_memos = members.verifier.has_memos(&it);
+                Incoming::of(it, (self.name, &formers), &self.service.manifest(), has_memos)
             }));
         }
         payments.retain(|it| it.at.snapshot <= through);

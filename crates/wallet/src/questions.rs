@@ -234,7 +234,7 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
                 Ok(feed) => Spends {
                     gone_until_ms: None,
                     ends_memos: false,
-                    swept_in: sweeps_in(&feed.movements),
+                    swept_in: sweeps_in(feed.movements.iter().filter(|it| verifier.has_memos(it))),
                     spends: spends_in(feed.movements),
                     through: feed.through,
                     is_last: feed.end.is_some(),
@@ -307,8 +307,11 @@ async fn entries(client: Client, Pocket { address, asset }: Pocket) -> Result<Ve
     }
 }
 
-/// The sweeps that an address got before the first of its spends among these.
-pub fn sweeps_in(movements: &[Movement]) -> Vec<(TransferId, Address)> {
+/// The sweeps that an address got before the first of its spends among these, which must be from
+/// before version 3.
+pub fn sweeps_in<'a>(
+    movements: impl IntoIterator<Item = &'a Movement>,
+) -> Vec<(TransferId, Address)> {
     let mut sweeps = Vec::new();
     for Movement { id, kind, .. } in movements {
         match kind {

@@ -200,6 +200,12 @@ impl Verifier {
         self.links_from.load(Relaxed) <= snapshot
     }
 
+    /// Whether its round is from before version 3. That is exact for a movement of [`Self::feed`],
+    /// which has seen the round's header.
+    pub(crate) fn has_memos(&self, movement: &Movement) -> bool {
+        !self.has_only_links_from(movement.cursor.snapshot)
+    }
+
     pub(crate) fn settled(&self) -> Option<u64> {
         self.settled.get().map(|it| it.header.number)
     }

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use headwater_devnet::wait_for;
 use headwater_files::{Readers, write_new};
 use headwater_format::{Address, Output};
+use headwater_wallet::engine::old::Memo;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -161,4 +162,15 @@ async fn waiting_readers_share_a_few_connections_to_the_member() {
         pages = readers => assert!(pages.iter().all(|it| it["payments"] == json!([]))),
         () = counting => panic!("each reader has a request of its own at the member"),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payer_cannot_pass_its_payment_off_as_a_sweep_or_a_loan() {
+    let firm = Firm::start(FUNDS).await;
+    let (net, payer) = (&firm.net, member(1));
+    for memo in [Memo::Moved, Memo::Lent, Memo::Repaid] {
+        let output = Output { reference: memo.reference([0; 7]), ..Output::new(1, firm.account) };
+        net.save(payer, &net.prepare(payer, output).await.unwrap()).await.unwrap();
+    }
+    assert_eq!(names(&listed(&firm, &mut "0".into()).await), ["received"; 4]);
 }

@@ -80,18 +80,20 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    /// None for what is not new to the address.
+    /// None for what is not new to the address. Only a round from before version 3 `has_memos`.
+    /// Since then, a reference that reads like one is just its payer's choice.
     pub fn of(
         movement: Movement,
         (account, formers): (&str, &[Address]),
         manifest: &Manifest,
+        has_memos: bool,
     ) -> Option<Self> {
         let Movement { cursor: at, time_ms, id: transfer, address, asset, amount, kind } = movement;
         let (mut trade, show) = (Trade::default(), |it| Some(Offer::new(it, manifest).into()));
         let (kind, entry, reference_hex, from) = match kind {
             MovementKind::Deposit { entry, .. } => (Kind::Deposit, entry, Vec::new(), Vec::new()),
             MovementKind::Received { entry, reference, from, is_change: false }
-                if !Memo::is_loan(amount, &reference) =>
+                if !(has_memos && Memo::is_loan(amount, &reference)) =>
             {
                 // What a customer had at the former address was credited when it came in there.
                 let is_former = |it: &Address| {
@@ -102,7 +104,7 @@ impl Incoming {
                 let is_carrier = |it: &Address| {
                     it.owner == address.owner && it.account() == Address::carrier(it.owner)
                 };
-                let is_sweep = Memo::in_reference(&reference) == Some(Memo::Moved)
+                let is_sweep = (has_memos && Memo::in_reference(&reference) == Some(Memo::Moved))
                     || from.iter().all(|it| *it == address || is_former(it) || is_carrier(it));
                 (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
             }
