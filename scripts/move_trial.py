@@ -12,7 +12,7 @@ from typing import Any
 
 from headwater import Address
 
-ASSETS = ([], ["--asset", "EUR"], ["--asset", "BOND"])
+ASSETS: tuple[list[str], ...] = ([], ["--asset", "EUR"], ["--asset", "BOND"])
 
 
 class Firm:
