@@ -35,6 +35,21 @@ The payments use the commands' engine, with ids made from the old head, the addr
 Our first sketch gave each wallet a carrier of its own, to keep two wallets' money apart. But a second run with one more account in the file would then have had a new book, and paid everyone again.
 So a firm has one carrier and one book, and each load has a sub-account of it.
 
+A model reader who had not written it then found that the deposit's id still depended on the file. A run that stopped after its deposit, and was repeated with one more account,
+deposited everything again, and left the first deposit at the carrier. Depositing only what the carrier lacks would mend that, but two wallets that move at once would then count each other's money.
+So the new journal notes each load before its deposit, and an account that is added later makes a load of its own.
+
+## How long it takes
+
+`scripts/move_trial.py` moves one account whose customers each have three assets, between two heads of three members with 1 s blocks. Each figure is one run on a 32-core Zen 5 machine that was saturated with builds.
+
+| Customers | Balances | The move, from the final settlement | A second run |
+|---|---|---|---|
+| 100 | 300 | 12.8 s | Under 0.1 s |
+| 50,000 | 150,000 | 21.7 s | 0.4 s |
+
+The goal was 30 blocks. The deposits take 13 of them, and run side by side. The payments took 9 s, which is under one block of 20 s. Both runs were made before loads were noted in the journal.
+
 ## What is left
 
 - The owner's key must be on a machine with a network. The deposits and the `Rekey`s could be signed offline, but the payments would need a hot key at the carrier.

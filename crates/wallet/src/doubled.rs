@@ -32,3 +32,7 @@ fn read_with<T>(path: &Path, decode: impl Fn(&[u8]) -> Result<T>) -> Result<T> {
     let (first, second) = bytes.split_at(bytes.len() / 2);
     parse(first).or_else(|_| parse(second)).with_context(name)
 }
+
+pub fn read_if_there<T: BorshDeserialize>(path: &Path) -> Result<Option<T>> {
+    path.try_exists()?.then(|| read(path)).transpose()
+}

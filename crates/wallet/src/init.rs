@@ -16,7 +16,7 @@ use crate::journal::Contents;
 use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::verifier::Settlement;
-use crate::{Journal, Node, Setup, Time, doubled, keys};
+use crate::{Journal, Node, Setup, Time, keys, moving};
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -28,28 +28,7 @@ pub enum Past {
     In(Vec<PathBuf>),
 }
 
-/// In a journal: its head, and the earlier heads whose ids it was given.
-const FOLLOWS_FILE: &str = "follows";
-
 impl Setup {
-    /// As [`Self::init`] after `folders`, which must be of `old_head`. It is safe to repeat.
-    pub async fn follow(&self, old_head: HeadId, folders: Vec<PathBuf>) -> Result<()> {
-        if Journal::check_exists(&self.journal).is_err() {
-            self.init(Past::In(folders)).await?;
-        }
-        let file = self.journal.join(FOLLOWS_FILE);
-        let follows: Option<(HeadId, Vec<HeadId>)> =
-            file.exists().then(|| doubled::read(&file)).transpose()?;
-        ensure!(
-            follows.is_some_and(|(head, earlier)| head == self.head && earlier.contains(&old_head)),
-            "the journal {} was not made to follow head {}, so ids could be paid again: name a new \
-             `journal` in the wallet's file, and give that head's journal as --after",
-            self.journal.display(),
-            fingerprint(old_head)
-        );
-        Ok(())
-    }
-
     pub async fn init(&self, past: Past) -> Result<()> {
         Journal::check_is_free(&self.journal)?;
         let folders = match past {
@@ -116,7 +95,7 @@ impl Setup {
             }
             archives::write(folder, &archived)?;
             let heads = Vec::from_iter(archived.iter().map(|it| it.head).chain(old_head));
-            doubled::write(&folder.join(FOLLOWS_FILE), &(self.head, heads))?;
+            moving::note_earlier_heads(folder, self.head, heads)?;
             Ok(tasks)
         })
     }

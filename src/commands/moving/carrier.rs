@@ -12,7 +12,6 @@ use headwater_wallet::Command;
 use headwater_wallet::engine::{Action, Order, Reply, Request, Signer};
 use tokio::time::{Duration, Instant};
 
-use super::estate::Holding;
 use crate::commands::client::{HEAD_TIMEOUT, Member, saved_by, why_unpaid, within};
 use crate::commands::deposit;
 use crate::output::Output;
@@ -27,8 +26,7 @@ pub struct Carrier<'a> {
 }
 
 impl Carrier<'_> {
-    pub async fn carry(&self, holdings: &[&Holding]) -> Result<()> {
-        let balances: Vec<_> = holdings.iter().flat_map(|it| &it.balances).copied().collect();
+    pub async fn carry(&self, balances: Vec<Entry>) -> Result<()> {
         if balances.is_empty() {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! What a firm's accounts had in a head that has settled.
+//! What an owner had in a head that has settled.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -15,26 +15,15 @@ use crate::output::Output;
 pub struct Estate {
     pub manifest: Manifest,
     pub snapshot: u64,
-    pub accounts: Vec<Holding>,
-}
-
-/// One account's part.
-pub struct Holding {
-    pub account: Address,
-    /// The last that it had.
-    pub key: Option<PublicKey>,
-    /// One for each address and asset. An open offer counts as its maker's.
-    pub balances: Vec<Entry>,
-    /// From the heads before that one, so that their addresses stay good too.
-    pub signposts: Vec<Address>,
+    sums: BTreeMap<(Address, Asset), u64>,
+    records: BTreeMap<Address, Account>,
 }
 
 impl Estate {
-    /// `accounts` all belong to `owner`.
     pub async fn read(
         (data, archive): (Option<&Path>, Option<&Path>),
         verifier: &Verifier,
-        (owner, accounts): (PublicKey, &[Address]),
+        owner: PublicKey,
         out: Output,
     ) -> Result<Self> {
         let archive = archive.map(Archive::open).transpose().context("--archive")?;
@@ -69,23 +58,26 @@ impl Estate {
         for entry in spendable.chain(offers.iter().map(|it| it.entry)) {
             *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
         }
-        let rekeyed: Vec<_> = state.records_of(owner).filter(|it| it.1.rekeys > 0).collect();
-        let holding = |&account: &Address| Holding {
-            account,
-            key: state.record(&account).unwrap_or(Account::initial(&account)).key,
-            balances: (sums.range((account, Asset::COIN)..))
-                .take_while(|((address, _), _)| account.covers(address))
-                .map(|(&(address, asset), &amount)| Entry { amount, address, asset })
-                .filter(|entry| entry.amount > 0)
-                .collect(),
-            signposts: rekeyed
-                .iter()
-                .map(|it| it.0)
-                .filter(|it| it.is_signpost_of(account))
-                .collect(),
-        };
-        let accounts = accounts.iter().map(holding).collect();
-        Ok(Self { manifest, snapshot: last.number, accounts })
+        let records = state.records_of(owner).collect();
+        Ok(Self { manifest, snapshot: last.number, sums, records })
+    }
+
+    /// One for each address and asset. An open offer counts as its maker's.
+    pub fn balances(&self, is_wanted: impl Fn(&Address) -> bool) -> Vec<Entry> {
+        let all =
+            self.sums.iter().map(|(&(address, asset), &amount)| Entry { amount, address, asset });
+        all.filter(|it| it.amount > 0 && is_wanted(&it.address.account())).collect()
+    }
+
+    pub fn last_key(&self, account: Address) -> Option<PublicKey> {
+        self.records.get(&account).map_or(account.account, |it| it.key)
+    }
+
+    /// Those from the heads before this one too. This head's is the last.
+    pub fn signposts(&self, account: Address) -> impl Iterator<Item = Address> {
+        let standing = self.records.iter().filter(|it| it.1.rekeys > 0).map(|it| *it.0);
+        let earlier = standing.filter(move |it| it.is_signpost_of(account));
+        earlier.chain([account.signpost(self.head().tag())])
     }
 
     pub fn head(&self) -> HeadId {

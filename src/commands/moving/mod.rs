@@ -6,7 +6,7 @@ mod estate;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use headwater_files::read_key;
 use headwater_format::{Address, Amounts, Asset, Entry, PublicKey, Rekey, SecretKey, Sum};
 use headwater_wallet::Setup;
@@ -46,36 +46,28 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let owner = key.public();
     let (own, others): (Vec<_>, Vec<_>) =
         setup.addresses().into_iter().partition(|it| it.1.owner == owner);
-    let mut accounts: Vec<_> = own.iter().map(|it| it.1).collect();
-    // A deposit's id must not depend on the accounts' names.
-    accounts.sort();
+    let accounts: Vec<_> = own.iter().map(|it| it.1).collect();
     ensure!(!accounts.is_empty(), "--key is the owner key of none of the wallet's accounts");
     let sources = (args.data.as_deref(), args.archive.as_deref());
-    let estate = Estate::read(sources, &setup.verifier, (owner, &accounts), out).await?;
-    let old_head = estate.head();
-    let balances = || estate.accounts.iter().flat_map(|it| &it.balances);
-    let sums: Amounts = balances().map(Entry::value).collect();
-
-    let member = Member::of_wallet(setup).await?;
-    for (asset, _) in sums.iter() {
-        member.verifier.manifest().min_deposit(asset).with_context(|| {
-            let code = estate.manifest.unit(asset).code;
-            format!(
-                "the accounts have {code}, which the new head lacks: add it with `headwater amend`"
-            )
-        })?;
+    let estate = Estate::read(sources, &setup.verifier, owner, out).await?;
+    let (old_head, member) = (estate.head(), Member::of_wallet(setup).await?);
+    for (asset, _) in total(&estate.balances(|it| accounts.contains(it))).iter() {
+        let unit = estate.manifest.unit(asset);
+        ensure!(
+            member.verifier.manifest().units().contains(&unit),
+            "the accounts have {}, which the new head lacks: add it with `headwater amend`",
+            unit.code
+        );
     }
-    // Until then, an account's first key is good again, though it may have been stolen.
-    for it in &estate.accounts {
-        first_rekey(&member, &key, (it.account, it.key), out).await?;
+    let mut unmoved = Vec::new();
+    for &account in &accounts {
+        // Until then its first key is good again, though that may have been stolen.
+        first_rekey(&member, &key, (account, estate.last_key(account)), out).await?;
+        let asking = member.verifier.has_moved(&member.client, account.named(old_head));
+        unmoved.extend((!within(HEAD_TIMEOUT, asking).await?).then_some(account));
     }
     setup.follow(old_head, [args.after, Vec::from_iter(args.archive)].concat()).await?;
 
-    let mut unmoved = Vec::new();
-    for it in &estate.accounts {
-        let asking = member.verifier.has_moved(&member.client, it.account.named(old_head));
-        unmoved.extend((!within(HEAD_TIMEOUT, asking).await?).then_some(it));
-    }
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     let ledger_patience = Duration::from_secs(args.timeout.into());
     let carrier = Carrier {
@@ -86,32 +78,47 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         ledger_patience,
         out: out.for_step(),
     };
-    carrier.carry(&unmoved).await?;
-    for it in unmoved {
-        // The old head's comes last, as it also tells the next run that this account is done.
-        for &signpost in it.signposts.iter().chain([&it.account.signpost(old_head.tag())]) {
+    let mut loads = setup.loads_to_move(unmoved.clone())?;
+    loads.retain(|load| load[0].owner == owner);
+    let is_done = |it: &Address| accounts.contains(it) && !unmoved.contains(it);
+    for load in loads.iter().filter(|load| !load.iter().all(is_done)) {
+        carrier.carry(estate.balances(|it| load.contains(it))).await?;
+        for signpost in load.iter().flat_map(|it| estate.signposts(*it)) {
             first_rekey(&member, &key, (signpost, None), out).await?;
         }
     }
-
-    let (amount, assets) = (sums.of(Asset::COIN), estate.manifest.other_sums(&sums));
-    let [moved, left] = [own, others].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
-    let (count, snapshot) = (balances().count(), estate.snapshot);
-    let mut text = format!(
-        "the new head has the {count} balances of the old head's snapshot {snapshot}, {} in all",
-        Sum::list(amount, &assets)
-    );
-    if !left.is_empty() {
-        text += &format!("\nNOT moved, as they need their own owner's --key: {}", left.join(", "));
-    }
-    out.result(
-        &json!({
-            "head": setup.head, "earlier_head": old_head, "snapshot": snapshot, "accounts": moved,
-            "not_moved": left, "balances": count, "amount": amount.to_string(), "assets": assets,
-        }),
-        text,
-    );
+    let names = [own, others].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
+    report(&estate, &[accounts, loads.concat()].concat(), names, out);
     Ok(())
+}
+
+fn total(balances: &[Entry]) -> Amounts {
+    balances.iter().map(Entry::value).collect()
+}
+
+fn report(estate: &Estate, moved: &[Address], [own, others]: [Vec<String>; 2], out: Output) {
+    let [carried, rest] = [true, false].map(|is| estate.balances(|it| moved.contains(it) == is));
+    let [(amount, assets), (rest_amount, rest_assets)] = [total(&carried), total(&rest)]
+        .map(|sums| (sums.of(Asset::COIN), estate.manifest.other_sums(&sums)));
+    let (count, snapshot, all) = (carried.len(), estate.snapshot, Sum::list(amount, &assets));
+    let mut text = format!(
+        "the new head has {count} balances of the old head's snapshot {snapshot}, {all} in all"
+    );
+    if !rest.is_empty() {
+        let rest = Sum::list(rest_amount, &rest_assets);
+        text +=
+            &format!("\nthe owner's other addresses had {rest}, which this wallet does not move");
+    }
+    if !others.is_empty() {
+        text +=
+            &format!("\nNOT moved, as they need their own owner's --key: {}", others.join(", "));
+    }
+    let value = json!({
+        "earlier_head": estate.head(), "snapshot": snapshot, "accounts": own, "not_moved": others,
+        "balances": count, "amount": amount.to_string(), "assets": assets,
+        "at_other_addresses": { "amount": rest_amount.to_string(), "assets": rest_assets },
+    });
+    out.result(&value, text);
 }
 
 /// Does nothing if the owner has set a key in this head, which would be a newer one.

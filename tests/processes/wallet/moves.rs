@@ -103,6 +103,11 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
         let address = account.sub_account(sub);
         net.pay(member(0), Entry { amount, address, asset }.into()).await.unwrap();
     }
+    let spare = SecretKey::generate();
+    write_key(&folder.join("spare.key"), &spare).unwrap();
+    net.pay(member(0), Output::new(6, Address::new(account.owner, Some(spare.public()))))
+        .await
+        .unwrap();
     let strangers = Address::new(account.owner, Some(SecretKey::generate().public()));
     net.pay(member(1), Output::new(5, strangers)).await.unwrap();
     firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": [7, 8] })).await;
@@ -134,13 +139,20 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
 
     let moving = |home: &Path| {
         assert_fails(home, &format!("{command} --timeout 0"), "run the same command again");
-        let moved = run(home, &command);
-        assert_eq!((&moved["balances"], &moved["accounts"]), (&json!(4), &json!(["desk"])));
+        // An account that was forgotten is added while the first deposits are under way.
+        let mut config = config.clone();
+        config["accounts"]["spare"] = json!({ "key": "../spare.key", "owner": account.owner });
+        std::fs::write(home.join("both.toml"), toml::to_string(&config).unwrap()).unwrap();
+        let moved = run(home, &format!("{command} --config both.toml"));
+        assert_eq!(
+            (&moved["balances"], &moved["accounts"]),
+            (&json!(5), &json!(["desk", "spare"]))
+        );
     };
     let wallet = firm.serve("next", &config, moving).await;
     run(&wallet.home, &format!("{command} --journal lost"));
     assert_eq!(firm.balances_in(1).await, before);
-    assert_eq!(firm.owned_in(1).await, FUNDS - 250 + 70 + 80);
+    assert_eq!(firm.owned_in(1).await, FUNDS - 250 + 70 + 80 + 6);
 
     let thief = format!("--from {account} --key {}", folder.join("desk.key").display());
     let theft = firm.run_in(1, &format!("pay {} 1 {thief}", firm.payee)).unwrap_err();
