@@ -8,7 +8,7 @@ use headwater_client::Client;
 use headwater_client::api::AmendmentStep;
 use headwater_devnet::{Plan, Process, wait_for};
 use headwater_files::read_key;
-use headwater_format::{Address, Answer, Entry, Output, Refusal, TransferId, encode};
+use headwater_format::{Address, Answer, Entry, Output, Refusal, Rekey, TransferId, encode};
 use headwater_guard::fuel_plan;
 use serde_json::Value;
 
@@ -70,9 +70,13 @@ async fn finish(net: &Net, approve: &str, last: usize, edition: u32) -> Vec<Tran
 }
 
 async fn fuel(net: &Net, key: &Path) {
+    fuel_times(net, key, 1).await;
+}
+
+async fn fuel_times(net: &Net, key: &Path, times: u64) {
     let address = Address::owner_only(read_key(key).unwrap().public());
     let amounts = fuel_plan(&net.plan().spec.terms).into_iter();
-    let entries: Vec<_> = amounts.map(|amount| Entry::new(amount, address)).collect();
+    let entries: Vec<_> = amounts.map(|amount| Entry::new(amount * times, address)).collect();
     net.ledger_admin().unwrap().faucet(&entries).await.unwrap();
 }
 
@@ -195,12 +199,18 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
     copy_kit(&net, 1).await;
 
     let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
-    let approve = propose(&net, "next.json", &format!("--card {}", card.display()));
+    let approve =
+        propose(&net, "next.json", &format!("--card {} --term dispute-fee=200000", card.display()));
+    assert_refused(at(&net, 1, &approve), "the watchtower's fuel key: it has no final reserve");
+    let other = net.folder(member(0)).join("fuel.key");
+    for key in [folder.join("tower.key"), folder.join("fuel.key"), other] {
+        fuel_times(&net, &key, 20).await;
+    }
     assert_refused(at(&net, 1, &approve), "next_head_key");
     let next_keys = "next_head_key = \"new-head.key\"\nnext_fuel_key = \"new-fuel.key\"\n";
     edit_settings(&net, 1, |settings| format!("{next_keys}{settings}"));
     assert_refused(at(&net, 1, &approve), "no final reserve");
-    fuel(&net, &folder.join("new-fuel.key")).await;
+    fuel_times(&net, &folder.join("new-fuel.key"), 20).await;
     at(&net, 1, &approve).unwrap();
     let paid = finish(&net, &approve, 0, 1).await;
     replace_disk(&net, 1).await;
@@ -216,10 +226,10 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
     assert_eq!(exit_with_old_kit(&net, 1, "fuel.key"), DEPOSIT + paid.len() as u64);
 }
 
-async fn start_joiner(net: &Net, folder: &Path, api: &str) -> (Process, Client) {
+async fn start_joiner(net: &Net, folder: &Path, api: &str, stayers: &[usize]) -> (Process, Client) {
     std::fs::copy(net.root().join("next.json"), folder.join("manifest.json")).unwrap();
     let card_of = |it| card(&net.folder(member(it)), "", &addresses(net, it)).display().to_string();
-    let cards = [0, 2].map(card_of).join(" ");
+    let cards = Vec::from_iter(stayers.iter().copied().map(card_of)).join(" ");
     run(folder, &format!("configure card.json {cards} {} --api {api}", ledger(net)));
     fuel(net, &folder.join("fuel.key")).await;
     let settings = folder.join("node.toml").display().to_string();
@@ -255,7 +265,7 @@ async fn one_firm_leaves_and_another_joins() {
         });
     }
     assert_refused(at(&net, 0, &approve), "its node must run");
-    let (process, joiner) = start_joiner(&net, &folder, &api).await;
+    let (process, joiner) = start_joiner(&net, &folder, &api, &[0, 2]).await;
     assert_refused(at(&net, 1, &approve), "still owns 1000000");
     at(&net, 1, &format!("{approve} --most-owned {}", 2 * DEPOSIT)).unwrap();
     at(&net, 2, &approve).unwrap();
@@ -274,6 +284,9 @@ async fn one_firm_leaves_and_another_joins() {
         Ok(())
     };
     wait_for(Some(&process), is_saved).await.unwrap();
+    let log_of = |process: &Process| std::fs::read_to_string(process.log()).unwrap();
+    assert!(!log_of(&process).contains("has lost data"));
+    assert!(log_of(net.member(member(0))).matches("manifests differ").count() <= 2);
     replace_disk(&net, 0).await;
     check_papers(&net, &paid).await;
 
@@ -288,4 +301,65 @@ async fn one_firm_leaves_and_another_joins() {
         };
         wait_for(None, is_paid).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
+    let (net, spare) = (Net::funded(spec(2)).await, Plan::new(spec(2)).unwrap());
+    let [address, api] = [0, 1].map(|it| spare.member(member(it)).peer_address());
+    let (folder, client) = (net.root().join("joiner"), net.client(member(0)).unwrap());
+    std::fs::create_dir(&folder).unwrap();
+    run(&folder, "keygen funds.key");
+    let funds = read_key(&folder.join("funds.key")).unwrap();
+    let changes = format!("--leave 1 --card {}", card(&folder, "", &address).display());
+    let approve = propose(&net, "next.json", &changes);
+    let listed = format!("[peers]\n{} = \"{address}\"", funds.public());
+    edit_settings(&net, 0, |it| it.replace("[peers]", &listed));
+    let (process, joiner) = start_joiner(&net, &folder, &api, &[0]).await;
+
+    // Earlier members that all lie would need no signature for such a record.
+    let head = client.status().await.unwrap().member.head;
+    let rekey = async |key, count| {
+        let rekey = Rekey { account: Address::owner_only(funds.public()), key, book: None };
+        let transfer = encode(&rekey.into_body(head, count).sign([&funds]));
+        let answer = client.submit(&transfer, Duration::from_secs(30)).await.unwrap();
+        assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+    };
+    let thief = Some(net.address(member(1)).owner);
+    rekey(thief, 0).await;
+    assert_refused(at(&net, 0, &approve), "join with another funds key");
+    rekey(None, 1).await;
+    at(&net, 0, &approve).unwrap();
+    rekey(thief, 2).await;
+    at(&net, 1, &format!("{approve} --most-owned {DEPOSIT}")).unwrap();
+    let has_decided = || async {
+        let amendment = joiner.status().await?.member.amendment;
+        let decided =
+            amendment.filter(|it| it.obstacle.is_some() || it.step == AmendmentStep::Retiring);
+        decided.ok_or_else(|| anyhow::anyhow!("it has yet to reach the turn"))
+    };
+    let amendment = wait_for(Some(&process), has_decided).await.unwrap();
+    assert!(amendment.obstacle.is_some_and(|it| it.contains("signs nothing")));
+    assert_eq!(client.exit_kit().await.unwrap().certificate.header.edition(), 0);
+}
+
+#[tokio::test]
+async fn a_leavers_approval_waits_for_its_deposit() {
+    let net = Net::funded(spec(3)).await;
+    let approve = propose(&net, "next.json", "--leave 2");
+    at(&net, 0, &approve).unwrap();
+    at(&net, 2, &format!("{approve} --most-owned {DEPOSIT}")).unwrap();
+    let approving = async {
+        let is_under_way = |it: &headwater_client::api::LedgerStatus| {
+            it.deposits_waiting > 0 || it.deposits_uncredited > 0
+        };
+        net.wait_for_status(member(2), |it| it.ledger.as_ref().is_some_and(is_under_way)).await;
+        at(&net, 1, &approve).unwrap();
+    };
+    tokio::join!(async { net.deposit(&[(member(2), 2 * DEPOSIT)]).await.unwrap() }, approving);
+    let status = net.wait_for_status(member(2), |_| true).await;
+    assert_eq!(
+        status.amendment.map(|it| (it.step, it.waiting_for)),
+        Some((AmendmentStep::Approving, vec![2]))
+    );
 }

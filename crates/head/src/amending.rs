@@ -2,15 +2,19 @@
 //!
 //! Invariant: a later manifest is known only from the ledger, the member's own disk or its settings.
 
+use std::cell::Cell;
+
 use headwater_api::{AmendmentStatus, AmendmentStep, Approval};
 use headwater_format::{
-    AmendProposal, Asset, Changing, HeadView, Header, Manifest, PublicKey, decode, encode,
+    Address, AmendProposal, Amounts, Asset, Changing, Hash, HeadView, Header, Manifest, PublicKey,
+    decode, encode,
 };
 use headwater_guard::Guard;
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use crate::config::{Known, NodeKeys};
+use crate::jobs::state::SharedState;
 use crate::outbox::Outbox;
 
 type Facts = (Vec<Manifest>, Option<Approval>, bool);
@@ -24,16 +28,43 @@ pub(crate) struct Amending {
     is_approved: bool,
     has_fuel: bool,
     logged: Option<Vec<u8>>,
+    deposits: OwnDeposits,
+    /// The newest edition on the ledger when this process first saw that.
+    first_seen: Option<u32>,
+    /// A joiner's finding in the records with this root.
+    rekeyed: Cell<Option<(Hash, Option<Address>)>>,
     /// Something has changed that the log, the guard or the state must get.
     pub has_news: bool,
+}
+
+/// What the ledger shows of a leaver's deposits, beyond what it allows itself to keep.
+#[derive(Clone, Copy, Default)]
+enum OwnDeposits {
+    #[default]
+    Unknown,
+    Waiting,
+    /// Any that were absorbed are numbered below this. A view does not say whose those are.
+    Below(u64),
 }
 
 impl Amending {
     pub fn new(known: Known, funds: PublicKey, keys: NodeKeys, facts: &Summary) -> Self {
         let (approval, is_approved, has_fuel, logged) = Default::default();
+        let (deposits, first_seen, rekeyed) = Default::default();
         let keys = vec![keys];
-        let mut this =
-            Self { known, funds, keys, approval, is_approved, has_fuel, logged, has_news: true };
+        let mut this = Self {
+            known,
+            funds,
+            keys,
+            approval,
+            is_approved,
+            has_fuel,
+            logged,
+            deposits,
+            first_seen,
+            rekeyed,
+            has_news: true,
+        };
         this.copy(facts);
         this
     }
@@ -45,6 +76,7 @@ impl Amending {
             let (editions, approval, is_approved): Facts =
                 self.logged.as_deref().and_then(|it| decode(it).ok()).unwrap_or_default();
             (self.approval, self.is_approved, self.has_news) = (approval, is_approved, true);
+            self.deposits = OwnDeposits::Unknown;
             Manifest::of_editions(editions).iter().for_each(|logged| self.learn(logged));
         }
     }
@@ -71,6 +103,64 @@ impl Amending {
     pub fn on_view(&mut self, view: &HeadView) {
         view.manifest_after(&self.known.get()).into_iter().for_each(|newer| self.learn(newer));
         self.has_fuel = self.coming().is_some_and(|it| Guard::has_reserve_for(view, it));
+        let Some(head) = &view.head else { return };
+        self.first_seen.get_or_insert(head.amended.as_ref().map_or(0, |it| it.manifest.edition()));
+        self.deposits = match self.deposits {
+            _ if self.has_deposits_in(view) => OwnDeposits::Waiting,
+            OwnDeposits::Below(count) => OwnDeposits::Below(count.min(head.absorbed)),
+            _ => OwnDeposits::Below(head.absorbed),
+        };
+    }
+
+    fn leaving(&self) -> Option<&Approval> {
+        self.approval.as_ref().filter(|it| self.place_under(&it.manifest).is_none())
+    }
+
+    fn has_deposits_in(&self, view: &HeadView) -> bool {
+        self.leaving().is_some_and(|approval| {
+            let (mut own, all) =
+                (Amounts::default(), view.deposits.iter().flat_map(|it| &it.1.entries));
+            all.filter(|it| it.address.owner == self.funds)
+                .for_each(|it| own.add(it.asset, it.amount));
+            !approval.most_owned.covers(&own)
+        })
+    }
+
+    /// Those who stay could take what is credited to a leaver after the agreement.
+    fn awaits_deposit(&self, header: &Header) -> bool {
+        self.leaving().is_some()
+            && !matches!(self.deposits, OwnDeposits::Below(count) if count <= header.deposits.count)
+    }
+
+    /// Whether no earlier process can have signed under that edition, as the ledger lacked it.
+    pub fn began_before(&self, edition: u32) -> bool {
+        self.first_seen.is_some_and(|seen| seen < edition)
+    }
+
+    /// For the last state before a turn. The earlier members could have put anything there, so a
+    /// joiner builds on none in which they could spend what it will be paid.
+    pub fn may_build_on(&self, header: &Header, state: &SharedState) -> bool {
+        if self.place_under(self.known.get().at(header.edition())).is_some() {
+            return true;
+        }
+        let root = header.accounts_root().unwrap_or_default();
+        let known = self.rekeyed.get().filter(|it| it.0 == root);
+        let found = known.map_or_else(|| state.read().rekeyed_account(&self.funds), |it| it.1);
+        self.rekeyed.set(Some((root, found)));
+        found.is_none()
+    }
+
+    /// So that an honest head does not stall over [`Self::may_build_on`].
+    pub fn check_joiners(&self, next: &Manifest, state: &SharedState) -> Result<(), String> {
+        let (known, stays) = (self.known.get(), self.place_under(next).is_some());
+        let mut joiners = next.funds_keys();
+        joiners.retain(|key| stays && known.member_funded_by(key).is_none());
+        joiners.iter().find_map(|key| state.read().rekeyed_account(key)).map_or(Ok(()), |account| {
+            Err(format!(
+                "a firm that joins has replaced the key of its account {account}, which its node \
+                 could not tell from a theft: it must undo that, or join with another funds key"
+            ))
+        })
     }
 
     pub fn add_keys(&mut self, keys: NodeKeys) {
@@ -119,8 +209,9 @@ impl Amending {
     }
 
     pub fn proposal(&self, header: &Header) -> Option<Box<AmendProposal>> {
-        let Approval { manifest, most_owned } =
-            self.standing(header).filter(|_| self.has_fuel || mutant("propose-without-fuel"))?;
+        let Approval { manifest, most_owned } = self.standing(header).filter(|_| {
+            (self.has_fuel || mutant("propose-without-fuel")) && !self.awaits_deposit(header)
+        })?;
         let most = |asset| (asset, u64::try_from(most_owned.of(asset)).unwrap_or(u64::MAX));
         let limited = manifest.units().into_iter().filter(|_| self.place_under(manifest).is_none());
         let most_owned = limited.map(|unit| most(unit.asset)).collect();
@@ -146,6 +237,7 @@ impl Amending {
                 .into());
         }
         self.excess(&approval, header).map_or(Ok(()), Err)?;
+        self.deposits = OwnDeposits::Unknown;
         let approval = Approval { manifest: manifest.alone(), ..approval };
         (self.approval, self.is_approved, self.has_news) = (Some(approval), true, true);
         Ok(())
@@ -213,8 +305,20 @@ impl Amending {
             step == AmendmentStep::Approving && !proposed[member].is_some_and(counts)
         };
         let no_fuel = || "the fuel key lacks a final reserve for the new dispute fee".to_owned();
-        let obstacle =
-            own.and_then(|it| self.excess(it, header).or((!self.has_fuel).then(no_fuel)));
+        let deposit =
+            || "this member leaves, and a deposit has yet to be credited or refunded".to_owned();
+        let rekeyed = self.rekeyed.get().and_then(|it| it.1).map(|account| {
+            format!(
+                "this member joins, and signs nothing, as another key than its address's can spend \
+                 from its account {account}"
+            )
+        });
+        let obstacle = own
+            .and_then(|it| {
+                let deposit = self.awaits_deposit(header).then(deposit);
+                self.excess(it, header).or(deposit).or((!self.has_fuel).then(no_fuel))
+            })
+            .or(rekeyed);
         let waiting_for = (0..proposed.len()).filter(is_awaited).collect();
         Some(AmendmentStatus { manifest, step, waiting_for, obstacle })
     }

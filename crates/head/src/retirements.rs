@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use headwater_format::{Claim, Domain, Hash, HeadId, hash_of};
+use headwater_format::{Claim, Domain, Hash, HeadId, PublicKey, hash_of};
 use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
@@ -23,7 +23,7 @@ pub(crate) struct Retirements {
     identity: Arc<Identity>,
     own: BTreeSet<String>,
     signed: Vec<Retirement>,
-    /// By peer. They are not checked here, as they go back only to the one that sent them.
+    /// By peer. They need no check here, as they go back only to the one that sent them.
     kept: BTreeMap<u8, Vec<Retirement>>,
     logged: Option<Vec<u8>>,
 }
@@ -76,14 +76,18 @@ impl Retirements {
 
     pub fn on_announced(&mut self, peer: usize, all: Vec<Retirement>, out: &mut Outbox) {
         let kept = self.kept.entry(peer as u8).or_default();
-        let before = kept.len();
+        let (before, key) = (kept.clone(), self.identity.manifest.members[peer].keys.head);
+        let is_current = |it: &Retirement| is_signed(it, self.identity.head, key);
         for new in all.into_iter().take(MAX_RETIREMENTS) {
             let fits = kept.len() < MAX_RETIREMENTS && new.node.len() <= MAX_NAME_BYTES;
-            if fits && kept.iter().all(|it| it.node != new.node) {
-                kept.push(new);
+            match kept.iter_mut().find(|it| it.node == new.node) {
+                // The group has a new head key.
+                Some(old) if *old != new && !is_current(old) && is_current(&new) => *old = new,
+                None if fits => kept.push(new),
+                _ => {}
             }
         }
-        if kept.len() > before && !mutant("log-no-retirement") {
+        if *kept != before && !mutant("log-no-retirement") {
             let bytes = self.logged.insert(by_member::write(&self.kept, &self.identity.manifest));
             out.append(Record::Retirements(bytes.clone()));
         }
@@ -106,8 +110,18 @@ impl Retirements {
             if self.own.contains(&new.node) {
                 continue;
             }
-            let (hash, signature) = (digest(head, &new.node), new.signature);
-            if !(Claim { domain: Domain::Link, hash, key, signature }).is_valid() {
+            if !is_signed(&new, head, key) {
+                // A replaced key may have been stolen, so its word is no offence and counts for nothing.
+                let Identity { manifest, me, .. } = &*self.identity;
+                let (funds, cards) = (
+                    manifest.members[*me].keys.funds,
+                    manifest.editions().flat_map(|it| &it.members),
+                );
+                let former: BTreeSet<_> =
+                    cards.filter(|it| it.keys.funds == funds).map(|it| it.keys.head).collect();
+                if former.into_iter().any(|key| is_signed(&new, head, key)) {
+                    continue;
+                }
                 return Err("it called a node retired that this member never retired");
             }
             self.own.insert(new.node.clone());
@@ -115,6 +129,10 @@ impl Retirements {
         }
         Ok(())
     }
+}
+
+fn is_signed(Retirement { node, signature }: &Retirement, head: HeadId, key: PublicKey) -> bool {
+    Claim { domain: Domain::Link, hash: digest(head, node), key, signature: *signature }.is_valid()
 }
 
 fn digest(head: HeadId, node: &str) -> Hash {
@@ -125,6 +143,29 @@ fn digest(head: HeadId, node: &str) -> Hash {
 mod tests {
     use super::*;
     use crate::config::tests::two_members;
+
+    #[test]
+    fn retirements_go_over_to_a_groups_new_head_key() {
+        let ((config, head), none) = (two_members(), &Summary::default());
+        let mut members = head.members.clone();
+        members[0].head = headwater_ledger::testkit::key("new", 0);
+        let under = |key: &headwater_format::SecretKey| {
+            let identity = Identity::new(&config);
+            identity.known.set(head.manifest_with(&members));
+            Arc::new(identity.under(1, key.clone()))
+        };
+        let mut group = Retirements::new(Arc::new(Identity::new(&config)), none);
+        let (mut peer, out) =
+            (Retirements::new(under(&members[1].head), none), &mut Outbox::new(Default::default()));
+        group.add_own(["a".to_owned()].into());
+        for is_believed in [false, true] {
+            peer.on_announced(0, group.signed.clone(), out);
+            let mut on_old_disk = Retirements::new(under(&members[0].head), none);
+            assert_eq!(on_old_disk.on_welcome(peer.kept[&0].clone()), Ok(()));
+            assert_eq!(on_old_disk.own().contains("a"), is_believed);
+            group.reseat(under(&members[0].head));
+        }
+    }
 
     #[test]
     fn a_peer_can_hand_back_a_retirement_and_cannot_make_one_up() {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{HeadAsset, Manifest};
+use headwater_format::{HeadAsset, Manifest, PublicKey, ViewQuery};
 use headwater_head::{Event, Incarnation, NodeKeys};
 use headwater_ledger_net::LedgerClient;
 use headwater_server::Preparation;
@@ -90,6 +90,13 @@ impl Preparer {
         for HeadAsset { unit, .. } in &next.assets {
             ensure!(issued.contains(unit), "the main ledger has no such asset as {}", unit.code);
         }
+        if let Some(tower) = &setup.config.tower
+            && next.terms.dispute_fee > present.terms.dispute_fee
+        {
+            let status = crate::tower::client_for(tower).await?.status().await?;
+            let fuel = status.fuel_key.context("the watchtower must be upgraded first")?;
+            self.require_reserve(&next, fuel).await.context("the watchtower's fuel key")?;
+        }
         let keys = NodeKeys { head: setup.head_key, fuel: setup.fuel_key };
         let is_listed = |it: &NodeKeys| next.member_of(&it.head.public()).is_some();
         let next_keys = setup.next_keys.filter(is_listed);
@@ -108,15 +115,20 @@ impl Preparer {
         let member =
             crate::member_of(next, &keys.head, &keys.fuel).context("under that manifest")?;
         crate::check_keys_unused(&self.ledger, next, [member]).await?;
-        let (head, fuel) = (next.head_id(), keys.fuel.public());
+        let (known, fuel) = (self.membership.manifest.borrow().clone(), keys.fuel.public());
+        if known.members.iter().any(|card| card.keys.fuel == fuel) {
+            return Ok(());
+        }
+        self.require_reserve(next, fuel).await.context("the new fuel key")
+    }
+
+    async fn require_reserve(&self, next: &Manifest, fuel: PublicKey) -> Result<()> {
         let query =
-            headwater_format::ViewQuery { head, fuel, events_after: u64::MAX, known_final: None };
+            ViewQuery { head: next.head_id(), fuel, events_after: u64::MAX, known_final: None };
         let view = self.ledger.view(&query, None).await.context("the main ledger")?;
-        let is_present = |it: &Manifest| it.members.iter().any(|card| card.keys.fuel == fuel);
         ensure!(
-            is_present(&self.membership.manifest.borrow().clone())
-                || headwater_guard::Guard::has_reserve_for(&view, next),
-            "the new fuel key has no final reserve: pay it these entries, and wait 10 blocks: {:?}",
+            headwater_guard::Guard::has_reserve_for(&view, next),
+            "it has no final reserve under that manifest: pay it these entries, and wait 10 blocks: {:?}",
             headwater_guard::fuel_plan(&next.terms)
         );
         Ok(())

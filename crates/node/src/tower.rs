@@ -29,6 +29,12 @@ pub fn endpoints(config: &TowerConfig) -> Result<Endpoints> {
     Ok(endpoints)
 }
 
+/// For a single question.
+pub async fn client_for(config: &TowerConfig) -> Result<TowerClient> {
+    let config = config.clone();
+    tokio::task::spawn_blocking(move || client(&config, &endpoints(&config)?)).await?
+}
+
 /// Made for each connection, so that a new token or CA file needs no restart.
 fn client(config: &TowerConfig, endpoints: &Endpoints) -> Result<TowerClient> {
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;

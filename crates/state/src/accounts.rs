@@ -47,6 +47,14 @@ impl Records {
         }
     }
 
+    /// An account of `owner` from which a key can spend that is not in its address. It reads all.
+    pub fn rekeyed_account(&self, owner: &PublicKey) -> Option<Address> {
+        let own = self.0.iter().filter(|(address, _)| address.owner == *owner);
+        let rekeyed =
+            own.filter(|(address, (it, _))| it.key.is_some() && it.key != address.account);
+        rekeyed.map(|it| *it.0).min()
+    }
+
     pub fn payable(&self, to: Address) -> Address {
         if mutant("withdraw-to-replaced-keys") { to } else { self.or_initial(&to).payable(to) }
     }

@@ -197,6 +197,11 @@ impl State {
     }
 
     /// Whether `key` is the owner's, or the present key of this address's account.
+    /// See [`Records::rekeyed_account`].
+    pub fn rekeyed_account(&self, owner: &PublicKey) -> Option<Address> {
+        self.accounts.records().rekeyed_account(owner)
+    }
+
     pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
         self.accounts.records().or_initial(address).can_spend(address, key)
     }

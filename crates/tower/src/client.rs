@@ -12,7 +12,7 @@ use headwater_marks::{Contact, Reply};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES};
+use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,6 +43,14 @@ impl TowerClient {
             }
             let best = decode(&read(&at, response).await?).map(Some);
             best.with_context(|| format!("{at} is not a watchtower of this version"))
+        })
+        .await
+    }
+
+    pub async fn status(&self) -> Result<TowerStatus> {
+        self.ask(|at| async move {
+            let response = exchange(&at, self.get(&at, "/v1/status")).await?;
+            Ok(serde_json::from_slice(&read(&at, response).await?)?)
         })
         .await
     }

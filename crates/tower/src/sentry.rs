@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use headwater_files::ExitKit;
-use headwater_format::{Certificate, HeadId, HeadView, Manifest};
+use headwater_format::{Certificate, HeadId, HeadView, Manifest, PublicKey};
 use headwater_guard::{Guard, Unwanted, reserve_amount};
 use headwater_ledger_net::{Lookout, now};
 use headwater_marks::{Contact, Reply};
@@ -26,6 +26,8 @@ pub struct TowerStatus {
     /// None until the ledger has answered, as is `phase`.
     pub ledger_height: Option<u64>,
     pub phase: Option<String>,
+    /// Releases before 0.8.0 do not say.
+    pub fuel_key: Option<PublicKey>,
     /// What would keep it from winning a dispute just now, if anything.
     pub obstacle: Option<String>,
 }
@@ -48,10 +50,13 @@ struct LedgerSeen {
     number: Option<u64>,
     fuel_warning: Option<String>,
     lookout: Lookout,
+    /// The edition of an announced manifest for whose dispute fee it has no reserve.
+    too_dear: Option<u32>,
 }
 
 pub(crate) struct Sentry {
     manifest: KnownManifest,
+    fuel_key: PublicKey,
     folder: Mutex<Folder>,
     /// Until it has been written anew, the watchtower guards, but tells its member nothing.
     vault: OnceLock<Mutex<Vault>>,
@@ -70,12 +75,14 @@ impl Sentry {
     /// Only reads.
     pub fn new(
         manifest: Manifest,
+        fuel_key: PublicKey,
         folder: Folder,
         shares_fuel_key: watch::Receiver<bool>,
     ) -> anyhow::Result<Self> {
         Ok(Self {
             best: watch::Sender::new(folder.best(&manifest)?),
             manifest: KnownManifest::new(manifest),
+            fuel_key,
             folder: Mutex::new(folder),
             vault: OnceLock::new(),
             turn: Arc::default(),
@@ -195,6 +202,7 @@ impl Sentry {
         TowerStatus {
             head: self.manifest.get().head_id(),
             snapshot,
+            fuel_key: Some(self.fuel_key),
             ledger_height: ledger.as_ref().map(|seen| seen.height),
             phase: ledger.as_ref().map(|seen| seen.phase.clone()),
             obstacle: obstacle.or(behind).or(shared),
@@ -202,8 +210,13 @@ impl Sentry {
     }
 
     fn ledger_obstacle(&self) -> Option<String> {
+        let edition = self.best.borrow().as_ref().map_or(0, |it| it.header.edition());
         match &*self.ledger.borrow() {
             Some(LedgerSeen { fuel_warning: Some(why), .. }) => Some(why.clone()),
+            // The ledger goes by the old fee until it gets such a header, which a liar can give it.
+            Some(seen) if seen.too_dear == Some(edition) => {
+                Some("its fuel key has no reserve for the amended dispute fee".into())
+            }
             Some(seen) => seen.lookout.lease(now()).err().map(|lapse| lapse.text().into()),
             None => Some("it has had no word from the main ledger".into()),
         }
@@ -227,7 +240,14 @@ impl Sentry {
     pub fn on_view(&self, view: &HeadView, guard: &Guard, lookout: &Lookout) {
         self.manifest.on_view(view);
         let open = view.head.as_ref().filter(|_| !view.shows_close());
+        let announced = open.and_then(|head| head.announced());
         let now = LedgerSeen {
+            too_dear: announced
+                .filter(|it| {
+                    it.terms.dispute_fee > view.terms(it).dispute_fee
+                        && !Guard::has_reserve_for(view, it)
+                })
+                .map(Manifest::edition),
             height: view.tip.height,
             phase: describe(view),
             number: open.map(|head| head.certificate.number()),
@@ -262,7 +282,9 @@ mod tests {
         let (folder, head) =
             (tempfile::tempdir().unwrap(), TestHead::new(LEDGER_ID, 0, 2, testkit::terms()));
         let locked = Folder::lock(folder.path()).unwrap();
-        let sentry = Sentry::new(head.manifest, locked, watch::channel(false).1).unwrap();
+        let sentry =
+            Sentry::new(head.manifest, PublicKey::default(), locked, watch::channel(false).1)
+                .unwrap();
         sentry.open_vault().unwrap();
         let names_disk = || sentry.status().obstacle.is_some_and(|it| it.contains("disk"));
         assert!(!names_disk());

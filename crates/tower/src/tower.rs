@@ -55,8 +55,12 @@ impl Tower {
         let TowerConfig { manifest, fuel_key, ledger, data, listen, tls, token } = config;
         let views = Views::new(&ledger, &manifest, fuel_key.public());
         let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), fuel_key.public());
-        let sentry =
-            Arc::new(Sentry::new(manifest.clone(), Folder::lock(&data)?, shares_fuel_key)?);
+        let sentry = Arc::new(Sentry::new(
+            manifest.clone(),
+            fuel_key.public(),
+            Folder::lock(&data)?,
+            shares_fuel_key,
+        )?);
         if sentry.kit().is_none() {
             sentry.open_vault()?;
         }

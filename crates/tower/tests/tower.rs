@@ -398,3 +398,32 @@ async fn an_exit_that_may_not_close_leaves_the_head_open_if_a_rollback_erases_th
     };
     tokio::select! { ended = exit.run(best, |_| {}) => panic!("{ended:?}"), () = ledger_does => {} }
 }
+
+#[tokio::test]
+async fn it_vouches_for_no_snapshot_under_a_fee_that_it_could_not_pay() {
+    let mut stage = Stage::new().await;
+    let tower = stage.start_tower(None).await;
+    let mut next = stage.head.manifest.amended();
+    next.terms.dispute_fee *= 1000;
+    let step = headwater_format::Changing::Announcing { next: next.hash() };
+    let announcing = stage.head.certify_at(Some(step));
+    let sync = stage.head.absorb(&[]);
+    stage.post(sync).await;
+    stage.post(Operation::Amend { manifest: next.alone() }).await;
+    stage.admin.mine(10).await.unwrap();
+    until(async || tower.put(&announcing).await.is_ok()).await;
+
+    let turned = stage.head.turn(next.clone(), stage.head.members.clone());
+    until(async || {
+        (tower.put(&turned).await, tower.status().await).1.snapshot == Some(turned.number())
+    })
+    .await;
+    let refusal = tower.put(&turned).await.unwrap_err().to_string();
+    assert!(refusal.contains("amended dispute fee"), "{refusal}");
+
+    let address = testkit::address(&testkit::key("tower", 0));
+    let entries = fuel_plan(&next.terms).into_iter().map(|amount| Entry::new(amount, address));
+    stage.admin.faucet(&Vec::from_iter(entries)).await.unwrap();
+    stage.admin.mine(11).await.unwrap();
+    until(async || tower.put(&turned).await.is_ok()).await;
+}

@@ -76,7 +76,7 @@ impl Member {
 
     /// What a follower lacks, the rest of its group has.
     fn on_data_lost(&mut self) {
-        if let Role::Voter(_) = self.role {
+        if self.role.voter().is_some() && !self.keeper.is_newcomer() {
             self.keeper.votes.on_data_lost(&mut self.keeper.out);
         }
     }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use headwater_api::Approval;
-use headwater_format::Changing;
+use headwater_format::{Certificate, Changing};
 use headwater_guard::Guard;
 
 use super::keeper::Keeper;
@@ -40,6 +40,10 @@ impl Member {
             return;
         }
         keeper.executor.learn_manifest();
+        if keeper.votes.tower().is_unheard() {
+            // Its last reply may have been under this manifest, and so of no use yet.
+            keeper.out.push(Effect::ToTower(Arc::default()));
+        }
         keeper.out.push(Effect::Manifest { known: known.clone(), edition });
         keeper.countdown.set_limit(known.at(edition).terms.stall_limit_blocks);
         let seating = known.seating(edition);
@@ -101,22 +105,16 @@ impl Member {
     }
 
     fn take_approval(&mut self, approval: Option<Box<Approval>>) -> Result<(), String> {
-        let Keeper { amending, executor, identity, ledger, life, .. } = &mut self.keeper;
-        let voter = self.role.voter().ok_or("the group has no leader")?;
+        let Keeper { amending, executor, ledger, life, .. } = &mut self.keeper;
+        self.role.voter().ok_or("the group has no leader")?;
         let header = executor.header().ok_or("the member is starting: try again shortly")?;
         let Some(approval) = approval else { return amending.take_back(header) };
         if !life.may_vote() || header.last {
             return Err("the member is not saving, and `headwater status` says why".into());
         }
-        let place = amending.place_under(&approval.manifest);
-        let keys = place.map(|place| approval.manifest.members[place].keys);
-        if voter.term.is_some()
-            && keys.is_some_and(|it| it != identity.manifest.members[identity.me].keys)
-        {
-            return Err("a group cannot change its keys yet, as its nodes know each other by the \
-                        head key"
-                .into());
-        }
+        executor
+            .state()
+            .map_or(Ok(()), |state| amending.check_joiners(&approval.manifest, state))?;
         amending.approve(*approval, header)?;
         ledger.view().into_iter().for_each(|view| amending.on_view(view));
         Ok(())
@@ -127,6 +125,15 @@ impl Keeper {
     /// Whether it has the manifest of its best certificate, and of the round after that.
     pub(super) fn knows_its_manifest(&self) -> bool {
         self.edition == 0 || self.edition <= self.identity.known.get().edition()
+    }
+
+    /// A joiner that has yet to sign anything. It lacks rounds, and has lost none.
+    pub(super) fn is_newcomer(&self) -> bool {
+        let (seat, best) = (self.identity.manifest.edition(), self.votes.certificates().best());
+        let before = self.identity.manifest.at(seat.saturating_sub(1));
+        self.amending.began_before(seat)
+            && self.amending.place_under(before).is_none()
+            && best.is_none_or(|it| it.header.edition() < seat)
     }
 
     /// Keys that have left the head could show one with an empty disk a chain of their own.
@@ -145,6 +152,10 @@ impl Keeper {
             Message::Parcel { best, .. } => best.as_ref(),
             _ => None,
         };
+        self.cannot_check(certificate)
+    }
+
+    pub(super) fn cannot_check(&self, certificate: Option<&Arc<Certificate>>) -> bool {
         certificate.is_some_and(|it| it.header.edition() > self.identity.known.get().edition())
     }
 
@@ -155,7 +166,10 @@ impl Keeper {
         match header.changing() {
             Some(Changing::Turning { round: first, .. }) if round >= first => {
                 let (known, next) = (self.identity.known.get(), header.edition() + 1);
-                next <= known.edition() && known.seating(next) == seat
+                let is_sound = |state| self.amending.may_build_on(header, state);
+                next <= known.edition()
+                    && known.seating(next) == seat
+                    && (header.turns_to().is_none() || self.executor.state().is_some_and(is_sound))
             }
             _ => header.edition() >= seat,
         }

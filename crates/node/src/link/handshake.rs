@@ -14,6 +14,11 @@ use tokio::sync::watch;
 
 use super::secure::{Binding, LINK_VERSION, Securer, Stream, in_time};
 
+/// No mistake of the listener's, so only the caller logs it.
+#[derive(Debug, thiserror::Error)]
+#[error("the head's members have changed: the caller has left, or one of the two has yet to turn")]
+pub struct OtherEdition;
+
 pub struct Session {
     pub stream: Stream,
     pub peer: usize,
@@ -166,6 +171,9 @@ impl Identity {
         let Hello { introduction, signature } = hello;
         let (from, to) = (usize::from(introduction.from), usize::from(introduction.to));
         let is_same = introduction.manifest == self.manifest_hash;
+        if !is_same && self.newest.borrow().with_hash(introduction.manifest).is_some() {
+            return Err(OtherEdition.into());
+        }
         ensure!(is_same, "the two manifests differ: compare their fingerprints");
         let card = self.manifest.members.get(from).context("the head has no such member")?;
         let (hash, key) = (introduction.digest(binding), card.keys.head);

@@ -2,7 +2,7 @@
 //! accepts theirs, and dials those that have none.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::ends;
+use super::handshake::OtherEdition;
 use super::parties::{Contact, Parties, Proven, Turn};
 use super::secure::{Mute, try_each};
 use super::wire::describe;
@@ -34,6 +35,8 @@ const STEADY_LINK: Duration = Duration::from_secs(1);
 const FAILURES_UNTIL_GONE: u32 = 60;
 const LONGEST_LOOKUP_RETRY: Duration = Duration::from_secs(6);
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A firm that is to join calls every second until the members have approved.
+const SAME_REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(600);
 
 type Arrival = (TcpStream, SocketAddr);
 
@@ -54,7 +57,7 @@ struct Links<P: Parties> {
     doorway: Doorway,
     /// How many links each party has.
     counts: watch::Sender<BTreeMap<P::Name, usize>>,
-    last_refusal_log: Mutex<Option<Instant>>,
+    last_refusal_log: Mutex<Option<(Instant, IpAddr, String)>>,
 }
 
 impl Port {
@@ -171,7 +174,7 @@ impl<P: Parties> Links<P> {
                 match visit.run(Box::pin(links.parties.accept(socket))).await {
                     Some(Ok(Some(proven))) => links.run_link(link, from, proven).await,
                     Some(Ok(None)) => {}
-                    Some(Err(error)) if error.is::<Mute>() => {}
+                    Some(Err(error)) if error.is::<Mute>() || error.is::<OtherEdition>() => {}
                     Some(Err(error)) => links.log_refusal(from, &describe(&error)),
                     None => links.log_refusal(from, "too many handshakes are under way"),
                 }
@@ -181,8 +184,13 @@ impl<P: Parties> Links<P> {
 
     fn log_refusal(&self, from: SocketAddr, why: &str) {
         let Ok(mut last) = self.last_refusal_log.lock() else { return };
-        if last.is_none_or(|last| last.elapsed() >= REFUSAL_LOG_INTERVAL) {
-            *last = Some(Instant::now());
+        let is_due =
+            |(at, ip, said): &(Instant, IpAddr, String)| match (*ip, &**said) == (from.ip(), why) {
+                true => at.elapsed() >= SAME_REFUSAL_LOG_INTERVAL,
+                false => at.elapsed() >= REFUSAL_LOG_INTERVAL,
+            };
+        if last.as_ref().is_none_or(is_due) {
+            *last = Some((Instant::now(), from.ip(), why.to_owned()));
             warn!(%from, why, expected = P::NOUN, "refused a link");
         }
     }
