@@ -1307,6 +1307,14 @@ components:
         edition:
           description: That of the manifest by which this status numbers the members. The first is 0.
           $ref: "#/components/schemas/Count"
+        release: { type: string, description: "The node's version and that of its peer protocol, such as `0.8.0+5`." }
+        upgrade:
+          description: The release that is staged at this node, the members that it waits for, and why this member is among them.
+          type: [object, "null"]
+          properties:
+            release: { type: string }
+            waiting_for: { type: array, items: { $ref: "#/components/schemas/Count" } }
+            obstacle: { type: [string, "null"] }
         amendment:
           type: [object, "null"]
           required: [manifest, step, waiting_for, obstacle]

@@ -33,6 +33,7 @@ mod sign;
 mod statement;
 mod status;
 mod trade;
+mod upgrade;
 mod wallet;
 mod watch;
 mod watch_token;
@@ -86,6 +87,7 @@ commands! {
     Archive => archive,
     Payout => payout,
     Amend => amend,
+    Upgrade => upgrade,
     Close => close,
     Exit => exit,
     Claim => claim,

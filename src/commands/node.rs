@@ -29,5 +29,5 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
     headwater_http::listen_for_hangups()?;
     super::end_start_at_signals()?;
     out.start_logging();
-    headwater_node::run(&args.config, super::stop_signal)
+    headwater_node::run(&args.config, super::stop_signal).and_then(super::upgrade::give_way)
 }

@@ -55,6 +55,7 @@ fn rows(node: &NodeStatus) -> Vec<Row> {
     rows.extend(status.group.iter().flat_map(group_rows));
     rows.extend(list(&status.unreachable, node).map(|members| ("no link to", members)));
     rows.extend(node.amendment_in_words().map(|text| ("amendment", text)));
+    rows.extend(node.upgrade_in_words().map(|text| ("upgrade", text)));
     if status.proposes_end {
         rows.push(("ending", "this member has proposed it; all must".into()));
     }

@@ -5,11 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use headwater_files::{read_key, read_manifest};
 use headwater_http::{TlsFiles, Token, listen_for_hangups, on_hangup};
+use headwater_release::Folder;
 use headwater_tower::{Tower, TowerConfig, guard_early};
 use serde_json::json;
 use tokio::sync::watch;
 
 use super::client::LedgerArgs;
+use super::upgrade::give_way;
 use super::watch_token::DefaultToken;
 use crate::output::Output;
 
@@ -53,6 +55,10 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
     let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
+    let release = headwater_node::release();
+    if let Some(program) = runtime.block_on(Folder(args.data.clone()).successor(&release)) {
+        return give_way(Some(program));
+    }
     let default =
         args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key, head));
     let token_file = args.token_file.unwrap_or_else(|| args.data.join("token"));
@@ -74,6 +80,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         fuel_key,
         ledger,
         data: args.data,
+        release,
         listen: args.listen,
         tls,
         token,
@@ -105,4 +112,5 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         );
         tower.run(shutdown).await
     })
+    .and_then(give_way)
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use headwater_client::Client;
 use headwater_client::api::AmendmentStep;
-use headwater_devnet::{Plan, Process, wait_for};
+use headwater_devnet::{Plan, Process, Spec, wait_for};
 use headwater_files::read_key;
 use headwater_format::{Address, Answer, Entry, Output, Refusal, Rekey, TransferId, encode};
 use headwater_guard::fuel_plan;
@@ -33,7 +33,7 @@ fn propose(net: &Net, file: &str, changes: &str) -> String {
     )
 }
 
-fn at(net: &Net, index: usize, command: &str) -> Result<Value, String> {
+pub fn at(net: &Net, index: usize, command: &str) -> Result<Value, String> {
     try_run(net.root(), &format!("{command} {}", node(net, index)))
 }
 
@@ -178,9 +178,9 @@ async fn terms_change_and_an_asset_is_added() {
     check_papers(&net, &paid).await;
 }
 
-#[tokio::test]
-async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays() {
-    let (mut plan, spare) = (Plan::new(spec(2)).unwrap(), Plan::new(spec(2)).unwrap());
+/// Funded, and member 1 has a watchtower, whose data is in `tower` in that member's folder.
+pub async fn with_watchtower(of: Spec) -> (Net, Process) {
+    let (mut plan, spare) = (Plan::new(of).unwrap(), Plan::new(spec(2)).unwrap());
     let listen = spare.member(member(0)).peer_address();
     plan.member_mut(member(1)).tower = Some((format!("http://{listen}"), "t".repeat(40)));
     let net = Net::lay_out(plan);
@@ -193,9 +193,16 @@ async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays
         "watch {naming} {ledger} --listen {listen} --fuel-key {at_folder}/tower.key \
          --data {at_folder}/tower --token-file {at_folder}/tower.token"
     );
-    let _tower = background(&Vec::from_iter(watch.split_whitespace()), &folder.join("tower.log"));
+    let tower = background(&Vec::from_iter(watch.split_whitespace()), &folder.join("tower.log"));
     net.start_members().unwrap();
     net.fund().await;
+    (net, tower)
+}
+
+#[tokio::test]
+async fn a_member_with_a_watchtower_replaces_its_keys_and_its_old_kit_still_pays() {
+    let (net, _tower) = with_watchtower(spec(2)).await;
+    let (folder, ledger) = (net.folder(member(1)), ledger(&net));
     copy_kit(&net, 1).await;
 
     let card = card(&folder, "new-", &net.plan().member(member(1)).peer_address());
@@ -362,4 +369,46 @@ async fn a_leavers_approval_waits_for_its_deposit() {
         status.amendment.map(|it| (it.step, it.waiting_for)),
         Some((AmendmentStep::Approving, vec![2]))
     );
+}
+
+#[tokio::test]
+async fn a_group_replaces_its_keys() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::funded(spec).await;
+    let folder = net.folder(member(1));
+    let card = card(&folder, "new-", &addresses(&net, 1));
+    let approve = propose(&net, "next.json", &format!("--card {}", card.display()));
+    fuel(&net, &folder.join("new-fuel.key")).await;
+    let keys = |prefix: &str| {
+        let line = |it| format!("{prefix}{it}_key = \"{}/new-{it}.key\"\n", folder.display());
+        ["head", "fuel"].map(line).concat()
+    };
+    edit_settings(&net, 1, |settings| keys("next_") + &settings);
+    assert_refused(at(&net, 1, &approve), "lacks the new keys");
+    let nodes: Vec<_> =
+        net.plan().machines(member(1)).map(|it| net.machine(it.machine_id())).collect();
+    nodes.iter().for_each(|node| node.signal(rustix::process::Signal::HUP));
+    wait_for(None, || async { at(&net, 1, &approve).map_err(anyhow::Error::msg) }).await.unwrap();
+    let paid = finish(&net, &approve, 0, 1).await;
+    check_papers(&net, &paid).await;
+
+    let newest = format!("manifest = \"{}/newest.json\"\n", net.root().display());
+    edit_settings(&net, 1, |settings| {
+        let is_old = |line: &&str| {
+            ["next_", "head_key", "fuel_key", "manifest"].iter().any(|it| line.starts_with(it))
+        };
+        keys("")
+            + &newest
+            + &String::from_iter(settings.split_inclusive('\n').filter(|it| !is_old(it)))
+    });
+    // Each step needs the node that has just come back with only the new key.
+    for machine in Vec::from_iter(net.plan().machines(member(1))).iter().cycle().take(4) {
+        let node = net.machine(machine.machine_id());
+        node.kill();
+        net.send(0, 1, 1).await;
+        node.start().unwrap();
+        let client = net.machine_client(machine.machine_id()).unwrap();
+        wait_for(Some(node), || async { Ok(client.barrier().await?) }).await.unwrap();
+    }
 }

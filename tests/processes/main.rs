@@ -31,6 +31,7 @@ mod restarts;
 mod revoking;
 mod room;
 mod saved_balances;
+mod staging;
 mod statements;
 mod support;
 mod upgrade;

@@ -61,8 +61,7 @@ impl crate::NodeStatus {
             self.member.amendment.as_ref()?;
         let mut text =
             format!("The manifest {} is at {}.", manifest.fingerprint(), step.describe());
-        let names: Vec<_> = waiting_for.iter().map(|&member| self.name_of(member)).collect();
-        text.extend((!names.is_empty()).then(|| format!(" It waits for {}.", names.join(", "))));
+        text += &self.waits_for(waiting_for);
         text.extend(
             obstacle.as_ref().map(|why| format!(" This approval does not count yet: {why}.")),
         );

@@ -15,6 +15,7 @@ mod stall;
 mod status;
 mod stream;
 mod summary;
+mod upgrading;
 
 pub use amending::*;
 pub use answer::*;
@@ -31,6 +32,7 @@ pub use stall::*;
 pub use status::*;
 pub use stream::*;
 pub use summary::*;
+pub use upgrading::*;
 
 /// A submission with this header is for that head only.
 pub const HEAD_HEADER: &str = "headwater-head";

@@ -12,6 +12,10 @@ pub struct NodeStatus {
     #[serde(default)]
     pub names: Vec<Option<String>>,
     pub version: String,
+    /// With the version of its peer protocol, such as `0.8.0+5`.
+    #[serde(default)]
+    pub release: String,
+    pub upgrade: Option<crate::UpgradeStatus>,
     pub recent: Recent,
     /// To peers and to the other nodes of its group, since the process started.
     #[serde(default)]
@@ -42,6 +46,16 @@ pub struct StageTime {
 }
 
 impl NodeStatus {
+    /// A sentence to append, or nothing.
+    pub(crate) fn waits_for(&self, members: &[usize]) -> String {
+        let names: Vec<_> = members.iter().map(|&member| self.name_of(member)).collect();
+        if names.is_empty() {
+            String::new()
+        } else {
+            format!(" It waits for {}.", names.join(", "))
+        }
+    }
+
     pub fn name_of(&self, member: usize) -> String {
         name_of(&self.names, member)
     }

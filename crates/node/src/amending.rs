@@ -5,17 +5,18 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{HeadAsset, Manifest, PublicKey, ViewQuery};
+use headwater_format::{HeadAsset, Manifest, PublicKey, SecretKey, ViewQuery};
 use headwater_head::{Event, Incarnation, NodeKeys};
 use headwater_ledger_net::LedgerClient;
+use headwater_release::words::{Call, Question};
 use headwater_server::Preparation;
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
-use crate::Setup;
 use crate::config::Directory;
 use crate::driver::Inputs;
-use crate::link::{Addresses, Identity, connect};
+use crate::link::{Addresses, Identity, ReleaseCall, connect};
+use crate::{GroupConfig, Setup};
 
 /// What the node's parts must know of the head's manifests.
 pub struct Membership {
@@ -23,15 +24,18 @@ pub struct Membership {
     pub manifest: watch::Sender<Arc<Manifest>>,
     pub addresses: watch::Sender<Addresses>,
     pub names: watch::Sender<Vec<Option<String>>>,
+    /// All that the settings have named since the start.
+    head_keys: watch::Sender<Vec<SecretKey>>,
     /// The manifest that numbers the members, and what the settings say of them.
     listing: Mutex<(Manifest, Directory)>,
 }
 
 impl Membership {
     pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
-        let (manifest, (addresses, names)) =
+        let (manifest, (addresses, names, head_keys)) =
             (watch::Sender::new(Arc::new(manifest)), <_>::default());
-        let this = Self { manifest, addresses, names, listing: Mutex::new((seat, directory)) };
+        let this =
+            Self { manifest, addresses, names, head_keys, listing: Mutex::new((seat, directory)) };
         this.list(|_| {});
         Arc::new(this)
     }
@@ -44,6 +48,29 @@ impl Membership {
 
     pub fn set_seat(&self, seat: &Manifest) {
         self.list(|listing| listing.0 = seat.clone());
+    }
+
+    /// The manifest by which it numbers the members.
+    pub fn seat(&self) -> Manifest {
+        self.listing.lock().expect("a panic aborts the process").0.clone()
+    }
+
+    pub fn add_key(&self, key: &SecretKey) {
+        self.head_keys.send_modify(|all| {
+            all.retain(|it| it.public() != key.public());
+            all.push(key.clone());
+        });
+    }
+
+    /// The present one first, and then any that is to come. One that was replaced is left out.
+    pub fn head_keys(&self) -> Vec<SecretKey> {
+        let (seat, mut all) = (self.seat(), self.head_keys.borrow().clone());
+        let is_present = |key: &SecretKey| seat.member_of(&key.public()).is_some();
+        all.retain(|key| is_present(key) || seat.first_with(&key.public()).is_none());
+        all.reverse();
+        all.sort_by_key(|key| !is_present(key));
+        all.truncate(2);
+        all
     }
 
     pub fn set_directory(&self, directory: Directory) {
@@ -102,6 +129,8 @@ impl Preparer {
         let next_keys = setup.next_keys.filter(is_listed);
         if let Some(keys) = next_keys.clone() {
             self.require_fuel(&next, &keys).await?;
+            require_at_mates(setup.config.group.as_ref(), &next, keys.head.public()).await?;
+            self.membership.add_key(&keys.head);
             let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
         }
         if let Some(keys) = next_keys.or(Some(keys).filter(is_listed)) {
@@ -133,6 +162,25 @@ impl Preparer {
         );
         Ok(())
     }
+}
+
+/// A node without the key would halt at the turn.
+async fn require_at_mates(
+    group: Option<&GroupConfig>,
+    next: &Manifest,
+    key: PublicKey,
+) -> Result<()> {
+    let Some(GroupConfig { name: own, nodes, .. }) = group else { return Ok(()) };
+    let (release, nonce) = Default::default();
+    let call = Call::Ask(Question { head: next.head_id(), release, nonce });
+    for (name, address) in nodes.iter().filter(|it| it.0 != own) {
+        let reply = ReleaseCall::make(address, &call).await;
+        ensure!(
+            reply.with_context(|| format!("node {name} must run"))?.keys.contains(&key),
+            "node {name} lacks the new keys: name them in its settings too, and send it a SIGHUP"
+        );
+    }
+    Ok(())
 }
 
 /// The head would stall at the turn without them. That a joiner's node runs under this very manifest

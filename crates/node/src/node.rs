@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::Either;
 use headwater_files::fingerprint;
 use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
@@ -14,6 +15,7 @@ use headwater_http::{Server, on_hangup};
 use headwater_ledger_net::{
     LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread, watch_fuel_key,
 };
+use headwater_release::{Program, Staging};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -23,7 +25,7 @@ use tracing::info;
 
 use crate::amending::{Membership, Preparer};
 use crate::checks::Checks;
-use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Outlets};
+use crate::driver::{CALL_CAPACITY, Driver, INPUT_CAPACITY, Inputs, Outlets};
 use crate::exit_kit::KitFile;
 use crate::group::{Beats, MateIdentity, link_to_mates};
 use crate::history::{Bucket, fill_from_aside, use_bucket};
@@ -32,6 +34,7 @@ use crate::log_writer::{LogWriter, Tray};
 use crate::second_look::Folder;
 use crate::stages::Stages;
 use crate::threads::{Pools, Threads};
+use crate::upgrading::{Upgrader, release};
 use crate::{Config, Setup, TowerConfig, clock, early_guard, ledger, storage, tower};
 
 /// For each step of a stop. Stopping is safe at any moment, so none is worth a long wait.
@@ -39,8 +42,8 @@ const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Runs the member that the file at `path` configures, until the future that `stop` makes
 /// completes. `stop` is called inside the runtime, and its future is first polled once the
-/// member runs.
-pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<()>
+/// member runs. Returns the program that is to take this one's place, if that is why it stopped.
+pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<Option<Program>>
 where
     F: Future + Send + 'static,
 {
@@ -62,6 +65,15 @@ pub fn check(path: &Path) -> Result<Setup> {
     Ok(setup)
 }
 
+/// Also fails if this release would refuse the data folder. It only reads that.
+pub fn check_with_data(path: &Path) -> Result<()> {
+    let Setup { config, manifest, .. } = check(path)?;
+    config.check_certificates()?;
+    let kit = config.data.join(headwater_files::KIT_FILE);
+    kit.exists().then(|| headwater_files::ExitKit::read(&kit)).transpose()?;
+    storage::check(&config, manifest.head_id())
+}
+
 fn ledger_client(config: &Config) -> Result<LedgerClient> {
     LedgerClient::new(
         headwater_http::ServiceUrl::list(&config.ledger),
@@ -81,16 +93,28 @@ async fn start(
     pools: Pools,
     tray: Tray,
     stop: impl Future,
-) -> Result<impl Future<Output = Result<()>>> {
+) -> Result<impl Future<Output = Result<Option<Program>>>> {
     let Setup { config, manifest, seat, member, head_key, fuel_key, next_keys, directory } = setup;
     let config = Arc::new(config);
     let membership = Membership::new(manifest.clone(), seat.clone(), directory);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
-    let (file, listed) = (path.clone(), membership.clone());
+    [&head_key]
+        .into_iter()
+        .chain(next_keys.as_ref().map(|it| &it.head))
+        .for_each(|key| membership.add_key(key));
+    let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
+    let (file, listed, to_core) = (path.clone(), membership.clone(), inputs.clone());
+    let network = tokio::runtime::Handle::current();
     on_hangup("[peers] and [group.nodes]", move || {
         let setup = Setup::load(&file)?;
         listed.set_directory(setup.directory);
+        if let Some(keys) = setup.next_keys {
+            listed.add_key(&keys.head);
+            let (to_core, event) =
+                (Inputs::clone(&to_core), headwater_head::Event::Keys(Box::new(keys)));
+            network.spawn(async move { _ = to_core.send(event.into()).await });
+        }
         setup.config.group.into_iter().for_each(|group| _ = new_nodes.send_replace(group.nodes));
         Ok(())
     })?;
@@ -101,6 +125,10 @@ async fn start(
     on_hangup("the main ledger's authorities", move || reloaded.read_authorities_again())?;
     let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
     let mut _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
+    let programs = headwater_release::Folder(config.data.clone());
+    if let Some(program) = programs.successor(&release()).await {
+        return Ok(Either::Left(async { Ok(Some(program)) }));
+    }
     let tower = checked_tower(&config)?;
     let kit = config.data.join(headwater_files::KIT_FILE);
     let has_kit = spawn_blocking(move || kit.exists()).await?;
@@ -125,7 +153,6 @@ async fn start(
 
     let (manifest, head) = (folder.manifest.clone(), manifest.head_id());
     info!(member, head = fingerprint(head), version = env!("CARGO_PKG_VERSION"), "starting");
-    let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let opening = spawn_blocking({
         let (config, membership, inputs) = (config.clone(), membership.clone(), inputs.clone());
         move || {
@@ -171,10 +198,11 @@ async fn start(
             (Core::Lone(Box::new(Member::new(core_config, stored.summary, now))), None)
         }
         Some((group, listener)) => {
-            let identity = MateIdentity::new(head, group.name.clone(), head_key)?;
+            let keys = membership.clone();
+            let identity = MateIdentity::new(head, group.name.clone(), move || keys.head_keys())?;
             peers.report_knocks(inputs.clone());
             let beats = beats.insert(Beats::start()?).clone();
-            let links = link_to_mates(identity, listener, beats, nodes, inputs.clone());
+            let links = link_to_mates(identity, listener, beats, nodes.clone(), inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
             let replica = Replica::new(group, core_config, stored.summary, &stored.db, now);
@@ -190,7 +218,10 @@ async fn start(
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
+    let staging = Staging::start(release(), programs, path.clone());
+    let upgrader = Upgrader::new(staging, config.clone(), membership.clone(), nodes, calls.clone());
     let outlets = Outlets {
+        release_calls: upgrader.start(),
         inputs: inputs.clone(),
         peers,
         stages: Stages::new(),
@@ -222,6 +253,8 @@ async fn start(
     let backend = Backend {
         calls,
         names: membership.names.subscribe(),
+        release: release().to_string(),
+        upgrade: upgrader.status(),
         saved,
         tuning: Tuning::default(),
         db,
@@ -244,24 +277,33 @@ async fn start(
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
-    Ok(async move {
+    Ok(Either::Right(async move {
         let _links_in_group = links_in_group;
         let log = LogWriter::new(stored.log, stored.has_log_failed, tray, stored.history)?;
         let mut driver = Driver::new(core, log, input_queue, call_queue, outlets)?;
-        driver.run_while(stop).await?;
+        let mut successor = None;
+        let upgrade = async { successor = Some(upgrader.successor().await) };
+        driver
+            .run_while(async {
+                tokio::select! { _ = stop => {}, () = upgrade => {} }
+            })
+            .await?;
 
         info!("stopping");
-        driver.begin_stopping();
-        let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
-        drop(stop_api);
-        let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
-        driver.run_while(timeout(STOP_STEP_PATIENCE, api)).await?;
+        // In an upgrade all nodes stop at once, so none could take over, or help to answer.
+        if successor.is_none() {
+            driver.begin_stopping();
+            let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::has_handed_over)).await;
+            drop(stop_api);
+            let _ = timeout(STOP_STEP_PATIENCE, driver.run_until(Driver::owes_no_answer)).await;
+            driver.run_while(timeout(STOP_STEP_PATIENCE, api)).await?;
+        }
         // The member holds nothing after this, so the kit has all that it has helped to save.
         let last_parts = async { tokio::join!(driver.finish(last_kit), kit, following) };
         let _ = timeout(STOP_STEP_PATIENCE, last_parts).await;
         info!("stopped");
-        Ok(())
-    })
+        Ok(successor)
+    }))
 }
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {

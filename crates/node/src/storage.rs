@@ -44,6 +44,12 @@ pub fn open(
     Ok(Stored { log, has_log_failed, history, db, summary })
 }
 
+/// Other errors may come from the running node, which removes files.
+pub fn check(config: &Config, head: HeadId) -> Result<()> {
+    let error = read_log_alone(&ReadOnlyDisk::new(&config.data), head).err();
+    error.filter(is_a_mistake).map_or(Ok(()), Err).context("`data`")
+}
+
 /// Whether the log of a lone node may lack a certificate that its kit has. Changes nothing.
 pub fn may_trail_kit(config: &Config, head: HeadId) -> bool {
     let may_trail = || match read_log_alone(&ReadOnlyDisk::new(&config.data), head) {

@@ -71,11 +71,11 @@ impl Threads {
 
     /// Runs `start`, whose tasks go to the network's threads, and then the future that it returns,
     /// which has a thread to itself. Abandons whatever else is running when that ends.
-    pub fn run<F: Future<Output = Result<()>> + Send + 'static>(
+    pub fn run<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         self,
         tray: Tray,
         start: impl Future<Output = Result<F>>,
-    ) -> Result<()> {
+    ) -> Result<T> {
         let vote = |main| voting_thread::run(self.voter, || Submitter::new(tray), main)?;
         let result = self.network.block_on(start).and_then(vote);
         [

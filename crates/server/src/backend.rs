@@ -44,6 +44,8 @@ pub struct Backend {
     pub names: watch::Receiver<Vec<Option<String>>>,
     /// Has the node get ready for a manifest, or say why it cannot.
     pub preparations: mpsc::Sender<Preparation>,
+    pub release: String,
+    pub upgrade: watch::Receiver<Option<headwater_api::UpgradeStatus>>,
     /// For following deposits and withdrawals.
     pub ledger: LedgerClient,
     pub shares_fuel_key: watch::Receiver<bool>,

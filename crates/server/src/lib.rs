@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 pub use admission::{Admission, Seats};
 pub use backend::{Backend, Call, Preparation};
-pub use headwater_api::StageTime;
+pub use headwater_api::{StageTime, UpgradeStatus};
 use headwater_http::{Limits, Scope, Server, access, extract, problem};
 pub use routes::page::overview_page;
 

@@ -9,10 +9,11 @@ use headwater_http::failover::Cause;
 use headwater_http::websocket::{self, Message, Socket};
 use headwater_http::{Endpoint, Endpoints, ReadError, ServiceUrl, read_reply};
 use headwater_marks::{Contact, Reply};
+use headwater_release::words::Call;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
+use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, RELEASE_PATH, TowerStatus};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -55,6 +56,15 @@ impl TowerClient {
         .await
     }
 
+    /// Fails unless the watchtower has the release that the call names.
+    pub async fn about_release(&self, call: &Call) -> Result<()> {
+        self.ask(|at| async move {
+            let request = self.request(&at, Method::POST, RELEASE_PATH).body(encode(call));
+            exchange(&at, request).await.map(drop)
+        })
+        .await
+    }
+
     pub async fn connect(&self) -> Result<Connection> {
         self.ask(|at| async move {
             let response = exchange(&at, websocket::request(self.get(&at, CONTACT_PATH))).await?;
@@ -74,7 +84,11 @@ impl TowerClient {
     }
 
     fn get(&self, at: &Endpoint, path: &str) -> RequestBuilder {
-        let request = at.url().join(path).request(at.http(), Method::GET);
+        self.request(at, Method::GET, path)
+    }
+
+    fn request(&self, at: &Endpoint, method: Method, path: &str) -> RequestBuilder {
+        let request = at.url().join(path).request(at.http(), method);
         request.bearer_auth(&self.token).timeout(REPLY_TIMEOUT)
     }
 }

@@ -20,6 +20,8 @@ pub use tower::{Tower, TowerConfig};
 pub use vault::stored_certificate;
 
 const CERTIFICATE_PATH: &str = "/v1/certificate";
+/// Frozen, as a member and its watchtower may run different releases.
+const RELEASE_PATH: &str = "/v1/release";
 const CONTACT_PATH: &str = "/v1/contact";
 /// The largest certificate, with 16 members and 64 unpaid withdrawals, is under 7 KiB, and all
 /// marks are under 3.

@@ -11,17 +11,21 @@ use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json, Router, routing::get};
+use axum::{
+    Extension, Json, Router,
+    routing::{get, post},
+};
 use futures_util::FutureExt;
 use headwater_format::{decode, encode};
 use headwater_http::websocket::{Allowance, Message, Served, Upgrade};
 use headwater_http::{Connection, Pool, Token, bearer};
 use headwater_marks::Contact;
+use headwater_release::{Staging, words::Call};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::sentry::{NotStored, Sentry};
-use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, TowerStatus};
+use crate::{CERTIFICATE_PATH, CONTACT_PATH, MAX_MEMORY_BYTES, RELEASE_PATH, TowerStatus};
 
 /// A member makes contact every second, so after this its connection is dead.
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
@@ -35,8 +39,9 @@ const IDLE_FRAMES_PER_S: NonZeroU32 = NonZeroU32::new(100).unwrap();
 type Shared = State<Arc<Sentry>>;
 type CurrentToken = watch::Receiver<Option<Token>>;
 
-pub(crate) fn router(sentry: Arc<Sentry>, token: CurrentToken) -> Router {
+pub(crate) fn router(sentry: Arc<Sentry>, token: CurrentToken, staging: Arc<Staging>) -> Router {
     Router::new()
+        .route(RELEASE_PATH, post(release).layer(Extension(staging)))
         .route(CERTIFICATE_PATH, get(best).put(store))
         .route(CONTACT_PATH, get(contact).layer(Extension(Pool::new(MAX_CONTACTS))))
         .route("/v1/exit-kit", get(exit_kit))
@@ -150,6 +155,29 @@ async fn store(State(sentry): Shared, body: Bytes) -> Result<StatusCode, (Status
             Err(unavailable(format!("the watchtower could not win a dispute, as {why}")))
         }),
     }
+}
+
+/// Succeeds if it has that release.
+async fn release(
+    State(sentry): Shared,
+    Extension(staging): Extension<Arc<Staging>>,
+    body: Bytes,
+) -> Result<StatusCode, (StatusCode, String)> {
+    let outcome = async {
+        match decode(&body)? {
+            Call::Ask(it) if staging.has(&it.release) => Ok(()),
+            Call::Ask(_) => {
+                let flaw = staging.staged().and_then(|it| it.flaw);
+                anyhow::bail!(flaw.unwrap_or("that release is not staged there".into()))
+            }
+            Call::Switch(it) if it.is_by(&sentry.manifest()) => staging.switch(it).await,
+            Call::Switch(_) => anyhow::bail!("not every member has agreed"),
+        }
+    };
+    outcome
+        .await
+        .map(|()| StatusCode::NO_CONTENT)
+        .map_err(|why| (StatusCode::CONFLICT, format!("{why:#}")))
 }
 
 async fn best(State(sentry): Shared) -> Response {

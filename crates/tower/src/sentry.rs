@@ -174,6 +174,10 @@ impl Sentry {
         }
     }
 
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.manifest.get()
+    }
+
     pub fn best(&self) -> watch::Receiver<Best> {
         self.best.subscribe()
     }

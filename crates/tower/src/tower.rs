@@ -14,6 +14,7 @@ use headwater_guard::Guard;
 use headwater_http::retry::Retry;
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch_fuel_key};
+use headwater_release::{Program, Release, Staging};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -33,6 +34,8 @@ pub struct TowerConfig {
     pub fuel_key: SecretKey,
     pub ledger: LedgerClient,
     pub data: PathBuf,
+    /// This program's.
+    pub release: Release,
     pub listen: SocketAddr,
     pub tls: Option<TlsFiles>,
     /// A change ends the connections that showed the old one. With none, nobody is let in.
@@ -46,13 +49,14 @@ pub struct Tower {
     views: Views,
     guard: Guard,
     kit_path: PathBuf,
+    staging: Arc<Staging>,
 }
 
 impl Tower {
     /// Opens the data folder and the port. Needs no answer from the ledger, and if the folder has a
     /// certificate to guard, no write to it.
     pub async fn bind(config: TowerConfig) -> Result<Self> {
-        let TowerConfig { manifest, fuel_key, ledger, data, listen, tls, token } = config;
+        let TowerConfig { manifest, fuel_key, ledger, data, release, listen, tls, token } = config;
         let views = Views::new(&ledger, &manifest, fuel_key.public());
         let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), fuel_key.public());
         let sentry = Arc::new(Sentry::new(
@@ -72,6 +76,7 @@ impl Tower {
             guard: Guard::new(manifest, fuel_key, None),
             kit_path: data.join(KIT_FILE),
             sentry,
+            staging: Staging::start(release, headwater_release::Folder(data.clone()), data),
         })
     }
 
@@ -79,23 +84,25 @@ impl Tower {
         self.listener.url()
     }
 
-    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<()> {
-        let Self { sentry, listener, token, mut views, guard, kit_path } = self;
+    /// Returns the program that is to take its place, if that is why it stopped.
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<Option<Program>> {
+        let Self { sentry, listener, token, mut views, guard, kit_path, staging } = self;
         let at_view = |view: &HeadView, guard: &Guard, lookout: &Lookout| {
             sentry.on_view(view, guard, lookout);
             ControlFlow::Continue(())
         };
-        let router = routes::router(sentry.clone(), token);
+        let router = routes::router(sentry.clone(), token, staging.clone());
         let kit = KitFile { path: kit_path, best_at_start: best_number(&sentry) };
         tokio::select! {
             () = listener.serve(router, MAX_CONNECTIONS, shutdown) => {}
             _ = async {
                 tokio::join!(keep_folder_current(&sentry, &kit), take_up_kit(&sentry, &kit.path))
             } => {}
+            program = staging.successor() => return Ok(Some(program)),
             () = keep_guard(&mut views, guard, sentry.best(), Role::Watch, at_view) => {}
         }
         // The vault has all that the kit does, so a file that hangs must not hold up a stop.
-        timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await.unwrap_or(Ok(()))
+        timeout(LAST_KIT_PATIENCE, write_kit(&sentry, &kit)).await.unwrap_or(Ok(())).map(|()| None)
     }
 }
 

@@ -107,6 +107,7 @@ impl Stage {
             fuel_key,
             ledger: self.ledger.clone(),
             data: self.folder.path().join("tower"),
+            release: headwater_release::with_protocol(1),
             listen: ([127, 0, 0, 1], 0).into(),
             tls: tls.clone(),
             token: tokio::sync::watch::channel(Some(TOKEN.parse().unwrap())).1,
@@ -130,7 +131,7 @@ struct RunningTower {
     http: reqwest::Client,
     client: TowerClient,
     stop: oneshot::Sender<()>,
-    task: JoinHandle<anyhow::Result<()>>,
+    task: JoinHandle<anyhow::Result<Option<headwater_release::Program>>>,
 }
 
 impl RunningTower {

@@ -211,6 +211,7 @@ impl NodeStatus {
             (status.close_held_by.filter(|hold| *hold != crate::CloseHold::Loading))
                 .map(|hold| format!("This member starts no close by itself: {hold}.")),
             self.amendment_in_words(),
+            self.upgrade_in_words(),
             (missing > 0)
                 .then(|| format!("History is being filled in: {missing} snapshots to go.")),
             (status.proposes_end && status.closed_by.is_empty() && !self.has_paid())

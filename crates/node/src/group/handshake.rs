@@ -1,7 +1,8 @@
 //! Turns a TCP connection into a link with another node of this group.
 //!
 //! It starts as a link to a peer does. Each side then signs the session and both names with the
-//! member's head key, which only the group's nodes have.
+//! member's head key, which only the group's nodes have. While that key is being replaced, it signs
+//! with the old and the new, and either will do.
 
 use anyhow::{Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,7 +15,7 @@ use crate::link::{Binding, LINK_VERSION, Secured, Securer, Stream, in_time};
 pub struct MateIdentity {
     head: HeadId,
     name: String,
-    key: SecretKey,
+    keys: Box<dyn Fn() -> Vec<SecretKey> + Send + Sync>,
     securer: Securer,
 }
 
@@ -39,12 +40,16 @@ impl Shaken {
 struct Hello {
     from: String,
     to: String,
-    signature: Signature,
+    signatures: Vec<Signature>,
 }
 
 impl MateIdentity {
-    pub fn new(head: HeadId, name: String, key: SecretKey) -> Result<Self> {
-        Ok(Self { head, name, key, securer: Securer::new()? })
+    pub fn new(
+        head: HeadId,
+        name: String,
+        keys: impl Fn() -> Vec<SecretKey> + Send + Sync + 'static,
+    ) -> Result<Self> {
+        Ok(Self { head, name, keys: Box::new(keys), securer: Securer::new()? })
     }
 
     pub fn name(&self) -> &str {
@@ -83,13 +88,20 @@ impl MateIdentity {
     }
 
     fn hello(&self, to: &str, binding: &Binding) -> Hello {
-        let signature = self.key.sign(Domain::Link, &self.digest(&self.name, to, binding));
-        Hello { from: self.name.clone(), to: to.to_owned(), signature }
+        let digest = self.digest(&self.name, to, binding);
+        let signatures = (self.keys)().iter().map(|key| key.sign(Domain::Link, &digest)).collect();
+        Hello { from: self.name.clone(), to: to.to_owned(), signatures }
     }
 
-    fn check(&self, Hello { from, to, signature }: Hello, binding: &Binding) -> Result<String> {
-        let (hash, key) = (self.digest(&from, &to, binding), self.key.public());
-        let is_proven = Claim { domain: Domain::Link, hash, key, signature }.is_valid();
+    fn check(&self, Hello { from, to, signatures }: Hello, binding: &Binding) -> Result<String> {
+        let (domain, hash) = (Domain::Link, self.digest(&from, &to, binding));
+        let is_by = |key| {
+            signatures
+                .iter()
+                .take(2)
+                .any(|&signature| Claim { domain, hash, key, signature }.is_valid())
+        };
+        let is_proven = (self.keys)().iter().map(SecretKey::public).any(is_by);
         ensure!(is_proven, "it has another head key or manifest, so it is not of this group");
         let me = &self.name;
         ensure!(to == *me && from != *me, "node {me} is at this address: check [group.nodes]");
@@ -106,7 +118,10 @@ mod tests {
     use super::*;
 
     fn node(name: &str, key: u8) -> MateIdentity {
-        MateIdentity::new(HeadId::default(), name.into(), SecretKey::from_seed([key; 32])).unwrap()
+        MateIdentity::new(HeadId::default(), name.into(), move || {
+            vec![SecretKey::from_seed([key; 32])]
+        })
+        .unwrap()
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod parties;
 mod peers;
 mod port;
 mod pump;
+mod release_call;
 mod secure;
 #[cfg(test)]
 mod tests;
@@ -24,5 +25,8 @@ pub use mesh::{Addresses, MAX_ADDRESSES, Mesh};
 pub use parties::{Beside, Contact, Parties, Proven, Turn};
 pub use peers::Peers;
 pub use port::Port;
-pub use secure::{Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time};
+pub use release_call::ReleaseCall;
+pub use secure::{
+    Binding, LINK_VERSION, MAGIC, Secured, Securer, Stream, connect, in_time, spoken_version,
+};
 pub use wire::{SENT_BYTES, describe};

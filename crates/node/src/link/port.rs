@@ -175,7 +175,10 @@ impl<P: Parties> Links<P> {
                     Some(Ok(Some(proven))) => links.run_link(link, from, proven).await,
                     Some(Ok(None)) => {}
                     Some(Err(error)) if error.is::<Mute>() || error.is::<OtherEdition>() => {}
-                    Some(Err(error)) => links.log_refusal(from, &describe(&error)),
+                    Some(Err(error)) => match error.downcast() {
+                        Ok(call) => _ = links.inputs.try_send(Input::AboutRelease(Box::new(call))),
+                        Err(error) => links.log_refusal(from, &describe(&error)),
+                    },
                     None => links.log_refusal(from, "too many handshakes are under way"),
                 }
             });

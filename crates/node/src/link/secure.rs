@@ -14,10 +14,20 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::frame::{frame, read_frame};
+use super::release_call::{self, ReleaseCall};
 
 pub const MAGIC: &[u8; 14] = b"headwater-link";
 /// Covers the handshakes, and every message to a peer or inside a group.
 pub const LINK_VERSION: u16 = 5;
+/// What opens each connection. A test alters these bytes in a copy of the program, to have a second
+/// build whose protocol differs.
+static OPENING: [u8; MAGIC.len() + 2] = {
+    let mut bytes = [0; MAGIC.len() + 2];
+    let (magic, version) = bytes.split_at_mut(MAGIC.len());
+    magic.copy_from_slice(MAGIC);
+    version.copy_from_slice(&LINK_VERSION.to_le_bytes());
+    bytes
+};
 const MAX_HELLO_BYTES: usize = 1024;
 const CONNECT_LIMIT: Duration = Duration::from_millis(2500);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -108,17 +118,25 @@ pub async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T>
     timeout(HANDSHAKE_LIMIT, handshake).await.context("the handshake took too long")?
 }
 
+pub fn spoken_version() -> u16 {
+    let [.., low, high] = *std::hint::black_box(&OPENING);
+    u16::from_le_bytes([low, high])
+}
+
 async fn exchange_versions(mut socket: TcpStream) -> Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
-    socket.write_all(&[&MAGIC[..], &LINK_VERSION.to_le_bytes()].concat()).await.context(Mute)?;
+    socket.write_all(&OPENING).await.context(Mute)?;
     let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
     let mut magic = [0; MAGIC.len()];
     socket.read_exact(&mut magic).await.context(Mute)?;
     ensure!(magic == *MAGIC, "it does not speak Headwater's peer protocol");
-    let version = socket.read_u16_le().await?;
+    let (version, own) = (socket.read_u16_le().await?, spoken_version());
+    if version == release_call::VERSION {
+        return Err(ReleaseCall::read(socket).await?.into());
+    }
     ensure!(
-        version == LINK_VERSION,
-        "it speaks version {version} of the peer protocol, and this node version {LINK_VERSION}: \
+        version == own,
+        "it speaks version {version} of the peer protocol, and this node version {own}: \
          upgrade the older of the two"
     );
     Ok(socket)

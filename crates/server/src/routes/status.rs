@@ -42,6 +42,8 @@ pub async fn node_status(app: &App) -> Result<NodeStatus> {
         member,
         names: app.backend.names.borrow().clone(),
         version,
+        release: app.backend.release.clone(),
+        upgrade: app.backend.upgrade.borrow().clone(),
         recent,
         link_bytes_sent,
         stages: app.backend.stages.borrow().clone(),

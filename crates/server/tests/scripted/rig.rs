@@ -66,6 +66,8 @@ impl Rig {
         let server = Server::bind(&config).await.unwrap();
         let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
         let mut backend = Backend {
+            release: String::new(),
+            upgrade: watch::channel(None).1,
             shares_fuel_key: watch::channel(false).1,
             calls: send,
             names: watch::channel(Vec::new()).1,

@@ -1,0 +1,22 @@
+//! Staged upgrades: a later release waits in a data folder until all members have it.
+//! `docs/upgrades.md` is the manual, and `journal/staged-upgrades.md` has the reasons.
+//!
+//! Every release must understand every other here. So the file names, the check's command line and
+//! all in [`words`] may never change.
+
+mod folder;
+mod program;
+mod staging;
+pub mod words;
+
+pub use folder::Folder;
+pub use program::Program;
+pub use staging::{Staged, Staging};
+
+/// The program's version and that of its peer protocol, such as `0.8.0+5`.
+pub type Release = semver::Version;
+
+/// This program's, if it speaks that version of the peer protocol.
+pub fn with_protocol(protocol: u16) -> Release {
+    format!("{}+{protocol}", env!("CARGO_PKG_VERSION")).parse().expect("Cargo checks the version")
+}

@@ -1,0 +1,85 @@
+//! A release's program in a data folder. Its name says which release it is, and its hash.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::process::Command;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::Release;
+
+const PREFIX: &str = "headwater-release_";
+const CHECK_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Program {
+    pub release: Release,
+    hash: String,
+    pub path: PathBuf,
+}
+
+impl Program {
+    pub(crate) fn new(folder: &Path, release: Release, hash: String) -> Self {
+        Self { path: folder.join(format!("{PREFIX}{release}_{hash}")), release, hash }
+    }
+
+    pub(crate) fn at(path: PathBuf) -> Option<Self> {
+        let (release, hash) = path.file_name()?.to_str()?.strip_prefix(PREFIX)?.split_once('_')?;
+        let (release, hash) = (release.parse().ok()?, hash.to_owned());
+        Some(Self { release, hash, path })
+    }
+
+    /// Fails unless it is undamaged, and could take this process's place.
+    pub(crate) async fn require_sound(&self) -> Result<()> {
+        ensure!(hash_of(self.path.clone()).await? == self.hash, "it is damaged: stage it again");
+        let mut command = Command::new(&self.path);
+        output_of(command.args(std::env::args_os().skip(1)).arg("--help")).await.map(drop)
+    }
+
+    /// Takes this process's place, with its id and arguments. Returns only if that fails.
+    pub fn take_over(&self) -> anyhow::Error {
+        let error = std::process::Command::new(&self.path).args(std::env::args_os().skip(1)).exec();
+        anyhow::Error::new(error).context(format!("cannot run {}", self.path.display()))
+    }
+}
+
+/// Has a program check a node's settings or a watchtower's folder, and name its release.
+pub(crate) async fn check(program: &Path, target: &Path) -> Result<Release> {
+    let mut command = Command::new(program);
+    let said = output_of(command.args(["upgrade", "check"]).arg(target)).await?;
+    let release = said.strip_prefix("release ").and_then(|it| it.split(' ').next()?.parse().ok());
+    release.context("it does not name a release of Headwater")
+}
+
+async fn output_of(command: &mut Command) -> Result<String> {
+    // It must not speak to the supervisor in this process's name, nor take that for its parent.
+    let running = command
+        .env_remove("NOTIFY_SOCKET")
+        .env_remove("HEADWATER_PARENT_PID")
+        .stdin(Stdio::null())
+        .kill_on_drop(true)
+        .output();
+    let output = timeout(CHECK_PATIENCE, running).await.context("its check does not end")?;
+    let output = output.context("it cannot be run from the data folder")?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "it fails its check ({}): {}",
+        output.status,
+        complaint.trim()
+    );
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+pub(crate) async fn hash_of(path: PathBuf) -> Result<String> {
+    let hash = move || {
+        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_hex()[..32]
+            .to_owned())
+    };
+    spawn_blocking(hash).await?
+}

@@ -1,0 +1,84 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use headwater_files::{ExitKit, KIT_FILE};
+use headwater_node::{Setup, release};
+use headwater_release::{Folder, Program};
+use serde_json::json;
+
+use crate::output::Output;
+
+/// Stage a new release. The head goes over to it by itself, once every member has staged it.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    step: Step,
+}
+
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Check a new program against a node's or a watchtower's files, and copy it into the data folder.
+    Stage {
+        /// The new release's program.
+        binary: PathBuf,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Remove the staged program, unless every member has staged it.
+    TakeBack(Target),
+    /// Only check that this program could run with those files. It is safe beside the running process.
+    Check(Target),
+}
+
+#[derive(clap::Args)]
+struct Target {
+    /// A node's TOML file, or a watchtower's data folder.
+    #[arg(value_name = "NODE_FILE|TOWER_FOLDER", default_value = "node.toml")]
+    path: PathBuf,
+}
+
+impl Target {
+    fn folder(&self) -> Result<Folder> {
+        Ok(Folder(if self.path.is_dir() {
+            self.path.clone()
+        } else {
+            Setup::load(&self.path)?.config.data
+        }))
+    }
+
+    fn check(&self) -> Result<()> {
+        if !self.path.is_dir() {
+            return headwater_node::check_with_data(&self.path);
+        }
+        let kit =
+            ExitKit::read(&self.path.join(KIT_FILE)).context("as a watchtower's data folder")?;
+        headwater_tower::stored_certificate(&self.path, &kit.manifest).map(drop)
+    }
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let (release, text) = match args.step {
+        // Earlier releases read the first two words.
+        Step::Check(target) => target.check().map(|()| (release(), "can run with these files"))?,
+        Step::Stage { binary, target } => {
+            let staged = super::block_on(target.folder()?.stage(&binary, &target.path, &release()));
+            let text = "is staged; `headwater status` shows whom it waits for";
+            (staged.context("nothing was staged")?.release, text)
+        }
+        Step::TakeBack(target) => {
+            let mut removed = target.folder()?.take_back()?;
+            ensure!(!removed.is_empty(), "no release is staged, or every member has agreed on it");
+            (removed.remove(0).release, "is no longer staged")
+        }
+    };
+    out.result(&json!({ "release": release.to_string() }), format!("release {release} {text}"));
+    Ok(())
+}
+
+/// Ends a node or a watchtower, which may have named a program to take its place.
+pub fn give_way(successor: Option<Program>) -> Result<()> {
+    successor.map_or(Ok(()), |program| {
+        crate::stderr::flush(crate::LAST_WORDS_PATIENCE / 20);
+        Err(program.take_over())
+    })
+}

@@ -1,0 +1,212 @@
+//! Staged upgrades, to a build whose peer protocol differs.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use headwater_client::Client;
+use headwater_client::api::NodeStatus;
+use headwater_devnet::{Process, wait_for};
+use headwater_format::Address;
+use headwater_node::{LINK_MAGIC, LINK_VERSION};
+
+use crate::amending::{at, with_watchtower};
+use crate::support::*;
+
+const AGREEMENT: &str = "headwater-release.json";
+
+fn write_program(path: &Path, bytes: impl AsRef<[u8]>) {
+    let _ = std::fs::remove_file(path);
+    std::fs::write(path, bytes).unwrap();
+    std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o755)).unwrap();
+}
+
+/// Writes `next`, which is this program with a later version of the peer protocol.
+fn build_next(net: &Net) -> String {
+    let (mut bytes, opening) =
+        (std::fs::read(BINARY).unwrap(), [&LINK_MAGIC[..], &LINK_VERSION.to_le_bytes()].concat());
+    let places: Vec<_> = memchr::memmem::find_iter(&bytes, &opening).collect();
+    places.into_iter().for_each(|at| bytes[at + LINK_MAGIC.len()] += 1);
+    write_program(&net.root().join("next"), bytes);
+    headwater_release::with_protocol(LINK_VERSION + 1).to_string()
+}
+
+fn programs_in(data: &Path) -> Vec<PathBuf> {
+    let files = data.read_dir().unwrap().map(|it| it.unwrap().path());
+    files.filter(|it| it.to_string_lossy().contains("headwater-release_")).collect()
+}
+
+struct Node<'a> {
+    process: &'a Process,
+    client: Client,
+    folder: PathBuf,
+}
+
+/// Of all members, in order.
+fn nodes(net: &Net) -> Vec<Node<'_>> {
+    let machines = net.plan().members().flat_map(|it| net.plan().machines(it.id));
+    let node = |id| Node {
+        process: net.machine(id),
+        client: net.machine_client(id).unwrap(),
+        folder: net.machine_folder(id),
+    };
+    machines.map(|it| node(it.machine_id())).collect()
+}
+
+impl Node<'_> {
+    fn stage(&self, net: &Net) {
+        run(&self.folder, &format!("upgrade stage {}/next", net.root().display()));
+    }
+
+    /// As `stage` would, and with no second copy of a large file.
+    fn stage_as(&self, other: &Self) {
+        let program = programs_in(&other.data()).remove(0);
+        std::fs::hard_link(&program, self.data().join(program.file_name().unwrap())).unwrap();
+    }
+
+    fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
+
+    async fn until(&self, is_so: impl Fn(&NodeStatus) -> bool) {
+        let probe = || async {
+            let status = self.client.status().await?;
+            anyhow::ensure!(is_so(&status), "it runs {} with {:?}", status.release, status.upgrade);
+            Ok(())
+        };
+        wait_for(Some(self.process), probe).await.unwrap();
+    }
+
+    async fn waits_for(&self, members: &[usize], obstacle: &str) {
+        let is_so = |it: &headwater_client::api::UpgradeStatus| {
+            it.waiting_for == members
+                && it.obstacle.as_deref().unwrap_or_default().contains(obstacle)
+        };
+        self.until(|it| it.upgrade.as_ref().is_some_and(is_so)).await;
+    }
+
+    async fn runs(&self, release: &str) {
+        self.until(|it| it.release == release).await;
+    }
+
+    fn restart(&self, meanwhile: impl FnOnce()) {
+        self.process.kill();
+        meanwhile();
+        self.process.start().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_program_that_fails_its_check_is_not_staged() {
+    let net = Net::funded(spec(2)).await;
+    let node = &nodes(&net)[0];
+    for (contents, why) in [
+        ("#!/bin/sh\necho 'no such setting' >&2; exit 1", "no such setting"),
+        ("#!/bin/sh\necho hello", "does not name a release"),
+        ("#!/bin/sh\necho release 0.1.0+1 is old", "not later than"),
+        ("\x7fELF for another machine", "nothing was staged"),
+    ] {
+        write_program(&node.folder.join("bad"), contents);
+        assert_fails(&node.folder, "upgrade stage bad", why);
+    }
+    assert_fails(&node.folder, "upgrade stage missing", "cannot read missing");
+    assert_fails(&node.folder, "upgrade take-back", "no release is staged");
+    assert_eq!(programs_in(&node.data()), [] as [PathBuf; 0]);
+
+    // The real check, against the data folder of another head.
+    run(&node.folder, "upgrade check");
+    let other = Net::lay_out(headwater_devnet::Plan::new(spec(2)).unwrap());
+    let _ = std::fs::remove_dir(other.data_folder(member(0)));
+    std::os::unix::fs::symlink(node.data(), other.data_folder(member(0))).unwrap();
+    assert_fails(&other.folder(member(0)), "upgrade check", "`data`");
+}
+
+#[tokio::test]
+async fn all_go_over_once_the_last_node_and_watchtower_have_staged() {
+    let mut spec = spec(3);
+    spec.groups.insert(member(2));
+    let (net, tower) = with_watchtower(spec).await;
+    let (release, nodes) = (build_next(&net), nodes(&net));
+    let ids =
+        || Vec::from_iter(nodes.iter().map(|it| it.process).chain([&tower]).map(Process::pid));
+    let before = ids();
+
+    nodes[0].stage(&net);
+    nodes[0].waits_for(&[1, 2], "").await;
+    nodes[1..4].iter().for_each(|it| it.stage_as(&nodes[0]));
+    nodes[1].waits_for(&[1, 2], "watchtower").await;
+    nodes[3].waits_for(&[1, 2], "it is not staged at node").await;
+    run(&nodes[0].folder, "upgrade take-back");
+    nodes[0].until(|it| it.upgrade.is_none()).await;
+    nodes[4].stage_as(&nodes[1]);
+    run(&nodes[1].folder, &format!("upgrade stage {}/next tower", net.root().display()));
+    nodes[1].waits_for(&[0], "").await;
+    assert!(at(&net, 1, "status").unwrap().to_string().contains("is staged. It waits for"));
+    net.send(0, 1, 1).await;
+
+    nodes[0].stage_as(&nodes[1]);
+    wait_for_log(nodes[0].process, "goes over to it").await;
+    let began = Instant::now();
+    for node in &nodes {
+        node.runs(&release).await;
+    }
+    net.wait_until_all_saving().await.unwrap();
+    net.send(2, 1, 1).await;
+    println!("the head stalled for {:?}", began.elapsed());
+    wait_for_log(&tower, "goes over to it").await;
+    assert_eq!(ids(), before);
+    assert_fails(&nodes[0].folder, "upgrade take-back", "every member has agreed");
+
+    // Each crashes before it has written the agreement, and then after.
+    for node in &nodes[1..3] {
+        node.restart(|| std::fs::remove_file(node.data().join(AGREEMENT)).unwrap());
+        node.runs(&release).await;
+        node.restart(|| ());
+        node.runs(&release).await;
+    }
+    tower.kill();
+    let towers = nodes[1].folder.join("tower").join(AGREEMENT);
+    nodes[1].restart(|| std::fs::remove_file(&towers).unwrap());
+    tower.start().unwrap();
+    wait_for(Some(&tower), || async { Ok(towers.metadata()?) }).await.unwrap();
+    net.wait_until_all_saving().await.unwrap();
+    net.send(1, 0, 1).await;
+}
+
+#[tokio::test]
+async fn a_node_that_crashes_all_through_an_upgrade_comes_back_and_contests() {
+    let net = Net::funded(spec(2)).await;
+    let (release, nodes) = (build_next(&net), nodes(&net));
+    nodes[0].client.exit_kit().await.unwrap().write(&net.root().join("stale.json")).unwrap();
+    net.send(0, 1, 5).await;
+    nodes[0].stage(&net);
+    nodes[1].stage_as(&nodes[0]);
+    // It lives a little longer each time, so the kills fall on every step until it is through.
+    let mut life = Duration::from_millis(20);
+    while !nodes[1].client.status().await.is_ok_and(|it| it.release == release) {
+        nodes[1].restart(|| ());
+        tokio::time::sleep(life).await;
+        life = life.mul_f64(1.25);
+        assert!(life < Duration::from_secs(30), "it never gets through");
+    }
+    nodes[0].runs(&release).await;
+    net.wait_until_all_saving().await.unwrap();
+    net.send(0, 1, 2).await;
+
+    // With no peer to ask, and then with a damaged program too.
+    nodes[0].process.kill();
+    nodes[1].restart(|| ());
+    nodes[1].runs(&release).await;
+    nodes[1].restart(|| write_program(&programs_in(&nodes[1].data())[0], "damaged"));
+    nodes[1].runs(&headwater_node::release().to_string()).await;
+    nodes[1].waits_for(&[0, 1], "damaged").await;
+    let exit = format!(
+        "exit ../stale.json --key head.key --fuel-key fuel.key --ledger {} --yes",
+        net.plan().ledger_url()
+    );
+    let exit = exit.replace("..", &net.root().display().to_string());
+    assert_eq!(text(&run(&nodes[0].folder, &exit)["amount"]), (DEPOSIT - 7).to_string());
+    let owner = Address::owner_only(net.address(member(1)).owner);
+    let paid = net.ledger_client().all_entries(&owner, Default::default()).await.unwrap();
+    assert!(paid.iter().any(|it| it.entry.amount == DEPOSIT + 7), "{paid:?}");
+}
