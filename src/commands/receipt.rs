@@ -77,7 +77,10 @@ fn verify(
     out: Output,
 ) -> Result<()> {
     let verdict = match receipt.verify(manifest, None) {
-        Err(BadReceipt::NeedsSettlement) => {
+        // A manifest that the head settled before is never in force, though its members may have held.
+        Err(bad @ (BadReceipt::NeedsSettlement | BadReceipt::LaterManifest))
+            if bad == BadReceipt::NeedsSettlement || ledger.is_given() =>
+        {
             let settled = super::block_on(async {
                 Ok(ledger
                     .client()?
@@ -85,7 +88,7 @@ fn verify(
                     .settled_header(manifest.head_id())
                     .await?)
             });
-            receipt.verify(manifest, settled.context(BadReceipt::NeedsSettlement)?.as_ref())
+            receipt.verify(manifest, settled.context(bad)?.as_ref())
         }
         verdict => verdict,
     };

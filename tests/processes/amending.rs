@@ -348,6 +348,17 @@ async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
     let amendment = wait_for(Some(&process), has_decided).await.unwrap();
     assert!(amendment.obstacle.is_some_and(|it| it.contains("signs nothing")));
     assert_eq!(client.exit_kit().await.unwrap().certificate.header.edition(), 0);
+
+    // It has held the old manifest's last snapshot, on which the head now settles.
+    net.wait_for_status(member(0), |it| Some(it.saved) == it.certified).await;
+    client.close(head).await.unwrap();
+    net.wait_for_status(member(0), |it| it.condition == headwater_client::api::Condition::Settled)
+        .await;
+    run(net.root(), &format!("amend fetch last.json {} {}", net.naming(), ledger(&net)));
+    let last = headwater_files::read_manifest(&net.root().join("last.json")).unwrap();
+    let account = net.address(member(0));
+    let verdict = client.account(&account).await.unwrap().verify(&last, &account, None);
+    assert_eq!(verdict, Err(headwater_format::BadReceipt::NeedsSettlement));
 }
 
 #[tokio::test]

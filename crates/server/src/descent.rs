@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use headwater_api::ErrorCode;
+use headwater_api::{Condition, ErrorCode};
 use headwater_format::{Ancestor, Descent, HeaderProof, Manifest};
 use headwater_store::HistoryError;
 
@@ -16,7 +16,12 @@ impl App {
         if known.edition() == 0 {
             return Ok(known);
         }
-        let edition = self.best_certificate().await?.map(|best| best.header.edition_after());
+        // A head that has settled on the old manifest's last header never turns.
+        let is_settled = self.status().await?.condition == Condition::Settled;
+        let edition = match is_settled {
+            true => self.find_certificate(self.saved()).await?.map(|last| last.header.edition()),
+            false => self.best_certificate().await?.map(|best| best.header.edition_after()),
+        };
         Ok(edition.map_or(known.clone(), |edition| Arc::new(known.through(edition))))
     }
 

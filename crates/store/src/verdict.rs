@@ -186,7 +186,7 @@ impl Database {
             let header = self.saved_header(snapshot).map_err(io::Error::other)?;
             let ids = self.applied_ids(snapshot).map_err(io::Error::other)?;
             let ids = ids.into_iter().map(|id| Hash(id.0)).collect();
-            Receipt::assemble(body, &header, ids, holds, snapshots)
+            Receipt::assemble(body, &header, ids, snapshots.lasting(holds, at), snapshots)
         })?;
         Ok(receipt.filter(|it| shows_saved(&it.snapshot, &it.holds, at)))
     }
@@ -199,7 +199,8 @@ impl Database {
         at: Horizon,
         holds: Vec<Hold>,
     ) -> io::Result<Option<AccountReceipt>> {
-        let assemble = |it: &SavedUpTo| AccountReceipt::assemble(proof, snapshot, holds, it);
+        let assemble =
+            |it: &SavedUpTo| AccountReceipt::assemble(proof, snapshot, it.lasting(holds, at), it);
         let receipt = self.prove(snapshot, at, assemble)?;
         Ok(receipt.filter(|it| snapshot == 0 || shows_saved(&it.snapshot, &it.holds, at)))
     }
@@ -229,6 +230,14 @@ struct SavedUpTo<'a> {
     saved: u64,
     /// No certificate past this is looked for.
     farthest: u64,
+}
+
+impl SavedUpTo<'_> {
+    /// If the head has settled just before a turn, its holds may be by members that it never had.
+    fn lasting(&self, holds: Vec<Hold>, at: Horizon) -> Vec<Hold> {
+        let last = if at.settled { self.header(self.saved).ok().flatten() } else { None };
+        if last.is_some_and(|it| it.turns_to().is_some()) { Vec::new() } else { holds }
+    }
 }
 
 impl Snapshots for SavedUpTo<'_> {
