@@ -3,7 +3,7 @@
 
 use borsh::BorshDeserialize;
 use headwater_format::{HeadOnLedger, HeadView};
-use headwater_fuzz::{HEAD, first};
+use headwater_fuzz::HEAD;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(head) = HeadOnLedger::deserialize(&mut &*bytes) {
@@ -12,5 +12,5 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     if let Ok(view) = HeadView::deserialize(&mut &*bytes) {
         let _ = (view.manifest_after(&HEAD.manifest), view.terms(&HEAD.manifest));
     }
-    first::<headwater_group::Message>(bytes);
+    let _ = headwater_group::Message::deserialize(&mut &*bytes);
 });

@@ -31,7 +31,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             final_height: 0,
             proposals,
         };
-        let parcel = Parcel { seal, signature: Default::default(), chunks: chunks.clone() };
+        let signature = seal.signed_by(head, &HEAD.members[0].head);
+        let parcel = Parcel { seal, signature, chunks: chunks.clone() };
         let round = Arc::new(state.execute(vec![parcel; 2], Vec::new(), &[&checked[0]; 2]));
         let certificate = Arc::new(HEAD.sign(round.header.clone(), Vec::new()));
         let (previous, parcels) = (round.header.previous, round.inputs.parcels.clone());

@@ -128,7 +128,11 @@ def offer_lists_are_true(truth: Truth) -> Iterator[str]:
             for entry, offered in offers
             if entry.unspent_at(reply["snapshot"]) and any(is_within(side, event["subject"]) for side in entry.sides)
         ]
-        listed = [{field: it[field] for field in it.keys() - {"code", "decimals"}} for it in reply["offers"]]
+        # The settlement gives them back to their makers.
+        has_settled = any(it["node"] == event["node"] and it["t"] < event["t0"] for it in truth.record["settled"])
+        may_have_settled = reply["snapshot"] == truth.last and not reply["offers"]
+        shown = reply.get("returned", []) if has_settled or may_have_settled else reply["offers"]
+        listed = [{field: it[field] for field in it.keys() - {"code", "decimals"}} for it in shown]
         if listed != (due[: len(listed)] if reply["next"] else due):
             yield f"{where(event)}: it lists {listed}, and snapshot {reply['snapshot']} has {due}"
 

@@ -241,6 +241,7 @@ TRADE_LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("trade_reports_are_true", "pending for ever", {"trade/1/action": "last_look", "trade/1/reply": PENDING}),
     ("offer_lists_are_true", "one left out", {"offers/0/reply/offers": []}),
     ("offer_lists_are_true", "one that is taken", {"offers/0/reply/snapshot": 2}),
+    ("offer_lists_are_true", "open after the settlement", {"settled/+": {"t": 0, "node": 0}}),
     ("incoming_is_exact", "bonds as coins", {"incoming/0/reply/payments/0/asset": REMOVE}),
     ("incoming_is_exact", "the price left out", {"incoming/0/reply/payments/1": REMOVE}),
     ("amendments_take_every_step", "unannounced", {"round/66/header/changing/step": "turning"}),

@@ -72,7 +72,7 @@ def trade_sample() -> Record:
         add("round", header=header(number), transfers=[transfer_id(body)])
         report = {"status": "saved", "transfer": transfer_id(body), "snapshot": number, "offer": offer}
         add("trade", firm=firm, id="trade-0", action="pay", reply=report)
-    add("offers", subject=BOLT, reply={"snapshot": 1, "offers": [OFFERED], "next": None})
+    add("offers", node=0, subject=BOLT, reply={"snapshot": 1, "offers": [OFFERED], "next": None})
     price = entry_id(MadeBy.TRANSFER, transfer_id(TAKING), 0)
     items = [
         {"snapshot": 1, "entry": MAKING["inputs"][1], "kind": "deposit", "amount": "5", "asset": BOND},
