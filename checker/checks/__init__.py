@@ -37,6 +37,7 @@ CHECKS: list[Callable[[Truth], Iterator[str]]] = [
     reads.feed_cursors_agree,
     reads.caught_up_is_true,
     reads.statements_are_true,
+    reads.archive_verifies,
     books.records_are_true,
     books.books_are_exact,
     money.settles_on_all_told,

@@ -191,3 +191,10 @@ def statements_are_true(truth: Truth) -> Iterator[str]:
             held = truth.accounts(*place).values() if is_owner else truth.holding(*place)[:1]
             if balance != sum(held):
                 yield f"{where(event)}: {balance} after snapshot {snapshot}, which holds {sum(held)}"
+
+
+def archive_verifies(truth: Truth) -> Iterator[str]:
+    """One archive is continued at any node. None may be taken for a liar, and the whole must verify."""
+    for event in truth.record["archive"]:
+        if event["status"] and (event["is_last"] or "false history" in event["errors"]):
+            yield f"{where(event)}: {event['errors']}"

@@ -35,8 +35,6 @@ async def question_survivor(survivor: Node, traders: Traders, readers: Readers) 
 async def finish_payouts(cluster: Cluster, traders: Traders) -> None:
     """Lets the survivor pay the pages, and takes back the deposits that are still locked."""
     ledger = cluster.ledger
-    if cluster.plan.amends:
-        await cluster.fetch_manifest()
     await ledger.insist("/v1/admin/config", {"block_ms": 100})
     payer = traders.new_key()
     for deposit in cluster.deposits:

@@ -17,6 +17,10 @@ from .service import NETWORK_ERRORS, Service, Stuck, until
 WIDE = "&all_assets=true&offers=true"
 
 
+def _archiving(node: Node) -> list[object]:
+    return ["archive", "save", "archive", "--url", node.url, "--token-file", node.token_file]
+
+
 class Readers:
     def __init__(self, cluster: Cluster, rng: random.Random) -> None:
         self.cluster, self.recorder, self.rng = cluster, cluster.recorder, rng
@@ -131,6 +135,20 @@ class Readers:
             with contextlib.suppress(Stuck):
                 statement = await self.cluster.cli(node.folder, "statement", *subject, *period, *access)
                 self.recorder.write("statement", node=node.index, subject=subject[-1], asset=asset, reply=statement)
+
+    async def keep_archive(self) -> None:
+        while True:
+            await asyncio.sleep(self.rng.uniform(1, 20))
+            node = self._any_node()
+            status, _, errors = await self.cluster.try_cli(self.cluster.folder, *_archiving(node))
+            self.recorder.write("archive", node=node.index, status=status, errors=errors[-300:], is_last=False)
+
+    async def finish_archive(self, node: Node) -> None:
+        cluster = self.cluster
+        await cluster.insist_on_cli("the archive was complete", *_archiving(node))
+        verifying = ["archive", "verify", "archive", "--manifest", cluster.manifest_file]
+        status, _, errors = await cluster.try_cli(cluster.folder, *verifying)
+        self.recorder.write("archive", node=node.index, status=status, errors=errors[-300:], is_last=True)
 
     async def follow_snapshots(self, node: Node) -> None:
         while True:

@@ -103,6 +103,8 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     reading += spawn(readers.follow_feed("addresses", traders.addresses[1]))
     reading += spawn(readers.follow_feed("owners", owner_of(traders.addresses[-1])))
     reading += spawn(readers.take_statements(traders.addresses))
+    if not cluster.is_on_0_4:
+        reading += spawn(readers.keep_archive())
     for firm in market.firms:
         reading += spawn(*map(firm.follow_incoming, firm.accounts))
         reading += spawn(readers.take_statements(market.addresses, of_owners=False))
@@ -157,6 +159,10 @@ async def _drive(cluster: Cluster, crowd: Crowd, group: asyncio.TaskGroup) -> No
     for task in reading:
         task.cancel()
     await traders.submitter.close()
+    if plan.amends:
+        await cluster.fetch_manifest()
+    if not cluster.is_on_0_4:
+        await readers.finish_archive(ending.survivor)
     await finish_payouts(cluster, traders)
     await record_ledger(cluster, traders)
 

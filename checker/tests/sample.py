@@ -214,6 +214,7 @@ def sample() -> Record:
     add("dispute", 10, height=100)
     add("settle_final", 11, has_node=True)
     add("settled", 11)
+    add("archive", 11, status=0, errors="", is_last=True)
     add("exited", 11, process="member-1", status=-9, signalled=True, disk_full=False)
     add("deposit_states", 12, states={DEPOSIT: {"absorbed": {"number": 0}}, LATE_DEPOSIT: "recovered"})
     add(

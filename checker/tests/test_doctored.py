@@ -153,6 +153,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("books_are_exact", "caught up too early", {"links/+": EMPTY_BOOK}),
     ("statements_are_true", "a line left out", {"statement/0/reply/movements": []}),
     ("statements_are_true", "another's", {"statement/0/subject": BOLT}),
+    ("archive_verifies", "it does not", {"archive/0/status": 1}),
     ("settles_on_all_told", "a stale close won", {"ledger/0/head/certificate": OLD_CERTIFICATE}),
     ("payouts_are_exact", "a member unpaid", {f"ledger/0/entries/{ACME}": {}}),
     ("payouts_are_exact", "a withdrawal paid twice", {f"ledger/0/entries/{PAYEE}/again": "30"}),
