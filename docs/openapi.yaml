@@ -936,6 +936,7 @@ components:
         amount: { $ref: "#/components/schemas/Amount" }
         kind: { type: string, enum: [deposit, received, change, spent, withdrawal, offered, offer_ended, returned] }
         number: { $ref: "#/components/schemas/Count" }
+        place: { $ref: "#/components/schemas/Count", description: "A withdrawal's place in its list, if it is in one." }
         entry: { $ref: "#/components/schemas/Bytes32" }
         reference: { $ref: "#/components/schemas/Hex" }
         from: { type: array, items: { $ref: "#/components/schemas/Address" } }

@@ -470,8 +470,9 @@ components:
         reference: { type: string, maxLength: 36, description: Text for the payee of up to 36 bytes. }
         created_at:
           $ref: "#/components/schemas/Time"
-          description: When the order was first made. A resend must keep it. Needed only where history is gone.
+          description: When the order was first made. A resend must keep it. Needed where history is gone, and in the next head.
         kind: { $ref: "#/components/schemas/Kind", description: Needed only in a batch. }
+        bulk: { type: boolean, description: "Only for a withdrawal: it may share a list, and so a transfer, with others." }
         asset: { $ref: "#/components/schemas/Asset" }
         price: { $ref: "#/components/schemas/Price", description: Only for an offer. }
         until: { $ref: "#/components/schemas/Count", description: "For an offer or a reservation: the last main-ledger height at which `to` can take it." }
@@ -695,6 +696,7 @@ components:
       required: [final]
       properties:
         number: { $ref: "#/components/schemas/Count", description: The withdrawal's number. It follows `saved` within a second. }
+        place: { $ref: "#/components/schemas/Count", description: "In its list, if it is in one. All of a list share its number." }
         entry: { $ref: "#/components/schemas/Hash", description: The main-ledger entry that pays it. }
         final: { type: boolean, description: It is paid in a final block. }
     Status:

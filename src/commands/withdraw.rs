@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -5,13 +7,16 @@ use headwater_client::api::{
     ApiError, ErrorCode, MAX_LIMIT, PaymentKind, PaymentsQuery, WithdrawalProgress,
 };
 use headwater_client::{Client, Error};
-use headwater_format::{self as format, Address, HeadAddress};
+use headwater_format::{self as format, Address, EntryId, HeadAddress, TransferId};
 use headwater_wallet::engine::Action;
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::{sleep, timeout_at};
 
-use super::client::{AssetArg, NodeArgs, PayerArgs, Payment, amount, amount_in, naming_stalls};
+use super::client::{
+    AssetArg, Member, NodeArgs, PayerArgs, Payment, amount, amount_in, naming_stalls,
+};
+use super::pay::{File, Reading};
 use crate::output::Output;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,9 +26,9 @@ const FEED_WAIT_MS: u64 = 1000;
 ///
 /// If it times out or is interrupted, run the same command again: that cannot withdraw twice.
 #[derive(clap::Args)]
-#[command(mut_arg("key", |key| key.required(false).required_unless_present("follow")))]
+#[command(mut_arg("key", |key| key.required(false).required_unless_present_any(["follow", "check"])))]
 pub struct Args {
-    #[arg(value_parser = amount, required_unless_present = "follow")]
+    #[arg(value_parser = amount, required_unless_present_any = ["follow", "csv"])]
     amount: Option<String>,
     #[command(flatten)]
     asset: AssetArg,
@@ -37,6 +42,14 @@ pub struct Args {
     /// Instead, wait for the payment of the withdrawal with this number. It needs no key.
     #[arg(long, value_name = "NUMBER", conflicts_with_all = ["amount", "to", "id"])]
     follow: Option<u64>,
+    /// Instead, withdraw each row of this file once, in lists of up to 100. Its columns are those of `pay --csv`.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "follow", "id"])]
+    csv: Option<PathBuf>,
+    /// Withdraw nothing. Read that file, and with a key and a token, see that the account can pay all of it.
+    #[arg(long, requires = "csv", conflicts_with_all = ["to", "amount", "follow"])]
+    check: bool,
+    #[command(flatten)]
+    reading: Reading,
     #[command(flatten)]
     payer: PayerArgs,
     #[command(flatten)]
@@ -52,6 +65,19 @@ struct Report {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
+    if let Some(path) = &args.csv {
+        // They become final in order.
+        let follow = async |member: &Member, saved: BTreeSet<(u64, TransferId)>| {
+            let last = saved.last().map(|it| it.0).filter(|_| !args.no_wait);
+            for &(snapshot, id) in saved.iter().filter(|it| Some(it.0) == last) {
+                let following = follow_proven(member, (snapshot, id), false, out);
+                await_payout(member, &args, last, following).await?;
+            }
+            Ok(())
+        };
+        let file = File { path, check: args.check, reading: &args.reading, is_withdrawals: true };
+        return file.run((&args.asset, &args.payer, &args.node), follow, out);
+    }
     let client = args.node.client()?;
     super::block_on(naming_stalls(&client, out, async {
         let Some(number) = args.follow else { return withdraw(&client, &args, out).await };
@@ -87,43 +113,13 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
             let number = number_of(client, &payment, from).await?;
             return follow(client, number, args.no_wait, out).await;
         };
-        let verifier = &member.verifier;
-        let (place, entry) = ((from, snapshot, payment.id()), payment.order.output.entry());
-        let mut withdrawal = verifier.withdrawal(client, place, entry).await?;
-        let mut progress = follow(client, withdrawal.number, args.no_wait, out).await?;
-        while progress.is_final && !verifier.shows_paid(client, &mut withdrawal).await? {
-            match args.no_wait {
-                true => progress.is_final = false,
-                false => sleep(POLL_INTERVAL).await,
-            }
-        }
+        let mut progress =
+            follow_proven(&member, (snapshot, payment.id()), args.no_wait, out).await?;
+        progress.entry =
+            EntryId::of_listed(member.verifier.head(), progress.number, payment.place.unwrap_or(0));
         Ok(progress)
     };
-    let following = async {
-        let error = match following.await {
-            Ok(progress) => return Ok(Some(progress)),
-            Err(error) => error,
-        };
-        match error.downcast_ref() {
-            Some(&Error::Api(ApiError { history_from: Some(first), .. }))
-                if payment.answer.snapshot < Some(first)
-                    && member.verifier.shows_all_paid_before(client, first).await? =>
-            {
-                Ok(None)
-            }
-            _ => Err(error),
-        }
-    };
-    let followed = timeout_at(args.payer.ledger_deadline(), following).await;
-    let withdrawal = followed.context("it is not final yet").flatten().map_err(|error| {
-        let advice = match error.downcast_ref() {
-            Some(Error::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
-                "the withdrawal was saved too long ago to be followed: look for it on the main ledger"
-            }
-            _ => "the withdrawal is saved, and will be paid; run the same command again to follow it",
-        };
-        error.context(advice)
-    })?;
+    let withdrawal = await_payout(&member, args, payment.answer.snapshot, following).await?;
     payment.answer.is_final = withdrawal.as_ref().is_none_or(|it| it.is_final);
     let text = format!(
         "{}\n{}\ntransfer {}",
@@ -133,6 +129,57 @@ async fn withdraw(client: &Client, args: &Args, out: Output) -> Result<()> {
         payment.id()
     );
     out.payment(&Report { payment, withdrawal }, text, journal)
+}
+
+async fn follow_proven(
+    Member { client, verifier, .. }: &Member,
+    (snapshot, id): (u64, TransferId),
+    no_wait: bool,
+    out: Output,
+) -> Result<WithdrawalProgress> {
+    let mut withdrawal = verifier.withdrawal(client, snapshot, id).await?;
+    let mut progress = follow(client, withdrawal.number, no_wait, out).await?;
+    while progress.is_final && !verifier.shows_paid(client, &mut withdrawal).await? {
+        match no_wait {
+            true => progress.is_final = false,
+            false => sleep(POLL_INTERVAL).await,
+        }
+    }
+    Ok(progress)
+}
+
+/// None if it is final, and history that is gone has its number.
+async fn await_payout(
+    member: &Member,
+    args: &Args,
+    snapshot: Option<u64>,
+    following: impl Future<Output = Result<WithdrawalProgress>>,
+) -> Result<Option<WithdrawalProgress>> {
+    let following = async {
+        let error = match following.await {
+            Ok(progress) => return Ok(Some(progress)),
+            Err(error) => error,
+        };
+        match error.downcast_ref() {
+            Some(&Error::Api(ApiError { history_from: Some(first), .. }))
+                if snapshot < Some(first)
+                    && member.verifier.shows_all_paid_before(&member.client, first).await? =>
+            {
+                Ok(None)
+            }
+            _ => Err(error),
+        }
+    };
+    let followed = timeout_at(args.payer.ledger_deadline(), following).await;
+    followed.context("it is not final yet").flatten().map_err(|error| {
+        let advice = match error.downcast_ref() {
+            Some(Error::Api(ApiError { code: ErrorCode::Pruned, .. })) => {
+                "the withdrawal was saved too long ago to be followed: look for it on the main ledger"
+            }
+            _ => "the withdrawal is saved, and will be paid; run the same command again to follow it",
+        };
+        error.context(advice)
+    })
 }
 
 fn describe(&WithdrawalProgress { number, is_final, .. }: &WithdrawalProgress) -> String {

@@ -94,6 +94,8 @@ def test_each_id_is_paid_once_and_listed(service: WalletService) -> None:
     assert {it.id: it for it in service.payments()} == {it.id: it for it in [paid, *results]}
     withdrawn = service.withdraw(Order(id="out", amount=70))
     assert (withdrawn.final, withdrawn.payout.final) == (True, True)
+    listed = service.withdraw_all([Order(id=f"out-{at}", amount=1) for at in range(100)])
+    assert [(it.final, it.payout.place) for it in listed] == [(True, at) for at in range(100)]
 
 
 def test_new_money_comes_by_cursor_and_by_signed_webhook(

@@ -20,6 +20,7 @@ from headwater import (
     merkle,
     wire,
 )
+from headwater.proofs import Entry
 from headwater.receipt import SignedHeader
 from headwater.transfer import key_entry_id, tip_id
 
@@ -260,3 +261,9 @@ def test_a_proven_records_book_names_no_head():
 def test_an_output_takes_nothing_inexact(mistake):
     with pytest.raises(ValueError, match=next(iter(mistake))):
         Output(**{"amount": 1, "address": ADDRESSES["valid"][0]["text"], **mistake})
+
+
+@pytest.mark.parametrize("case", load("lists")["cases"])
+def test_the_entry_that_stands_for_a_list_can_be_hashed_in_a_certificate(case):
+    entry = Entry.model_validate_json(json.dumps(case["unpaid"]))
+    assert wire.ENTRIES.build([entry.model_dump()])[4:].hex() == case["unpaid_bytes"]

@@ -47,6 +47,10 @@ export interface Order {
   price?: { amount: bigint; asset: string };
   /** For an offer or a reservation: the last height at which `to` can take it. */
   until?: number;
+  /** For a withdrawal: it may share a list with others. */
+  bulk?: boolean;
+  /** In a batch, unless it is a payment. For example, `withdrawal`. */
+  kind?: string;
 }
 
 /** Unless asked, a list has only the coin, and no offers. */
@@ -78,7 +82,13 @@ const Report = z.object({
   transfer: Hex32.optional(),
   snapshot: Count.optional(),
   payout: z
-    .object({ final: z.boolean(), number: Count.optional(), entry: Hex32.optional() })
+    .object({
+      final: z.boolean(),
+      number: Count.optional(),
+      /** In its list, if it is in one. */
+      place: Count.optional(),
+      entry: Hex32.optional(),
+    })
     .optional(),
   code: z.string().optional(),
 });
@@ -143,6 +153,12 @@ export class WalletService {
   /** As `pay`. It is final only once the main ledger has paid it for good. */
   withdraw(order: Order, timeoutMs = 3_600_000): Promise<Report> {
     return this.#settle(["withdrawals"], { body: encoded(order) }, timeoutMs);
+  }
+
+  /** As `withdraw`, in lists of up to 100. The results are in the same order. */
+  withdrawAll(orders: readonly Order[], timeoutMs = 7_200_000): Promise<(Report | Refused)[]> {
+    const inBulk = orders.map((order) => ({ ...order, kind: "withdrawal", bulk: true }));
+    return this.payAll(inBulk, timeoutMs);
   }
 
   /** The order needs a `price`. Once it is saved, its report has the `offer`. */

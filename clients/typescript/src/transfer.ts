@@ -11,10 +11,11 @@ import * as wire from "./wire.js";
 
 export const MAX_INPUTS = 128;
 export const MAX_WITHDRAWALS = 64;
+const MAX_LISTED = 100;
 const MAX_OUTPUTS = 300;
 const MAX_REFERENCE_BYTES = 36;
 const MAX_TRANSFER_BYTES = 16_384;
-const MAX_NOTE_BYTES = 1024;
+const MAX_NOTE_BYTES = 2048;
 const DOMAIN = "headwater/transfer";
 
 export const Offer = z.object({
@@ -277,7 +278,7 @@ function checkBody(body: Body): void {
   ensure(version === wire.VERSION, "Version", "the version must be 1");
   ensure(isCount(inputs, MAX_INPUTS), "InputCount", `give 1 to ${MAX_INPUTS} inputs`);
   ensure(new Set(inputs).size === inputs.length, "RepeatedInput", "an input is listed twice");
-  if (operation === undefined || outputs.length > 0) checkOutputs(outputs);
+  if (operation === undefined || outputs.length > 0) checkOutputs(outputs, operation !== undefined);
   const isEmpty = valid_until !== null && (valid_from ?? 0n) > valid_until;
   ensure(!isEmpty, "EmptyInterval", "valid_from is above valid_until");
   ensure(fee === 0n, "NotForHead", "a transfer in a head has no fee");
@@ -324,7 +325,7 @@ function plainAddress(text: string): AddressKeys {
   return keys;
 }
 
-export function checkOutputs(outputs: readonly Output[]): void {
+export function checkOutputs(outputs: readonly Output[], isLink = false): void {
   ensure(isCount(outputs, MAX_OUTPUTS), "OutputCount", `give 1 to ${MAX_OUTPUTS} outputs`);
   for (const { amount, address, reference, to_main_ledger } of outputs) {
     // Callers in plain JavaScript get no help from the types.
@@ -340,7 +341,9 @@ export function checkOutputs(outputs: readonly Output[]): void {
     const total = totalOf(outputs.filter((output) => (output.asset ?? 0) === asset));
     ensure(total <= wire.MAX_AMOUNT, "Overflow", "the amounts add up to over 2^64 - 1");
   }
-  const fits = outputs.filter((output) => output.to_main_ledger).length <= MAX_WITHDRAWALS;
+  const leaving = outputs.filter((output) => output.to_main_ledger).map(({ asset }) => asset ?? 0);
+  const isList = isLink && leaving.length === outputs.length && new Set(leaving).size === 1;
+  const fits = leaving.length <= (isList ? MAX_LISTED : MAX_WITHDRAWALS);
   ensure(fits, "TooManyWithdrawals", `give at most ${MAX_WITHDRAWALS} withdrawals`);
 }
 

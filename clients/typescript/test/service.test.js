@@ -71,6 +71,11 @@ test("each id is paid once, and listed", async () => {
   assert.deepEqual(listed, new Map([paid, ...results].map((it) => [it.id, it])));
   const withdrawn = await service.withdraw({ id: "out", amount: 70n });
   assert.deepEqual([withdrawn.final, withdrawn.payout.final], [true, true]);
+  const many = Array.from({ length: 100 }, (_, at) => ({ id: `out-${at}`, amount: 1n }));
+  assert.deepEqual(
+    (await service.withdrawAll(many)).map((it) => [it.final, it.payout.place]),
+    many.map((_, at) => [true, at]),
+  );
 });
 
 test("new money comes by cursor and by signed webhook", async () => {

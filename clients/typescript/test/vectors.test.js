@@ -214,3 +214,8 @@ test("a signed number above 2^53 is read and written exactly", () => {
   assert.equal(hw.parseReceipt(json).certificate.header.time_ms, 2n ** 64n - 1n);
   assert.ok(hw.receiptToJson(hw.parseReceipt(json)).includes(largest));
 });
+
+each("the entry that stands for a list has an address", load("lists").cases, (one) => {
+  const { owner, number } = hw.parseAddress(one.unpaid.address);
+  assert.deepEqual([owner, number], [one.hash, one.list.length]);
+});

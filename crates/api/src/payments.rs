@@ -128,6 +128,9 @@ pub enum PaymentKind {
     /// It changes no balance: the payers' `Spent` covers it.
     Withdrawal {
         number: u64,
+        /// In its list, if it is in one. All of a list share its number.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        place: Option<u8>,
         #[serde_as(as = "Hex")]
         reference: Vec<u8>,
         from: Vec<Address>,

@@ -19,6 +19,8 @@ const NUMBER_BITS: u32 = 40;
 pub enum Purpose {
     /// A link that ends the id.
     Ends(IdHash),
+    /// A link that pays these ids, as a list of withdrawals.
+    Lists(Vec<IdHash>),
     /// A link with a nonce. Once it is saved, a command knows that nothing signed before pays the id.
     Refuses { key: IdHash, has: u128 },
     /// It makes the exact amounts of these orders, or only merges.

@@ -26,6 +26,8 @@ pub enum Note {
     },
     /// Ends nothing. No other link is the same, so once it is saved, its writer has missed none.
     Nonce(u64),
+    /// The link makes a list of withdrawals. Their ids follow: see [`Note::listing`].
+    List,
 }
 
 /// Memos can show that their ids were shared with other addresses. This says which of those an
@@ -66,6 +68,18 @@ impl Note {
 
     /// None if it is empty, or of no kind that this release knows.
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        decode(bytes).ok()
+        match Self::listed(bytes) {
+            Some(_) => Some(Self::List),
+            None => decode(bytes).ok().filter(|it| *it != Self::List),
+        }
+    }
+
+    /// The note of a list whose outputs pay these ids.
+    pub fn listing(keys: &[IdHash]) -> Vec<u8> {
+        encode(&(Self::List, keys))
+    }
+
+    pub fn listed(mut bytes: &[u8]) -> Option<Vec<IdHash>> {
+        (Self::deserialize(&mut bytes).ok()? == Self::List).then(|| decode(bytes).ok())?
     }
 }

@@ -110,8 +110,8 @@ impl Order {
         Ok(Self { from, output: Output { reference, ..first.into() }, takes: Some(offered.into()) })
     }
 
-    /// What a link has done. No order matches one that pays nothing, or diverts an offer's money.
-    pub fn done_by(body: &Body) -> Option<Self> {
+    /// What a link has done for the id at this place in its note. No order matches one that pays nothing, or diverts an offer's money.
+    pub fn done_by(body: &Body, at: usize) -> Option<Self> {
         let link = body.link()?;
         let order = |output: &Output| Self {
             from: link.from,
@@ -121,7 +121,12 @@ impl Order {
         let is_whole = |it: &Self| {
             it.takes.is_none() || it.outputs() == body.outputs || mutant("wallet-reads-one-leg")
         };
-        let order = body.outputs.first().map(order).filter(is_whole);
+        let order = body
+            .outputs
+            .get(at)
+            .filter(|_| at == 0 || body.view().makes_list())
+            .map(order)
+            .filter(is_whole);
         Some(order.unwrap_or_else(|| Self::new(link.from, Output::new(0, link.from))))
     }
 

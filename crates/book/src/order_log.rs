@@ -105,8 +105,17 @@ mod tests {
     fn three_commits() -> (Vec<Task>, Vec<Vec<u8>>) {
         let task = |id: &str| {
             let (key, id) = (IdHash::of(id), id.into());
-            let (order, verdict, valid_until, is_funded) = Default::default();
-            Task { key, id, order, created_at_ms: Some(7), verdict, valid_until, is_funded }
+            let (order, verdict, valid_until, is_funded, is_bulk) = Default::default();
+            Task {
+                key,
+                id,
+                order,
+                created_at_ms: Some(7),
+                verdict,
+                valid_until,
+                is_funded,
+                is_bulk,
+            }
         };
         let tasks = vec![task("a"), task("b"), task("c")];
         let commits = (0..).zip(tasks.chunks(1)).map(|(at, it)| commit(HeadId([1; 32]), at, it));

@@ -55,6 +55,8 @@ pub struct Task {
     pub valid_until: Option<u64>,
     /// It came in a whole batch, so its money is kept for it.
     pub is_funded: bool,
+    /// See [`crate::Request::is_bulk`].
+    pub is_bulk: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +76,8 @@ pub struct Record {
     pub snapshot: Option<u64>,
     /// A withdrawal's number.
     pub withdrawal: Option<u64>,
+    /// Its place in the list that has this number.
+    pub place: Option<u8>,
     /// The head in which it ended, if that is not the journal's.
     pub head: Option<HeadId>,
     pub(crate) origin: Origin,
@@ -97,8 +101,8 @@ pub(crate) enum Origin {
 
 impl Record {
     pub(crate) fn new(ending: Ending, snapshot: Option<u64>, origin: Origin) -> Self {
-        let (id, order, withdrawal, head, doubted_until_ms) = Default::default();
-        Self { id, order, ending, snapshot, withdrawal, head, origin, doubted_until_ms }
+        let (id, order, withdrawal, place, head, doubted_until_ms) = Default::default();
+        Self { id, order, ending, snapshot, withdrawal, place, head, origin, doubted_until_ms }
     }
 
     pub fn is_paid(&self) -> bool {

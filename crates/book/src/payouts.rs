@@ -90,6 +90,6 @@ impl Payouts {
             || mutant("wallet-calls-withdrawals-final");
         let has_payout =
             record.is_withdrawn() || (record.is_paid() && mutant("wallet-gives-payments-a-payout"));
-        has_payout.then_some(Payout { number: record.withdrawal, is_final })
+        has_payout.then_some(Payout { number: record.withdrawal, place: record.place, is_final })
     }
 }

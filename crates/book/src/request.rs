@@ -15,11 +15,13 @@ pub struct Request {
     pub created_at_ms: Option<u64>,
     /// The last main-ledger height at which a new order may be paid.
     pub valid_until: Option<u64>,
+    /// A new withdrawal may share a list with others.
+    pub is_bulk: bool,
 }
 
 impl Request {
     pub fn new(id: String, action: Action) -> Self {
-        Self { id, action, created_at_ms: None, valid_until: None }
+        Self { id, action, created_at_ms: None, valid_until: None, is_bulk: false }
     }
 }
 
@@ -66,6 +68,8 @@ pub enum Delay {
     Clock,
     /// Its turn, or a listing of its address's entries.
     Entries,
+    /// Others to share its list, until the next block.
+    List,
     /// A member's word on whether its offer is open.
     Offer,
     /// With the member's latest answer.
@@ -79,6 +83,8 @@ pub enum Delay {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Payout {
     pub number: Option<u64>,
+    /// In its list, if it is in one.
+    pub place: Option<u8>,
     pub is_final: bool,
 }
 

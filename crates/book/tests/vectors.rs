@@ -46,6 +46,9 @@ fn vectors() -> Value {
         notes.push(case(Note::Book { of, last }, json!({ "book": fields })));
     }
     notes.push(case(Note::Nonce(258), json!({ "nonce": 258 })));
+    let listing = Note::listing(&[key, IdHash::of("invoice-8")]);
+    assert_eq!(Note::read(&listing), Some(Note::List));
+    notes.push(json!({ "note": { "list": [id, "invoice-8"] }, "bytes": hex::encode(listing) }));
 
     let paid = Note::Paid(key).bytes();
     let unreadable =

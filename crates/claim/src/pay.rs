@@ -1,8 +1,10 @@
 //! Offering pages to the ledger until they are paid, by anyone, and that is final.
 
 use anyhow::{Context, Result, ensure};
-use headwater_format::{BlockRef, HeadView, Manifest, Operation, Page, Phase, SecretKey, Transfer};
-use headwater_guard::{Guard, pay_for};
+use headwater_format::{
+    BlockRef, HeadView, List, Manifest, Operation, Page, Phase, SecretKey, Transfer,
+};
+use headwater_guard::{Guard, Knowledge, pay_for};
 use headwater_ledger_net::{Offers, Views};
 
 use crate::Pages;
@@ -52,15 +54,51 @@ pub async fn pay_all(
     let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
     let offers = |view: &HeadView| {
         at_tip(unpaid(view));
-        let offers = guard.page_offers(view, &|index| pages.page(index));
+        let offers = guard.payout_offers(
+            view,
+            &Knowledge {
+                page: &|index| pages.page(index),
+                ..Knowledge::of_certificate(None, false)
+            },
+        );
         ensure!(!offers.is_empty(), lacks_money(view.min_fee));
         Ok(offers)
     };
     offer_until_final(views, view, |view| unpaid(view) == 0, offers).await
 }
 
+/// Pays those of the lists that wait which `list` finds. Returns their numbers, and those of the rest.
+pub async fn pay_lists(
+    views: &mut Views,
+    manifest: &Manifest,
+    list: &dyn Fn(headwater_format::Hash) -> Option<List>,
+    payer: &SecretKey,
+) -> Result<(Vec<u64>, Vec<u64>)> {
+    let view = views.look().await?;
+    let waiting = &view.head.as_ref().context("the main ledger has no such head")?.lists;
+    let (known, rest): (Vec<u64>, _) =
+        waiting.keys().partition(|it| list(waiting[it].hash).is_some());
+    let is_paid = |view: &HeadView| {
+        view.head.as_ref().is_some_and(|head| {
+            let count = head.certificate.header.withdrawals.count;
+            known.iter().all(|it| *it < count && !head.lists.contains_key(it))
+        })
+    };
+    let mut guard = Guard::new(manifest.clone(), payer.clone(), None);
+    let offers = |view: &HeadView| {
+        let offers = guard
+            .payout_offers(view, &Knowledge { list, ..Knowledge::of_certificate(None, false) });
+        ensure!(!offers.is_empty(), lacks_money(view.min_fee));
+        Ok(offers)
+    };
+    if !known.is_empty() {
+        offer_until_final(views, view, is_paid, offers).await?;
+    }
+    Ok((known, rest))
+}
+
 fn lacks_money(fee: u64) -> String {
-    format!("the key needs {fee} on the main ledger for a page's fee: fund it, and run this again")
+    format!("the key needs {fee} on the main ledger for each fee: fund it, and run this again")
 }
 
 async fn offer_until_final(

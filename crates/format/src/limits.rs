@@ -15,13 +15,16 @@ pub const MAX_TRANSFER_BYTES: usize = 16 * 1024;
 pub const MAX_INPUTS: usize = 128;
 pub const MAX_OUTPUTS: usize = 300;
 pub const MAX_REFERENCE_BYTES: usize = 36;
-pub const MAX_NOTE_BYTES: usize = 1024;
+/// Enough to name the ids of a whole list.
+pub const MAX_NOTE_BYTES: usize = 2048;
 pub const MAX_DEPOSIT_ENTRIES: usize = 64;
 
 // These keep every ledger operation within one transaction.
 /// In one head, counting the coin.
 pub const MAX_ASSETS: usize = 8;
 pub const MAX_UNPAID: usize = 64;
+/// Withdrawals in a list, which counts as one among the unpaid.
+pub const MAX_LISTED: usize = 100;
 pub const MAX_APPROVED: usize = 128;
 pub const MAX_UNCREDITED: usize = 128;
 /// In place of that, where a `Settle` may have to pay each member in every asset.

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amounts, Asset, Certificate, DepositId, Entry, HeadId, Header, Link, Manifest, Page,
-    PublicKey, Rekey,
+    Address, Amounts, Asset, Certificate, DepositId, Entry, HeadId, Header, Link, List, ListRef,
+    Manifest, Page, PublicKey, Rekey,
 };
 
 /// An operation with a certificate is for the head that its header names.
@@ -52,6 +52,12 @@ pub enum Operation {
     Amend {
         manifest: Manifest,
     },
+    /// Pays the list that is the head's withdrawal `number`.
+    Payout {
+        head: HeadId,
+        number: u64,
+        list: List,
+    },
 }
 
 impl Operation {
@@ -92,7 +98,8 @@ impl Certificate {
         let mut paid = on_ledger.withdrawn();
         paid.extend(due.iter().map(Entry::value));
         // The main ledger has no sub-accounts.
-        let is_payable = due.iter().all(|entry| !entry.address.is_sub_account());
+        let is_payable =
+            due.iter().all(|it| !it.address.is_sub_account() || ListRef::in_entry(it).is_some());
         (is_payable && paid == self.header.withdrawn()).then_some(due)
     }
 }

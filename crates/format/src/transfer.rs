@@ -211,7 +211,11 @@ impl EntryId {
     }
 
     pub fn of_withdrawal(head: HeadId, number: u64) -> Self {
-        Self::derive(3, &head.0, number)
+        Self::of_listed(head, number, 0)
+    }
+
+    pub fn of_listed(head: HeadId, number: u64, place: u8) -> Self {
+        Self::derive(3, &head.0, u64::from(place) << 56 | number)
     }
 
     pub fn of_member_payout(head: HeadId, member: usize, asset: Asset) -> Self {

@@ -195,7 +195,7 @@ fn check_shape_in_head(body: &BodyView) -> Result<(), Invalid> {
         }
     }
     let mut withdrawals = body.outputs.iter().filter(|output| output.to_main_ledger);
-    require(withdrawals.clone().count() <= MAX_UNPAID, Flaw::TooManyWithdrawals)?;
+    require(body.withdrawal_numbers() <= MAX_UNPAID as u64, Flaw::TooManyWithdrawals)?;
     require(!withdrawals.any(|it| it.address.is_sub_account()), Flaw::WithdrawalToSubAccount)
 }
 

@@ -1,6 +1,6 @@
 //! What the main ledger tells a subscriber about one head.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::FINALITY_BLOCKS;
 use crate::{
     Amounts, Asset, Certificate, Deposit, DepositId, Entry, EntryId, Hash, HeadId, LedgerId,
-    Manifest, PublicKey, Terms,
+    ListRef, Manifest, PublicKey, Terms,
 };
 
 /// A window ends only after this many counted blocks in a row, in or after its second half. That is
@@ -120,7 +120,7 @@ pub struct FuelEntry {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HeadOnLedger {
-    /// The highest that any operation has shown. Its withdrawals are all paid.
+    /// The highest that any operation has shown. Its withdrawals are all paid, but for `lists`.
     pub certificate: Certificate,
     pub phase: Phase,
     /// The value that the ledger holds for the head.
@@ -129,6 +129,8 @@ pub struct HeadOnLedger {
     pub absorbed: u64,
     /// None until an `Amend`.
     pub amended: Option<Arc<Amended>>,
+    /// Those that wait for a `Payout`, by their withdrawal numbers. Their sums are not in `balance`.
+    pub lists: BTreeMap<u64, ListRef>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -139,19 +141,19 @@ pub struct Amended {
     pub terms: Terms,
 }
 
-/// Other assets and manifests come last, and only if there are any, so that nodes before 0.8.0 can read the rest.
+/// Other assets, manifests and lists come last, and only if there are any, so that nodes before 0.8.0 can read the rest.
 impl BorshSerialize for HeadOnLedger {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let coins = u64::try_from(self.balance.of(Asset::COIN)).map_err(io::Error::other)?;
         (&self.certificate, &self.phase, coins).serialize(writer)?;
         match self.balance.without_coin() {
-            others if others.is_empty() && self.amended.is_none() => {
+            others if others.is_empty() && self.amended.is_none() && self.lists.is_empty() => {
                 self.absorbed.serialize(writer)
             }
             others => {
                 let amended = self.amended.as_deref();
                 let amended = amended.map(|it| (Vec::from_iter(it.manifest.editions()), it.terms));
-                (MORE_FOLLOWS, self.absorbed, others, amended).serialize(writer)
+                (MORE_FOLLOWS, self.absorbed, others, amended, &self.lists).serialize(writer)
             }
         }
     }
@@ -160,15 +162,15 @@ impl BorshSerialize for HeadOnLedger {
 impl BorshDeserialize for HeadOnLedger {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (certificate, phase, coins) = <(_, _, u64)>::deserialize_reader(reader)?;
-        let (absorbed, mut balance, amended) = match u64::deserialize_reader(reader)? {
+        let (absorbed, mut balance, amended, lists) = match u64::deserialize_reader(reader)? {
             MORE_FOLLOWS => <_>::deserialize_reader(reader)?,
-            absorbed => (absorbed, Amounts::default(), None),
+            absorbed => (absorbed, Amounts::default(), None, BTreeMap::new()),
         };
         balance.add(Asset::COIN, coins);
         let amended = amended.and_then(|(editions, terms)| {
             Some(Arc::new(Amended { manifest: Manifest::of_editions(editions)?, terms }))
         });
-        Ok(Self { certificate, phase, balance, absorbed, amended })
+        Ok(Self { certificate, phase, balance, absorbed, amended, lists })
     }
 }
 
@@ -202,6 +204,7 @@ impl HeadOnLedger {
             && can_grow((old.deposits.count, &old.deposited()), credited)
             && can_grow(credited, (self.absorbed, &absorbed))
             && certificate.withdrawals_after(old).is_some()
+            && self.lists.keys().all(|it| *it >= new.withdrawals.first_unpaid)
             && certificate.lists_as_paid(&self.certificate)
     }
 }

@@ -94,6 +94,7 @@ pub(crate) enum Work {
     Absorb(DepositId),
     /// By the withdrawal's number.
     Withdrawal(u64),
+    List(u64),
     Publish,
     /// By the stage of the ledger's header.
     Amend((u32, bool, bool)),

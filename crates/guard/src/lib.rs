@@ -11,14 +11,15 @@ mod dispute;
 mod fanout;
 mod fuel;
 mod funding;
+mod lists;
 mod offering;
 mod reshape;
 mod rival;
 mod tower;
 
 use headwater_format::{
-    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, Manifest, Page, Phase,
-    SecretKey, Terms, Transfer,
+    BlockRef, Certificate, DepositId, Hash, HeadId, HeadOnLedger, HeadView, List, Manifest, Page,
+    Phase, SecretKey, Terms, Transfer,
 };
 
 use crate::bidding::{DutyOrder, Fees, Waits};
@@ -54,13 +55,25 @@ pub struct Knowledge<'a> {
     pub would_publish: Option<u64>,
     /// A page of the header that the ledger settled on, if at hand.
     pub page: &'a dyn Fn(u64) -> Option<Page>,
+    /// The list of withdrawals with this hash, if at hand.
+    pub list: &'a dyn Fn(Hash) -> Option<List>,
 }
 
 impl<'a> Knowledge<'a> {
     /// All that a watchtower or an exit kit knows.
     pub fn of_certificate(best: Option<&'a Certificate>, closing: bool) -> Self {
         let (first, approved, publish, would_publish) = Default::default();
-        Self { best, own: best, first, approved, closing, publish, would_publish, page: &|_| None }
+        Self {
+            best,
+            own: best,
+            first,
+            approved,
+            closing,
+            publish,
+            would_publish,
+            page: &|_| None,
+            list: &|_| None,
+        }
     }
 
     /// None if the ledger is as far, or holds a rival that these do not follow on from.
@@ -232,6 +245,7 @@ impl Guard {
                 Some(_) => {}
             }
             if is_new_tip {
+                lists::offer(&context, duty, offering, waits);
                 funding::offer_refunds(&context, duty, offering, waits);
                 self.fanout.offer(&context, duty, offering);
             }
@@ -239,16 +253,13 @@ impl Guard {
         offering.take_outgoing()
     }
 
-    /// In place of [`Self::offers`], for someone who only pays a settled head's pages. Call it once
+    /// In place of [`Self::offers`], for someone who only pays a head's lists and pages. Call it once
     /// for each tip.
-    pub fn page_offers(
-        &mut self,
-        view: &HeadView,
-        page: &dyn Fn(u64) -> Option<Page>,
-    ) -> Vec<Transfer> {
-        let knows = &Knowledge { page, ..Knowledge::of_certificate(None, false) };
+    pub fn payout_offers(&mut self, view: &HeadView, knows: &Knowledge) -> Vec<Transfer> {
         let context = Context::new((&self.manifest, self.coming.as_ref()), self.head, view, knows);
         self.offering.begin_tip(&context.fuel);
+        self.waits.begin_tip(&context.fees);
+        lists::offer(&context, DutyOrder::new(0, 1), &mut self.offering, &mut self.waits);
         self.fanout.offer(&context, DutyOrder::new(0, 1), &mut self.offering);
         self.offering.take_outgoing()
     }

@@ -21,6 +21,8 @@ pub(crate) enum Job {
     Amend(Option<(u32, bool, bool)>),
     Recover(DepositId),
     Fanout(u64),
+    /// By the list's withdrawal number.
+    Payout(u64),
 }
 
 struct Offer {

@@ -22,7 +22,7 @@ use crate::record::Replayed;
 const FOLDER: &str = "headwater-cache";
 const SNAPSHOT_FILE: &str = "snapshot";
 /// Keys the snapshot's checksum. Change it in a release that encodes the ledger's memory or rows otherwise.
-const LAYOUT: &str = "headwater ledger cache 1";
+const LAYOUT: &str = "headwater ledger cache 2";
 const PRINT_BYTES: u64 = 64 << 10;
 
 /// The cache may then have blocks that nothing else has, so only an operator removes it.

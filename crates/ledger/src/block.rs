@@ -95,12 +95,14 @@ pub enum PayoutReason {
     Member { member: usize },
     Owner { leaf: u64 },
     Refund { deposit: DepositId },
+    Listed { number: u64, place: u8 },
 }
 
 impl PayoutReason {
     pub(crate) fn entry_id(self, head: HeadId, asset: Asset) -> EntryId {
         match self {
             Self::Withdrawal { number } => EntryId::of_withdrawal(head, number),
+            Self::Listed { number, place } => EntryId::of_listed(head, number, place),
             Self::Member { member } => EntryId::of_member_payout(head, member, asset),
             Self::Owner { leaf } => EntryId::of_owner_payout(head, leaf),
             Self::Refund { deposit } => EntryId::of_refund(deposit),

@@ -112,7 +112,8 @@ impl Candidate {
             Operation::Deposit(Deposit { head, .. })
             | Operation::Close { head, .. }
             | Operation::Settle { head, .. }
-            | Operation::Fanout { head, .. } => Some(*head),
+            | Operation::Fanout { head, .. }
+            | Operation::Payout { head, .. } => Some(*head),
             Operation::Amend { manifest } => Some(manifest.head_id()),
             Operation::Recover { .. } | Operation::Rekey(_) | Operation::Link(_) => None,
         }
@@ -127,7 +128,7 @@ impl Candidate {
         self.operation()?.is_dispute().then(|| self.head())?
     }
 
-    /// An `Open`, `Sync`, `Recover` or `Fanout`: work that anyone may do, and that is done once.
+    /// An `Open`, `Sync`, `Recover`, `Fanout` or `Payout`: work that anyone may do, and that is done once.
     pub(crate) fn is_routine_work(&self) -> bool {
         self.operation().is_some_and(|it| !it.is_dispute() && !matches!(it, Operation::Deposit(_)))
     }
@@ -206,6 +207,7 @@ fn most_payouts(operation: &Operation) -> usize {
         // For a head with assets, the contract leaves more room.
         Operation::Settle { .. } => MAX_UNPAID + MAX_MEMBERS + MAX_UNCREDITED,
         Operation::Fanout { page, .. } => page.owners.len(),
+        Operation::Payout { list, .. } => list.0.len(),
         Operation::Recover { .. } => 1,
         other => certificate_of(other).map_or(0, |certificate| certificate.unpaid.len()),
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use headwater_format::limits::{MAX_OUTPUTS, PAGE_OWNERS};
 use headwater_format::{
     Address, Amounts, AssetTotals, Certificate, Deposit, DepositId, Entry, EntryId, EventKind,
-    HeadAsset, HeadId, Header, Manifest, Operation, Page, PublicKey, check_spend,
+    HeadAsset, HeadId, Header, List, ListRef, Manifest, Operation, Page, PublicKey, check_spend,
 };
 use headwater_mutants::mutant;
 
@@ -97,7 +97,7 @@ impl Plan {
             state.set_entry(id, Some(LedgerEntry { id, entry, height }));
         }
         if let Some(record) = self.head {
-            state.note_header(head, height, &record.certificate.header);
+            state.note_header(head, height, &record);
             state.set_head(head, record);
         }
         if let Some(index) = self.page {
@@ -133,6 +133,7 @@ impl<'a> Planner<'a> {
             Operation::Settle { last, .. } => self.settle(last.as_ref())?,
             Operation::Fanout { page, .. } => self.fan_out(page)?,
             Operation::Amend { manifest } => self.amend(manifest)?,
+            Operation::Payout { number, list, .. } => self.pay_list(*number, list)?,
             Operation::Rekey(_) | Operation::Link(_) => {
                 unreachable!("a candidate's shape is checked")
             }
@@ -156,6 +157,7 @@ impl<'a> Planner<'a> {
             stage: Stage::Open,
             balance: Amounts::default(),
             absorbed: 0,
+            lists: Default::default(),
         })
     }
 
@@ -309,6 +311,24 @@ impl<'a> Planner<'a> {
         Ok(head)
     }
 
+    /// At any stage, as its sum was set aside when the ledger took its header.
+    fn pay_list(&mut self, number: u64, list: &List) -> Checked<HeadRecord> {
+        let mut head = self.head()?;
+        let paid = head.withdrawals_paid();
+        let waiting = head.lists.get(&number).ok_or(Violation::NoSuchList)?;
+        let payouts = waiting.payouts(list).ok_or(Violation::ForgedList)?;
+        head.lists.retain(|it, _| *it != number || mutant("pay-lists-again"));
+        let reasons = (0..=u8::MAX).map(|place| PayoutReason::Listed { number, place });
+        self.plan.payouts.extend(reasons.zip(payouts));
+        self.tell_paid(&head, paid);
+        Ok(head)
+    }
+
+    fn tell_paid(&mut self, head: &HeadRecord, before: u64) {
+        let count = head.withdrawals_paid();
+        self.plan.events.extend((count > before).then_some(EventKind::WithdrawalsPaid { count }));
+    }
+
     /// Takes the header if it is higher, and says whether it was. Its withdrawals are paid in the
     /// same step: a later header may no longer list them.
     fn raise(&mut self, head: &mut HeadRecord, certificate: Option<&Certificate>) -> Checked<bool> {
@@ -325,18 +345,26 @@ impl<'a> Planner<'a> {
         let due = certificate.withdrawals_after(old).ok_or(Violation::WithdrawalMismatch)?;
         let is_as_paid = certificate.lists_as_paid(&head.certificate);
         require(is_as_paid || self.state.rules < Rules::V4, Violation::WithdrawalMismatch)?;
+        // This also bounds how many lists can wait.
+        let paid = head.withdrawals_paid();
+        require(new.withdrawals.first_unpaid <= paid, Violation::WithdrawalMismatch)?;
         for (&entry, number) in due.iter().zip(old.withdrawals.count..) {
-            self.pay(head, PayoutReason::Withdrawal { number }, entry)?;
+            match ListRef::in_entry(&entry) {
+                Some(list) => {
+                    head.balance.take(list.asset, list.amount).ok_or(Violation::Overdrawn)?;
+                    head.lists.insert(number, list);
+                }
+                None => self.pay(head, PayoutReason::Withdrawal { number }, entry)?,
+            }
         }
-        if !due.is_empty() {
-            self.plan.events.push(EventKind::WithdrawalsPaid { count: new.withdrawals.count });
-        }
-        self.plan.events.extend(head.turn_to(certificate)?);
+        let turned = head.turn_to(certificate)?;
         head.certificate = Arc::new(certificate.clone());
+        self.tell_paid(head, paid);
+        self.plan.events.extend(turned);
         Ok(true)
     }
 
-    /// The only way that value leaves a head. Even members who all lie reach no one else's money.
+    /// Value leaves a head only out of its balance, so even members who all lie reach no one else's money.
     fn pay(&mut self, head: &mut HeadRecord, reason: PayoutReason, entry: Entry) -> Checked {
         head.balance.take(entry.asset, entry.amount).ok_or(Violation::Overdrawn)?;
         self.plan.payouts.extend((entry.amount > 0).then_some((reason, entry)));

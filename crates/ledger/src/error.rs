@@ -112,6 +112,10 @@ pub enum Violation {
     AlreadyAnnounced,
     #[error("the certificate is under a manifest that has been replaced, or not yet announced")]
     OtherManifest,
+    #[error("no list waits under that withdrawal number")]
+    NoSuchList,
+    #[error("the list is not the one that the header names")]
+    ForgedList,
 }
 
 impl From<BadCertificate> for OfferError {

@@ -70,9 +70,14 @@ pub struct HeadStatus {
     pub blocks_left: Option<u64>,
     pub settled_height: Option<u64>,
     pub paid_pages: u64,
-    /// The withdrawals that final blocks have paid.
+    /// Final blocks have paid every withdrawal below this number.
     #[serde(default)]
     pub final_withdrawals: u64,
+    /// The numbers of the lists that wait for a `Payout`: at the tip, and after the last final block.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unpaid_lists: Vec<u64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub final_unpaid_lists: Vec<u64>,
 }
 
 impl HeadStatus {
@@ -87,7 +92,9 @@ impl HeadStatus {
     pub fn withdrawal_is_final(&self, number: u64, own: Option<&Certificate>) -> Option<bool> {
         let [paid, own] = [Some(&*self.certificate), own].map(|it| it?.listed_withdrawal(number));
         let is_anothers = paid.zip(own).is_some_and(|(paid, own)| paid != own);
-        let is_paid = number < self.certificate.header.withdrawals.count && !is_anothers;
+        let is_paid = number < self.certificate.header.withdrawals.count
+            && !is_anothers
+            && !self.unpaid_lists.contains(&number);
         is_paid.then_some(number < self.final_withdrawals)
     }
 }
@@ -185,6 +192,7 @@ impl Ledger {
             balance: head.balance.clone(),
             absorbed: head.absorbed,
             amended: head.amended(),
+            lists: head.lists.clone(),
         })
     }
 
@@ -195,6 +203,7 @@ impl Ledger {
             Stage::Closed { window, .. } => (Some(window.blocks_left()), None),
             Stage::Settled { height } => (None, Some(height)),
         };
+        let for_good = self.state.raised_at(id, self.last_final().height);
         Some(HeadStatus {
             manifest: Arc::new(head.manifests(None)),
             announced: head.announced.clone(),
@@ -205,7 +214,9 @@ impl Ledger {
             blocks_left,
             settled_height,
             paid_pages: self.paid_pages(id).count() as u64,
-            final_withdrawals: self.state.raised_at(id, self.last_final().height).withdrawals,
+            final_withdrawals: for_good.withdrawals,
+            unpaid_lists: head.lists.keys().copied().collect(),
+            final_unpaid_lists: for_good.lists,
         })
     }
 
@@ -304,6 +315,8 @@ impl Ledger {
         let open = state.open_deposits.iter().map(|(_, _, id)| &state.deposits[id]);
         let entries = state.entries.values().map(|found| found.entry);
         let fees = self.blocks.iter().map(|block| block.fees()).chain([self.retired.fees]);
+        let lists = state.heads.values().flat_map(|head| head.lists.values());
+        let set_aside = lists.filter(|it| it.asset == asset).map(|it| u128::from(it.amount));
         Supply {
             granted: self.granted.of(asset),
             in_entries: entries
@@ -314,7 +327,12 @@ impl Ledger {
                 .filter(|it| it.terms.asset() == asset)
                 .map(|it| it.terms.value())
                 .sum(),
-            in_heads: state.heads.values().map(|head| head.balance.of(asset)).sum(),
+            in_heads: state
+                .heads
+                .values()
+                .map(|head| head.balance.of(asset))
+                .chain(set_aside)
+                .sum(),
             fees: if asset.is_coin() { fees.sum() } else { 0 },
         }
     }

@@ -237,6 +237,7 @@ fn places(candidate: &Candidate, rules: Rules) -> impl Iterator<Item = Place> + 
         Operation::Open { .. } => Some(Place::Open(head)),
         Operation::Deposit(_)
         | Operation::Amend { .. }
+        | Operation::Payout { .. }
         | Operation::Rekey(_)
         | Operation::Link(_) => None,
         Operation::Sync { absorb, .. } => absorb.is_empty().then_some(Place::Raise(head)),

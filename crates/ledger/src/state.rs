@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, Header,
-    LedgerId, Manifest, PublicKey, Terms, TransferId, Unit,
+    Address, Amounts, Asset, Certificate, Deposit, DepositId, EntryId, EventKind, HeadId, LedgerId,
+    ListRef, Manifest, PublicKey, Terms, TransferId, Unit,
 };
+use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
 use crate::window::Window;
@@ -31,11 +32,21 @@ pub(crate) struct HeadRecord {
     pub announced: Option<Arc<Manifest>>,
     /// The manifest's, as they were when the head closed.
     pub terms: Terms,
-    /// Its withdrawal count is the cursor: all below it are paid.
+    /// Its withdrawal count is the cursor: all below it are paid, or are in `lists`.
     pub certificate: Arc<Certificate>,
     pub stage: Stage,
     pub balance: Amounts,
     pub absorbed: u64,
+    /// By withdrawal number. Their sums have left `balance`, and wait for a `Payout`.
+    pub lists: BTreeMap<u64, ListRef>,
+}
+
+impl HeadRecord {
+    /// Every withdrawal below this number is paid. The head so keeps a list until its `Payout` is final.
+    pub fn withdrawals_paid(&self) -> u64 {
+        let first_list = self.lists.keys().next().filter(|_| !mutant("lists-count-as-paid"));
+        first_list.copied().unwrap_or(self.certificate.header.withdrawals.count)
+    }
 }
 
 #[derive(
@@ -73,11 +84,12 @@ pub(crate) struct Absorption {
     pub running_total: Amounts,
 }
 
-#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Raised {
     pub number: u64,
-    /// How many the header has, all of which are then paid.
+    /// See [`HeadRecord::withdrawals_paid`].
     pub withdrawals: u64,
+    pub lists: Vec<u64>,
 }
 
 type AddressKey = (Address, Asset, Reverse<u64>, EntryId);
@@ -147,13 +159,14 @@ impl State {
     /// The head's header after the block at `height`.
     pub fn raised_at(&self, head: HeadId, height: u64) -> Raised {
         let newest = self.numbers.range((head, 0)..=(head, height)).next_back();
-        newest.map(|(_, &raised)| raised).unwrap_or_default()
+        newest.map(|(_, raised)| raised.clone()).unwrap_or_default()
     }
 
-    pub fn note_header(&mut self, head: HeadId, height: u64, header: &Header) {
-        let (number, withdrawals) = (header.number, header.withdrawals.count);
-        if number != self.raised_at(head, height).number {
-            self.numbers.insert((head, height), Raised { number, withdrawals });
+    pub fn note_header(&mut self, head: HeadId, height: u64, record: &HeadRecord) {
+        let (number, withdrawals) = (record.certificate.number(), record.withdrawals_paid());
+        let raised = Raised { number, withdrawals, lists: record.lists.keys().copied().collect() };
+        if raised != self.raised_at(head, height) {
+            self.numbers.insert((head, height), raised);
             self.changes.push(Change::Number(head, height));
         }
     }

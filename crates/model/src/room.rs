@@ -4,12 +4,15 @@ use headwater_format::limits::MAX_UNPAID;
 use headwater_format::{Invalid, Transfer};
 
 use crate::Model;
+use crate::rounds::makes_list;
 
 impl Model {
     pub fn check_room(&self, lane: usize, transfer: &Transfer) -> Result<(), Invalid> {
         let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
         let leaving = outputs.iter().filter(|output| output.to_main_ledger).count();
-        if leaving > 0 && !self.can_withdraw(lane, leaving) {
+        if leaving > 0
+            && !self.can_withdraw(lane, if makes_list(&transfer.body) { 1 } else { leaving })
+        {
             return Err(Invalid::UnpaidListFull);
         }
         let added = (outputs.len() - leaving).saturating_sub(inputs.len());

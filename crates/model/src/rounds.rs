@@ -6,7 +6,7 @@ use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
     Account, Address, Asset, Body, Debit, DepositId, Entry, EntryId, EventKind, Flaw, Hash,
     HeadEvent, HeadId, Invalid, Manifest, Offer, Offered, PublicKey, RecordLeaf, RoundInputs,
-    RoundResults, Seal, SealVersion, Transfer, Venue, check_shape, decode, sealed_version,
+    RoundResults, Seal, SealVersion, Transfer, Venue, check_shape, decode, hash_of, sealed_version,
 };
 
 use crate::{Owner, Totals};
@@ -18,6 +18,8 @@ pub struct Model {
     pub offers: BTreeMap<EntryId, Offer>,
     /// All ever made, by number.
     pub withdrawals: Vec<Entry>,
+    /// What the main ledger is to pay for those of them that are lists.
+    pub lists: BTreeMap<usize, Vec<Entry>>,
     /// How many of them the main ledger has paid for good.
     pub paid: usize,
     /// All ever credited, by number.
@@ -49,6 +51,7 @@ impl Model {
             entries: BTreeMap::new(),
             offers: BTreeMap::new(),
             withdrawals: Vec::new(),
+            lists: BTreeMap::new(),
             paid: 0,
             credited: Vec::new(),
             totals: Totals::new(manifest.members.len()),
@@ -232,19 +235,27 @@ impl Model {
         }
         let (id, lane) = (transfer.id(), (self.version > 1).then_some(lane));
         let mut freed = freed.into_iter();
+        let mut leaving = Vec::new();
         for (index, output) in transfer.body.outputs.iter().enumerate() {
             if output.to_main_ledger {
-                let number = self.withdrawals.len();
-                self.withdrawn_in.extend(lane.map(|lane| (number, (lane, self.height))));
                 let (mut paid, key) = (output.entry(), self.record(output.address).key);
                 paid.address.account.take_if(|first| Some(*first) != key);
-                self.withdrawals.push(paid);
-                self.totals.count_withdrawal(paid.value());
+                leaving.push(paid);
             } else {
                 let id = EntryId::of_output(id, index);
                 self.offers.extend(output.offer.as_deref().map(|offer| (id, *offer)));
                 self.add(id, output.entry(), freed.next().unwrap_or(lane));
             }
+        }
+        if makes_list(&transfer.body) {
+            let place = place_of_list(&transfer.body, &leaving);
+            self.lists.insert(self.withdrawals.len(), std::mem::replace(&mut leaving, vec![place]));
+        }
+        for paid in leaving {
+            let number = self.withdrawals.len();
+            self.withdrawn_in.extend(lane.map(|lane| (number, (lane, self.height))));
+            self.withdrawals.push(paid);
+            self.totals.count_withdrawal(paid.value());
         }
         debits
     }
@@ -283,4 +294,24 @@ fn check_offer(offer: Offer, entry: Entry, from: Address, body: &Body) -> Result
     } else {
         Ok(())
     }
+}
+
+pub(crate) fn makes_list(body: &Body) -> bool {
+    let all = &body.outputs;
+    let are_alike = all.iter().all(|it| it.to_main_ledger && it.asset == all[0].asset);
+    body.link().is_some() && (2..=100).contains(&all.len()) && are_alike
+}
+
+fn place_of_list(body: &Body, paid: &[Entry]) -> Entry {
+    let ordered: Vec<_> = body.outputs.iter().map(|it| it.entry()).collect();
+    let mut bits: [u8; 32] = std::array::from_fn(|at| u8::from(at >= 16));
+    (0..paid.len())
+        .filter(|at| paid[*at] != ordered[*at])
+        .for_each(|at| bits[at / 8] |= 1 << (at % 8));
+    let address = Address {
+        owner: PublicKey(hash_of("list", &ordered).0),
+        account: (ordered != paid).then_some(PublicKey(bits)),
+        number: paid.len() as u32,
+    };
+    Entry { amount: paid.iter().map(|it| it.amount).sum(), address, asset: paid[0].asset }
 }

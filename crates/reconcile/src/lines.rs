@@ -7,6 +7,8 @@ pub struct Line {
     pub kind: &'static str,
     /// The transfer, or the deposit.
     pub id: TransferId,
+    /// Which of the transfer's withdrawals it is, as each may have an order of its own. Otherwise 0.
+    pub place: usize,
     pub address: Address,
     pub counterparties: Vec<Address>,
     /// What it adds to the balance.
@@ -22,7 +24,7 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
     let lens = Lens { asset: Some(asset), offers: true };
     let (all, mut lines) = (lens.movements(round, party).collect::<Vec<_>>(), Vec::new());
     for transfer in all.chunk_by(|one, next| one.id == next.id) {
-        let mut payers = Vec::new();
+        let (mut payers, mut places) = (Vec::new(), 0..);
         for movement @ Movement { id, address, kind, .. } in transfer {
             let (id, address, change) = (*id, *address, movement.change());
             let in_offers =
@@ -33,6 +35,7 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
                 lines.push(Line {
                     kind,
                     id,
+                    place: (kind == "withdrawal").then(|| places.next()).flatten().unwrap_or(0),
                     address,
                     counterparties,
                     amount,
@@ -108,6 +111,7 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
 /// For an offer that the settlement gave back. No transfer did, so they have the offer's own id.
 pub fn lines_at_end(offered: &Offered, party: Party) -> impl Iterator<Item = Line> {
     let line = |kind, counterparties, amount| Line {
+        place: 0,
         kind,
         id: TransferId(offered.entry.0),
         address: offered.maker,

@@ -66,7 +66,7 @@ pub fn is_statement(file: File) -> bool {
 /// One or more statements: in one table, or as one line of JSON each.
 pub struct Sheet<W: Write> {
     kind: Kind<W>,
-    payment_ids: HashMap<TransferId, Option<String>>,
+    payment_ids: HashMap<(TransferId, usize), Option<String>>,
     unknown_ids: u64,
     unit: Unit,
 }
@@ -78,11 +78,11 @@ enum Kind<W: Write> {
 }
 
 impl<W: Write + Send> Sheet<W> {
-    /// `payment_ids` are a wallet's names for the transfers that it made.
+    /// `payment_ids` are a wallet's names for the transfers that it made, by [`Line::place`].
     pub fn new(
         format: Format,
         unit: Unit,
-        payment_ids: HashMap<TransferId, Option<String>>,
+        payment_ids: HashMap<(TransferId, usize), Option<String>>,
         mut out: W,
     ) -> Result<Self> {
         if format == Format::CsvFile {
@@ -143,7 +143,7 @@ impl<W: Write + Send> Sheet<W> {
         let mut amount = Holding::default();
         amount.add(is_own, line.amount);
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
-        let payment_id = self.payment_ids.get(&line.id);
+        let payment_id = self.payment_ids.get(&(line.id, line.place));
         self.unknown_ids += u64::from(payment_id == Some(&None));
         let payment_id = payment_id.map(|id| id.as_deref().unwrap_or(UNKNOWN_ID));
         match &mut self.kind {

@@ -14,7 +14,9 @@ pub struct Books {
     /// By deposit number.
     pub absorbed: Vec<DepositId>,
     pub refunded: BTreeSet<DepositId>,
+    /// All below this number are paid. So are these others, each with its place in its list.
     pub withdrawals_paid: u64,
+    pub paid: BTreeSet<(u64, u8)>,
     /// The manifests that an `Amend` has shown, and those that a certificate has named.
     pub announced: BTreeSet<headwater_format::Hash>,
     pub signed_under: BTreeSet<headwater_format::Hash>,
@@ -52,10 +54,22 @@ impl Head {
         let (snapshot, entry) = (self.model.snapshot(self.books.highest)?, payout.entry);
         match payout.reason {
             PayoutReason::Withdrawal { number } => {
-                let is_next = number == self.books.withdrawals_paid;
-                let is_owed = is_next && snapshot.withdrawals.get(number as usize) == Some(&entry);
-                require!(P2, is_owed, "withdrawal {number} was paid out of turn, or wrongly");
-                self.books.withdrawals_paid += 1;
+                let is_owed = snapshot.withdrawals.get(number as usize) == Some(&entry)
+                    && !snapshot.lists.contains_key(&(number as usize));
+                let is_next = (self.books.withdrawals_paid..number).all(|it| {
+                    self.books.paid.contains(&(it, 0))
+                        || snapshot.lists.contains_key(&(it as usize))
+                });
+                let is_due = is_owed && is_next && self.books.paid.insert((number, 0));
+                require!(P2, is_due, "withdrawal {number} was paid out of turn, or wrongly");
+            }
+            PayoutReason::Listed { number, place } => {
+                let owed = snapshot
+                    .lists
+                    .get(&(number as usize))
+                    .and_then(|it| it.get(usize::from(place)));
+                let is_due = owed == Some(&entry) && self.books.paid.insert((number, place));
+                require!(P2, is_due, "place {place} of list {number} was paid twice, or wrongly");
             }
             PayoutReason::Member { .. } | PayoutReason::Owner { .. } => {
                 let owed = snapshot.owner_total(entry.address.owner, entry.asset);
@@ -70,6 +84,9 @@ impl Head {
                     "deposit {deposit:?} was refunded, and credited or refunded too"
                 );
             }
+        }
+        while self.books.paid.contains(&(self.books.withdrawals_paid, 0)) {
+            self.books.withdrawals_paid += 1;
         }
         Ok(())
     }
@@ -140,7 +157,7 @@ impl World {
     }
 
     /// Once every head has settled for good, has each depositor take back what it can, and then
-    /// requires that everyone holds just what the model says. Other owners' pages must have been
+    /// requires that everyone holds just what the model says. Lists and other owners' pages must have been
     /// paid if `with_pages`.
     pub fn audit(&mut self, with_pages: bool) -> Verdict {
         self.recover_deposits()?;
@@ -157,13 +174,21 @@ impl World {
                 last.withdrawals.iter().any(|it| !it.asset.is_coin()),
                 "another asset was withdrawn",
             );
-            for entry in &last.withdrawals {
-                *owed.entry((entry.address, entry.asset)).or_default() += entry.amount;
+            let status = self.ledger.head_status(head.id).expect("a settled head is on the ledger");
+            for (number, entry) in last.withdrawals.iter().enumerate() {
+                if status.unpaid_lists.contains(&(number as u64)) {
+                    require!(P5, !with_pages, "list {number} was not paid");
+                    continue;
+                }
+                for entry in
+                    last.lists.get(&number).map_or(std::slice::from_ref(entry), Vec::as_slice)
+                {
+                    *owed.entry((entry.address, entry.asset)).or_default() += entry.amount;
+                }
             }
             for ((owner, asset), total) in last.owner_totals() {
                 *owed.entry((Address::owner_only(owner), asset)).or_default() += total;
             }
-            let status = self.ledger.head_status(head.id).expect("a settled head is on the ledger");
             if status.paid_pages < last.header.other_owners.page_count() {
                 require!(P5, !with_pages, "other owners' pages were not paid");
                 unpaged.extend(&head.cast.addresses[head.seats.len()..]);

@@ -217,6 +217,7 @@ fn name_of(operation: &Operation) -> &'static str {
         Operation::Settle { .. } => "ledger: Settle with no window",
         Operation::Amend { .. } => "ledger: Amend",
         Operation::Fanout { .. } => "ledger: Fanout",
+        Operation::Payout { .. } => "ledger: Payout",
         Operation::Rekey(_) | Operation::Link(_) => panic!("the ledger took what is for heads"),
     }
 }

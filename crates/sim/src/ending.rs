@@ -118,7 +118,10 @@ impl World {
         self.require_all_answered()?;
         let all_paged = |world: &Self| {
             let mut heads = world.heads.iter().filter_map(|head| world.ledger.head_status(head.id));
-            heads.all(|on| on.paid_pages == on.certificate.header.other_owners.page_count())
+            heads.all(|on| {
+                on.paid_pages == on.certificate.header.other_owners.page_count()
+                    && on.unpaid_lists.is_empty()
+            })
         };
         for _ in 0..if has_pages { 60 } else { 0 } {
             if !all_paged(self) {

@@ -43,6 +43,7 @@ const PATHS: &[&str] = &[
     "wallet: its journal refuses a write",
     "wallet: its key has been replaced",
     "wallet: the head has settled",
+    "wallet: withdrawals share a list",
 ];
 
 #[test]
@@ -113,6 +114,8 @@ caught_by_seeds! {
     ignores_failed_writes: "wallet-ignores-failed-writes" breaks W1 | W2,
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1 | W2,
     leaves_earmarks: "wallet-leaves-earmarks" breaks W1 | W2,
+    lists_late: "wallet-lists-late" breaks W1,
+    reads_one_of_a_list: "wallet-reads-one-of-a-list" breaks W1 | W2,
     makes_looks_wait: "wallet-makes-looks-wait" breaks W2,
     pays_after_moving: "wallet-pays-after-moving" breaks W1 | W2,
     pays_late: "wallet-pays-late" breaks W1 | W2,

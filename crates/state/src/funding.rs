@@ -1,12 +1,18 @@
 //! Money on its way between the main ledger and the head.
 
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED};
+use headwater_format::limits::{APPROVAL_BLOCKS, MAX_APPROVED, MAX_UNPAID};
 use headwater_format::{
-    Asset, DepositId, Entry, EntryId, EventKind, Header, RoundInputs, approved_hash, unpaid_hash,
+    Asset, DepositId, Entry, EntryId, EventKind, Hash, Header, List, ListRef, RoundInputs,
+    approved_hash, decode, encode, unpaid_hash,
 };
 
 use crate::book::Book;
+use crate::image::{Pieces, damaged};
 use crate::records::Charge;
 
 /// The two lists that a header names by their hashes.
@@ -14,6 +20,30 @@ use crate::records::Charge;
 pub struct Funding {
     unpaid: Vec<Entry>,
     approved: Vec<Approval>,
+    /// One for each list in `unpaid`. An image has a piece for each.
+    #[borsh(skip)]
+    pub lists: Lists,
+}
+
+/// The newest lists of withdrawals, oldest first.
+#[derive(Clone, Default)]
+pub struct Lists(VecDeque<(Hash, Arc<List>)>);
+
+impl Lists {
+    pub fn get(&self, hash: Hash) -> Option<List> {
+        self.0.iter().find(|it| it.0 == hash).map(|it| List::clone(&it.1))
+    }
+
+    pub fn push(&mut self, list: List) {
+        if self.0.len() == MAX_UNPAID {
+            self.0.pop_front();
+        }
+        self.0.push_back((list.hash(), list.into()));
+    }
+
+    pub fn pieces(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.0.iter().map(|it| encode(&*it.1))
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -58,7 +88,9 @@ impl Funding {
                 EventKind::WithdrawalsPaid { count } => {
                     let paid = count.saturating_sub(header.withdrawals.first_unpaid);
                     let paid = paid.min(self.unpaid.len() as u64);
-                    self.unpaid.drain(..paid as usize);
+                    let lists =
+                        self.unpaid.drain(..paid as usize).filter_map(|it| ListRef::in_entry(&it));
+                    self.lists.0.drain(..lists.count());
                     header.withdrawals.first_unpaid += paid;
                 }
             }
@@ -73,6 +105,15 @@ impl Funding {
             Asset::COIN => &mut header.withdrawals.total,
             asset => &mut header.asset_mut(asset).withdrawn,
         } += u128::from(entry.amount);
+    }
+
+    pub fn load_lists(&mut self, pieces: &mut Pieces) -> io::Result<()> {
+        for ListRef { hash, .. } in self.unpaid.iter().filter_map(ListRef::in_entry) {
+            let list = pieces.next().transpose()?.and_then(|it| decode::<List>(&it).ok());
+            let list = list.filter(|it| it.hash() == hash);
+            self.lists.push(list.ok_or_else(|| damaged("it lacks a list of withdrawals"))?);
+        }
+        Ok(())
     }
 
     pub fn close_round(&self, header: &mut Header) {

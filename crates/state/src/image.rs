@@ -1,6 +1,6 @@
 //! Checkpoint images: the whole state as a run of pieces, byte for byte the same at every member.
 //!
-//! The first piece is a version byte and a [`Summary`]. The next list the book's [`Item`]s, then
+//! The first piece is a version byte and a [`Summary`]. The next have the unpaid lists of withdrawals, the book's [`Item`]s, then
 //! the accounts' records, and the last the offers.
 //! An image has the version of its round, so that a member that
 //! writes an old round's after an upgrade agrees with those that wrote it before.
@@ -149,6 +149,7 @@ impl State {
                 let (contents, records, offers): (Contents, RecordCount, OfferCount);
                 (state.withdrawal_lanes, contents, state.records_made, records, offers) =
                     state.read_summary(summary)?;
+                state.funding.load_lists(&mut pieces)?;
                 state.book.load(contents, &mut pieces)?;
                 state.accounts.load(records, &mut pieces)?;
                 state.book.load_offers(offers, &mut pieces)?;
@@ -200,15 +201,11 @@ impl State {
             3 => encode(&(3u8, summary, self.records_made, records.count(), offers)),
             _ => encode(&(2u8, summary)),
         });
-        let pieces = 1 + contents.pieces() + records.count().pieces() + offers.pieces();
+        let ready: VecDeque<_> =
+            first_piece.into_iter().chain(self.funding.lists.pieces()).collect();
+        let pieces = ready.len() + contents.pieces() + records.count().pieces() + offers.pieces();
         let steps = pieces + book.sorting_steps().saturating_sub(UNCOUNTED_STEPS);
-        let listing = Listing {
-            steps_left: steps,
-            pieces,
-            ready: first_piece.into_iter().collect(),
-            book,
-            records,
-        };
+        let listing = Listing { steps_left: steps, pieces, ready, book, records };
         let listing = Arc::new(Mutex::new(Some(listing)));
         self.image = Some(Image { number: self.header.number, steps, listing });
     }

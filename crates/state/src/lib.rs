@@ -93,6 +93,11 @@ impl State {
         self.funding.unpaid().to_vec()
     }
 
+    /// One of those that are unpaid.
+    pub fn list(&self, hash: headwater_format::Hash) -> Option<headwater_format::List> {
+        self.funding.lists.get(hash)
+    }
+
     /// The deposits that the header lists as approved.
     pub fn approved(&self) -> Vec<DepositId> {
         self.funding.approved()

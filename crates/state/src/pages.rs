@@ -4,13 +4,14 @@
 //! rules again, and enough to move the same entries in the same order.
 
 use headwater_format::{
-    AppliedRound, Asset, EntryId, EventKind, Header, Manifest, Page, PublicKey, Transfer, Venue,
-    check_shape, check_spend_in_head,
+    AppliedRound, Asset, EntryId, EventKind, Hash, Header, List, Manifest, Page, PublicKey,
+    Transfer, Venue, check_shape, check_spend_in_head,
 };
 
 use crate::State;
 use crate::accounts::Accounts;
 use crate::book::Book;
+use crate::funding::Lists;
 use crate::records::Charge;
 
 pub struct Pages {
@@ -18,6 +19,7 @@ pub struct Pages {
     header: Header,
     book: Book,
     accounts: Accounts,
+    lists: Lists,
 }
 
 impl From<State> for Pages {
@@ -28,6 +30,7 @@ impl From<State> for Pages {
             header: state.header,
             book: state.book,
             accounts: state.accounts,
+            lists: state.funding.lists,
         }
     }
 }
@@ -45,10 +48,17 @@ impl Pages {
         self.book.page_of(owner, asset)
     }
 
+    /// Any list of withdrawals that may be unpaid.
+    pub fn list(&self, hash: Hash) -> Option<List> {
+        self.lists.get(hash)
+    }
+
     /// It can be read, but must run no round: history lacks what the head's rules need.
     pub fn into_final_state(self, manifest: &Manifest, hash_seed: u64) -> State {
-        let Self { header, book, accounts, .. } = self;
-        State { header, book, accounts, ..State::new(manifest, hash_seed) }
+        let Self { header, book, accounts, lists, .. } = self;
+        let mut state = State { header, book, accounts, ..State::new(manifest, hash_seed) };
+        state.funding.lists = lists;
+        state
     }
 
     /// False if the round does not follow on, or gives another header. That spoils the pages.
@@ -95,6 +105,7 @@ impl Pages {
             let id = EntryId::of_output(id, index);
             self.book.add(&id, output.head_entry(), Charge::NONE);
         }
+        transfer.body.view().list().into_iter().for_each(|it| self.lists.push(it));
         slots.into_iter().for_each(|slot| self.book.spend(slot));
         Some(())
     }

@@ -40,7 +40,14 @@ impl Room {
         let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
         let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
         let entries = (outputs.len() - withdrawals).saturating_sub(inputs.len());
-        Self { entries: entries as u64, withdrawals: withdrawals as u64 }
+        Self {
+            entries: entries as u64,
+            withdrawals: if withdrawals > 1 {
+                transfer.body.withdrawal_numbers()
+            } else {
+                withdrawals as u64
+            },
+        }
     }
 }
 

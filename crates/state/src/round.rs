@@ -1,9 +1,9 @@
 //! The rules of one round.
 
 use headwater_format::{
-    Chunk, Debit, Entry, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel, Round,
-    RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order, next_ledger_height,
-    sealed_version,
+    BodyView, Chunk, Debit, Entry, HeadEntry, HeadEvent, Header, Invalid, OutputView, Parcel,
+    Round, RoundInputs, RoundResults, TransferId, check_spend_in_head, lane_order,
+    next_ledger_height, sealed_version,
 };
 use headwater_mutants::mutant;
 
@@ -154,6 +154,25 @@ impl State {
         results
     }
 
+    fn withdraw(&mut self, lane: Option<usize>, body: &BodyView) {
+        let payable = |to| self.accounts.records().payable(to);
+        let unpaid: Vec<_> = match body.list() {
+            Some(list) => {
+                let entry = list.reference(|to| payable(to) != to).entry();
+                self.funding.lists.push(list);
+                vec![entry]
+            }
+            None => {
+                let leaving = body.outputs.iter().filter(|it| it.to_main_ledger);
+                leaving.map(|it| Entry { address: payable(it.address), ..it.entry() }).collect()
+            }
+        };
+        for entry in unpaid {
+            lane.into_iter().for_each(|lane| self.withdrawal_lanes.add(lane, &self.header));
+            self.funding.withdraw(entry, &mut self.header);
+        }
+    }
+
     /// Applies all of a transfer or nothing. Leaves its inputs, with their slots, in `spent`.
     fn apply(
         &mut self,
@@ -196,12 +215,8 @@ impl State {
             let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
             self.book.add(id, output.head_entry(), charge);
         }
-        for output in body.outputs.iter().filter(|output| output.to_main_ledger) {
-            if is_shared {
-                self.withdrawal_lanes.add(lane, &self.header);
-            }
-            let address = self.accounts.records().payable(output.address);
-            self.funding.withdraw(Entry { address, ..output.entry() }, &mut self.header);
+        if needed.withdrawals > 0 {
+            self.withdraw(is_shared.then_some(lane), body);
         }
         spent.iter().for_each(|&(slot, _)| self.book.spend(slot));
         Ok(())

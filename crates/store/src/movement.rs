@@ -106,8 +106,8 @@ pub enum MovementKind {
     /// a link's tip, which is no money.
     Spent { inputs: Vec<EntryId>, outputs: Vec<Output> },
     /// Shown to the payers and to `address`, which the main ledger pays. It changes no balance in
-    /// the head: the payers' `Spent` covers it.
-    Withdrawal { number: u64, reference: Vec<u8>, from: Vec<Address> },
+    /// the head: the payers' `Spent` covers it. Those of a list share its number, and have a `place`.
+    Withdrawal { number: u64, place: Option<u8>, reference: Vec<u8>, from: Vec<Address> },
     /// In: what the address had set aside as the entry `offer`. It is not new money.
     Returned { entry: EntryId, reference: Vec<u8>, offer: EntryId },
     /// An offer is made. Its maker and its taker each have this movement, and neither's balance
@@ -175,8 +175,7 @@ pub(crate) fn all_movements(
 }
 
 pub(crate) fn count_withdrawals(transfers: &[AppliedTransfer]) -> u64 {
-    let outputs = transfers.iter().flat_map(|applied| &applied.transfer.body.outputs);
-    outputs.filter(|output| output.to_main_ledger).count() as u64
+    transfers.iter().map(|it| it.transfer.body.view().withdrawal_numbers()).sum()
 }
 
 fn movement(
@@ -281,14 +280,17 @@ impl<'a> Walk<'a> {
                 add(item, debit.entry, MovementKind::Spent { inputs, outputs });
             }
         }
+        let list = body.view().makes_list().then(|| self.take_withdrawal_number());
         for (index, output) in body.outputs.iter().enumerate() {
             let items = [debits.len() + index, SECOND_PART_POSITION + index];
             let (made, reference) =
                 (|| EntryId::of_output(*id, index), || output.reference.clone());
             if output.to_main_ledger {
-                let (number, from) = (self.take_withdrawal_number(), payers(body, debits, output));
+                let number = list.unwrap_or_else(|| self.take_withdrawal_number());
+                let (place, from) = (list.map(|_| index as u8), payers(body, debits, output));
                 if from.iter().chain([&output.address]).any(|it| party.includes(it)) {
-                    let kind = MovementKind::Withdrawal { number, reference: reference(), from };
+                    let kind =
+                        MovementKind::Withdrawal { number, place, reference: reference(), from };
                     add(items[0], output.entry(), kind);
                 }
             } else if let Some(offer) = &output.offer {

@@ -58,6 +58,8 @@ pub struct Forecast {
     pub can_be_contested: bool,
     /// Pages of other owners that nobody has paid yet. An exit kit does not have them.
     pub pages_unpaid: u64,
+    /// Likewise for lists of withdrawals.
+    pub lists_unpaid: usize,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -220,6 +222,7 @@ impl Exit {
             blocks_until_final,
             block_ms: view.block_ms,
             can_be_contested: blocks_until_paid > 1,
+            lists_unpaid: view.head.as_ref().map_or(0, |it| it.lists.len()),
             pages_unpaid: header.other_owners.page_count().saturating_sub(pages_paid as u64),
         })
     }

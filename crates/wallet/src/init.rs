@@ -68,6 +68,11 @@ impl Setup {
                 }
                 false => Some(settlement_of(head).await.with_context(name)?.0.number),
             };
+            if settled.is_some() {
+                self.require_lists_paid(head, |numbers| cache.has_any_list(numbers))
+                    .await
+                    .with_context(name)?;
+            }
             earlier.push((cache.reach()?, folder, cache, tasks));
         }
         if settled == Some(u64::MAX) {
@@ -169,7 +174,24 @@ impl Setup {
                 && archive.manifest().with_hash(it.manifest_hash()).is_some()),
             "its snapshot {number} or its manifest is not the one on which its head settled"
         );
+        self.require_lists_paid(head, |_| Ok(true)).await?;
         Ok(Archived { head, folder: folder.canonicalize()?, settled, settled_ms })
+    }
+
+    /// The new journal calls every withdrawal of an earlier head final.
+    async fn require_lists_paid(
+        &self,
+        head: HeadId,
+        has_any: impl FnOnce(&[u64]) -> std::io::Result<bool>,
+    ) -> Result<()> {
+        let status = self.verifier.ledger()?.head(head).await?;
+        let unpaid = status.map_or_else(Vec::new, |it| it.final_unpaid_lists);
+        ensure!(
+            unpaid.is_empty() || !has_any(&unpaid)?,
+            "the main ledger has yet to pay its head's lists of withdrawals {unpaid:?} for good: wait \
+             for that, or if no node of that head runs, pay them with `headwater claim`"
+        );
+        Ok(())
     }
 
     /// Until then, a wallet there could still pay any id.

@@ -41,9 +41,17 @@ struct Listing {
 
 #[derive(Deserialize)]
 struct Listed {
+    #[serde(default)]
+    payout: ListedPayout,
     id: Option<String>,
     transfer: Option<TransferId>,
     snapshot: Option<u64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct ListedPayout {
+    place: usize,
 }
 
 impl RemoteWallet {
@@ -69,9 +77,12 @@ impl RemoteWallet {
     pub async fn payment_ids(
         &self,
         snapshots: RangeInclusive<u64>,
-    ) -> Result<HashMap<TransferId, Option<String>>> {
+    ) -> Result<HashMap<(TransferId, usize), Option<String>>> {
         let ended = self.ended(snapshots).await?;
-        Ok(ended.into_iter().filter_map(|it| Some((it.transfer?, it.id))).collect())
+        Ok(ended
+            .into_iter()
+            .filter_map(|it| Some(((it.transfer?, it.payout.place), it.id)))
+            .collect())
     }
 
     /// Those that it knows to have ended in these snapshots, paid or not.

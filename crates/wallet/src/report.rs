@@ -85,6 +85,7 @@ pub struct PaymentJson {
 #[derive(Debug, Serialize)]
 struct PayoutJson {
     number: Option<u64>,
+    place: Option<u8>,
     entry: Option<EntryId>,
     #[serde(rename = "final")]
     is_final: bool,
@@ -122,10 +123,11 @@ impl PaymentJson {
             withdrawal: output.map(|output| output.to_main_ledger),
             transfer,
             snapshot,
-            payout: payout.map(|Payout { number, is_final }| {
-                let entry = number
-                    .map(|number| EntryId::of_withdrawal(earlier_head.unwrap_or(head), number));
-                PayoutJson { number, entry, is_final }
+            payout: payout.map(|Payout { number, place, is_final }| {
+                let entry = number.map(|number| {
+                    EntryId::of_listed(earlier_head.unwrap_or(head), number, place.unwrap_or(0))
+                });
+                PayoutJson { number, place, entry, is_final }
             }),
             code,
             message,
@@ -200,6 +202,7 @@ fn explain_delay(delay: Delay) -> String {
         Delay::LongRead => LONG_READ,
         Delay::Clock => "it waits until the head's clock has reached its `created_at`",
         Delay::Entries => "it waits for its turn, or for a list of what its account has",
+        Delay::List => "it waits until the next block for others to share its list",
         Delay::Offer => "it waits for a member to say whether its offer is open",
         Delay::Head { is_ending_unpaid: true, .. } => {
             "it is being cancelled or has too little behind it, which the head has yet to record"

@@ -56,17 +56,21 @@ pub async fn pay_once(
             out.progress(format_args!("{error:#}"));
         }
         let answer = TransferAnswer::new(Some(saved), Answer::Saved { snapshot });
+        let place = match reply {
+            Ok(Report { state: State::Ended { payout: Some(payout), .. }, .. }) => payout.place,
+            _ => None,
+        };
         if let Ok(Report { order: Some(paid), former: Some(from), .. }) = reply {
             order = Order { from, ..paid };
         }
-        return Ok(Payment { answer, resumed: transfer.is_none(), transfer, order });
+        return Ok(Payment { answer, resumed: transfer.is_none(), transfer, order, place });
     }
     if let (Ok(Report { state: State::Pending(Delay::Head { answer, .. }), .. }), Some(transfer)) =
         (&reply, links.last().map(Unsigned::signed))
     {
         let answer = TransferAnswer::new(Some(transfer.id()), answer.unwrap_or(Answer::Unknown));
         return Err(give_up(
-            &Payment { answer, resumed: false, transfer: Some(transfer), order },
+            &Payment { answer, resumed: false, transfer: Some(transfer), order, place: None },
             None,
             out,
         ));

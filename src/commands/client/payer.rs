@@ -90,6 +90,9 @@ pub struct Payment {
     /// From the address that the account had then.
     #[serde(skip)]
     pub order: Order,
+    /// In its list of withdrawals, if it is in one.
+    #[serde(skip)]
+    pub place: Option<u8>,
 }
 
 impl Payment {
@@ -379,8 +382,13 @@ impl PayerArgs {
             let answer = follow_up((client, verifier), &journal, &signed, deadline, out).await?;
             let transfer = signed.transfer;
             let report = TransferAnswer::new(Some(transfer.id()), answer);
-            let payment =
-                Payment { answer: report, resumed, transfer: Some(transfer), order: order.clone() };
+            let payment = Payment {
+                answer: report,
+                resumed,
+                transfer: Some(transfer),
+                order: order.clone(),
+                place: None,
+            };
             match answer {
                 Answer::Saved { .. } => return Ok((payment, Some(journal))),
                 // Another transfer may have paid the id, which history will show.

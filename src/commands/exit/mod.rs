@@ -161,6 +161,9 @@ fn print_payout(paid: &Forecast, best: u64, out: Output) {
             "warning: the head settled on snapshot {snapshot}, before {best} could be used"
         ));
     }
+    if paid.lists_unpaid > 0 {
+        out.progress(format_args!("{} lists of withdrawals are unpaid: any member's node pays them, and so does `headwater claim` with --all or --lists", paid.lists_unpaid));
+    }
     if *pages_unpaid > 0 {
         out.progress(format_args!("{pages_unpaid} pages of other owners are unpaid: any member's node pays them, and so does `headwater claim --all`"));
     }

@@ -1,18 +1,18 @@
 //! Paying every row of a file, once.
 
-use std::collections::HashSet;
-use std::path::Path;
+use std::collections::{BTreeSet, HashSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use headwater_client::Journal;
 use headwater_files::read_text_up_to;
 use headwater_format::{self as format, Address, Asset, TransferId, Unit};
 use headwater_wallet::Command;
-use headwater_wallet::engine::{Action, Order, Refusal, Request};
+use headwater_wallet::engine::{Action, Order, Refusal, Reply, Report, Request, State};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
+use super::File;
 use super::review::{Due, review};
 use super::sheet::{self, Reading, Row, total};
 use super::spreadsheet;
@@ -30,6 +30,31 @@ struct Outcome<'a> {
     transfer: Option<TransferId>,
     snapshot: Option<u64>,
     error: Option<String>,
+    #[serde(flatten)]
+    withdrawal: Option<serde_json::Value>,
+}
+
+/// All that `claim --lists` needs of a withdrawal.
+fn describe_withdrawal(
+    reply: &Reply,
+    head: format::HeadId,
+    unit: &Unit,
+) -> Option<serde_json::Value> {
+    let Ok(Report {
+        order: Some(order),
+        head: earlier,
+        state: State::Ended { payout: Some(payout), .. },
+        ..
+    }) = reply
+    else {
+        return None;
+    };
+    let (number, place) = (payout.number?, payout.place);
+    let entry = format::EntryId::of_listed(earlier.unwrap_or(head), number, place.unwrap_or(0));
+    Some(json!({
+        "to": order.output.address, "amount": order.output.amount.to_string(), "unit": unit,
+        "payout": { "number": number, "place": place, "entry": entry },
+    }))
 }
 
 impl Row {
@@ -43,12 +68,27 @@ impl Row {
 
     fn outcome(&self, saved: Result<(TransferId, u64), String>) -> Outcome<'_> {
         let (transfer, snapshot) = saved.as_ref().ok().copied().unzip();
-        Outcome { line: self.line, id: &self.id, transfer, snapshot, error: saved.err() }
+        Outcome {
+            line: self.line,
+            id: &self.id,
+            transfer,
+            snapshot,
+            error: saved.err(),
+            withdrawal: None,
+        }
     }
 }
 
-pub fn read(path: &Path, reading: &Reading, unit: &Unit) -> Result<Vec<Row>> {
-    let rows = sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit);
+pub fn read(File { path, reading, is_withdrawals, .. }: &File, unit: &Unit) -> Result<Vec<Row>> {
+    let rows =
+        sheet::read(&read_text_up_to(path, MAX_FILE_BYTES)?, reading, unit).and_then(|rows| {
+            match rows.iter().find(|it| *is_withdrawals && it.to.plain().is_sub_account()) {
+                Some(Row { line, .. }) => {
+                    bail!("line {line} pays a sub-account, and the main ledger has none")
+                }
+                None => Ok(rows),
+            }
+        });
     rows.with_context(|| format!("this run paid nothing: {}", path.display()))
 }
 
@@ -87,31 +127,37 @@ pub struct Batch<'a> {
     /// A run for that id alone may have left no memo in history.
     journaled: Vec<(&'a Row, Request)>,
     fresh: Vec<(&'a Row, Request)>,
+    is_withdrawals: bool,
 }
 
 impl<'a> Batch<'a> {
     pub async fn new(
         rows: &'a [Row],
         unit: &'a Unit,
-        payer: &'a PayerArgs,
-        member: &'a Member,
+        (payer, member): (&'a PayerArgs, &'a Member),
+        is_withdrawals: bool,
     ) -> Result<Self> {
         let head = member.verifier.head();
         let (folder, from) = (payer.journal_folder(head)?, payer.address()?);
         let (mut journaled, mut fresh) = (Vec::new(), Vec::new());
         for row in rows {
-            let to = member
-                .payee(row.to)
-                .await
-                .with_context(|| format!("this run paid nothing: line {}", row.line))?;
-            let request =
-                payer.request(&row.id, Action::Pay(Order::new(from, row.output(to, unit.asset))));
+            let to = match is_withdrawals {
+                true => row.to.in_head(head).map_err(anyhow::Error::from),
+                false => member.payee(row.to).await,
+            };
+            let to = to.with_context(|| format!("this run paid nothing: line {}", row.line))?;
+            let output =
+                format::Output { to_main_ledger: is_withdrawals, ..row.output(to, unit.asset) };
+            let request = Request {
+                is_bulk: is_withdrawals,
+                ..payer.request(&row.id, Action::Pay(Order::new(from, output)))
+            };
             match Journal::details_of(&folder, &row.id)? {
                 Some(_) => journaled.push((row, request)),
                 None => fresh.push((row, request)),
             }
         }
-        Ok(Self { rows, unit, payer, member, journaled, fresh })
+        Ok(Self { rows, unit, payer, member, journaled, fresh, is_withdrawals })
     }
 
     async fn engine(&self, out: Output) -> Result<Command> {
@@ -149,7 +195,11 @@ impl<'a> Batch<'a> {
         due.context("this run paid nothing")
     }
 
-    pub async fn pay(self, out: Output) -> Result<()> {
+    pub async fn pay(
+        self,
+        follow: impl AsyncFnOnce(&Member, BTreeSet<(u64, TransferId)>) -> Result<()>,
+        out: Output,
+    ) -> Result<()> {
         let Self { rows, unit, payer, member, .. } = self;
         out.progress(format_args!("{} payments, of {} in all", rows.len(), unit.show(total(rows))));
         let mut outcomes = Vec::new();
@@ -160,14 +210,22 @@ impl<'a> Batch<'a> {
         }
         let command = self.engine(out).await?;
         let (fresh, requests): (Vec<_>, Vec<_>) = self.fresh.into_iter().unzip();
-        let replies = command.run(requests, payer.head_patience(), |_| {}).await;
+        // A withdrawal may wait for the ledger to free a place.
+        let patience = match self.is_withdrawals {
+            true => payer.ledger_deadline() - tokio::time::Instant::now(),
+            false => payer.head_patience(),
+        };
+        let replies = command.run(requests, patience, |_| {}).await;
         for (row, reply) in fresh.into_iter().zip(replies.context(RUN_AGAIN)?) {
-            outcomes.push(
-                row.outcome(saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply, unit))),
-            );
+            let withdrawal = describe_withdrawal(&reply, member.verifier.head(), unit);
+            let saved = saved_by(&reply).ok_or_else(|| why_unpaid(&row.id, &reply, unit));
+            outcomes.push(Outcome { withdrawal, ..row.outcome(saved) });
         }
         outcomes.sort_by_key(|outcome| outcome.line);
-        report(rows, unit, &outcomes, out)
+        let followed =
+            follow(member, outcomes.iter().filter_map(|it| it.snapshot.zip(it.transfer)).collect())
+                .await;
+        report(rows, unit, &outcomes, out).and(followed)
     }
 }
 

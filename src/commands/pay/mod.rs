@@ -3,14 +3,18 @@ mod review;
 mod sheet;
 mod spreadsheet;
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use headwater_format::{self as format, HeadAddress};
+use headwater_format::{self as format, HeadAddress, TransferId};
 use headwater_wallet::engine::Action;
 
-use super::client::{AssetArg, NodeArgs, PayerArgs, amount, amount_in, naming_stalls, reference};
+use super::client::{
+    AssetArg, Member, NodeArgs, PayerArgs, amount, amount_in, naming_stalls, reference,
+};
 use crate::output::Output;
+pub use sheet::Reading;
 
 /// Pay an address in the head, or all in a CSV file, and wait until that is saved.
 ///
@@ -34,35 +38,57 @@ pub struct Args {
     #[arg(long, requires = "csv", conflicts_with_all = ["to", "amount"])]
     check: bool,
     #[command(flatten)]
-    reading: sheet::Reading,
+    reading: Reading,
     #[command(flatten)]
     payer: PayerArgs,
     #[command(flatten)]
     node: NodeArgs,
 }
 
-pub fn run(args: Args, out: Output) -> Result<()> {
-    let Args { to, amount, asset, reference, csv, check, reading, payer, node } = args;
-    if let Some(path) = csv {
-        let unit = &super::block_on(asset.look_up(payer.units(&node)))?;
-        let rows = batch::read(&path, &reading, unit)?;
-        if check && !(payer.has_key() && node.is_given()) {
+/// One with a payment or a withdrawal in each row.
+pub struct File<'a> {
+    pub path: &'a Path,
+    pub check: bool,
+    pub reading: &'a Reading,
+    pub is_withdrawals: bool,
+}
+
+impl File<'_> {
+    /// `follow` gets the transfers that are saved, each with its snapshot.
+    pub fn run(
+        &self,
+        (asset, payer, node): (&AssetArg, &PayerArgs, &NodeArgs),
+        follow: impl AsyncFnOnce(&Member, BTreeSet<(u64, TransferId)>) -> Result<()>,
+        out: Output,
+    ) -> Result<()> {
+        let unit = &super::block_on(asset.look_up(payer.units(node)))?;
+        let rows = batch::read(self, unit)?;
+        if self.check && !(payer.has_key() && node.is_given()) {
             payer.note_formers()?;
             batch::show(&rows, unit, None, out);
             return Ok(());
         }
         let client = node.client()?;
-        return super::block_on(naming_stalls(&client, out, async {
+        super::block_on(naming_stalls(&client, out, async {
             payer.require_head()?;
-            let member = payer.member(&node, &client).await?;
-            let batch = batch::Batch::new(&rows, unit, &payer, &member).await?;
-            let due = batch.review(&reading, out).await?;
-            if check {
+            let member = payer.member(node, &client).await?;
+            let batch =
+                batch::Batch::new(&rows, unit, (payer, &member), self.is_withdrawals).await?;
+            let due = batch.review(self.reading, out).await?;
+            if self.check {
                 batch::show(&rows, unit, Some(due), out);
                 return Ok(());
             }
-            batch.pay(out).await
-        }));
+            batch.pay(follow, out).await
+        }))
+    }
+}
+
+pub fn run(args: Args, out: Output) -> Result<()> {
+    let Args { to, amount, asset, reference, csv, check, reading, payer, node } = args;
+    if let Some(path) = &csv {
+        let file = File { path, check, reading: &reading, is_withdrawals: false };
+        return file.run((&asset, &payer, &node), async |_, _| Ok(()), out);
     }
     let (to, amount) = to.zip(amount).context("give an address and an amount")?;
     let reference = reference.unwrap_or_default().into_bytes();

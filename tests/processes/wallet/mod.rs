@@ -14,6 +14,7 @@ mod keys;
 pub mod liar;
 mod lies;
 mod limits;
+mod lists;
 mod moves;
 mod names;
 mod next_heads;

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, init};
+use super::firm::{FUNDS, Firm, Service, init};
 use crate::support::*;
 
 #[tokio::test]
@@ -18,14 +18,18 @@ async fn a_statement_marks_the_payment_ids_that_a_wallet_has_lost() {
     })
     .await;
     firm.until(Method::GET, "/v1/payments/named", &Value::Null, |it| it["final"] == true).await;
+    let statement = statement_with_ids(&firm, &firm);
+    let ids = statement["movements"].as_array().unwrap().iter().map(|it| &it["payment_id"]);
+    assert_eq!(json!(ids.collect::<Vec<_>>()), json!([null, "?", "named"]));
+}
+
+pub fn statement_with_ids(firm: &Firm, wallet: &Service) -> Value {
     let command = format!(
         "statement {} --url {} --token-file token --wallet {} --wallet-token-file {}",
         firm.account,
         firm.net.plan().member(member(0)).api_url(),
-        firm.url.lock().unwrap(),
+        wallet.url.lock().unwrap(),
         firm.folder.path().join("token").display()
     );
-    let statement = run(&firm.net.folder(member(0)), &command);
-    let ids = statement["movements"].as_array().unwrap().iter().map(|it| &it["payment_id"]);
-    assert_eq!(json!(ids.collect::<Vec<_>>()), json!([null, "?", "named"]));
+    run(&firm.net.folder(member(0)), &command)
 }

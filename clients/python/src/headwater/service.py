@@ -48,6 +48,10 @@ class Order(SparseModel):
     price: Ask | None = None
     until: U64 | None = None
     """For an offer or a reservation: the last height at which `to` can take it."""
+    bulk: bool | None = None
+    """For a withdrawal: it may share a list with others."""
+    kind: str | None = None
+    """In a batch, unless it is a payment. For example, `withdrawal`."""
 
 
 class Payout(Model):
@@ -55,6 +59,8 @@ class Payout(Model):
 
     final: bool
     number: int | None = None
+    place: int | None = None
+    """In its list, if it is in one."""
     entry: Hex32 | None = None
 
 
@@ -164,6 +170,13 @@ class WalletService(Connected):
     def withdraw(self, order: Order, timeout_s: float = 3600) -> Report:
         """As `pay`. It is final only once the main ledger has paid it for good."""
         return self._settle("/v1/withdrawals", order.model_dump_json(), timeout_s)
+
+    def withdraw_all(
+        self, orders: Sequence[Order], timeout_s: float = 7200
+    ) -> list[Report | Refused]:
+        """As `withdraw`, in lists of up to 100. The results are in the same order."""
+        in_bulk = {"kind": "withdrawal", "bulk": True}
+        return self.pay_all([order.model_copy(update=in_bulk) for order in orders], timeout_s)
 
     def offer(self, order: Order, timeout_s: float = 60) -> Report:
         """The order needs a `price`. Once it is saved, its report has the `offer`."""

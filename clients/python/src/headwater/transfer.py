@@ -28,9 +28,10 @@ from .model import (
 MAX_INPUTS = 128
 MAX_OUTPUTS = 300
 MAX_WITHDRAWALS = 64
+MAX_LISTED = 100
 MAX_REFERENCE_BYTES = 36
 MAX_TRANSFER_BYTES = 16_384
-MAX_NOTE_BYTES = 1024
+MAX_NOTE_BYTES = 2048
 NO_LINK = "00" * 32
 """The `last` of a book that has no link yet."""
 _DOMAIN = "headwater/transfer"
@@ -220,7 +221,9 @@ class Body(Model):
         is_empty = self.valid_until is not None and (self.valid_from or 0) > self.valid_until
         require(not is_empty, "EmptyInterval", "valid_from is above valid_until")
         require(self.fee == 0, "NotForHead", "a transfer in a head has no fee")
-        fits = sum(output.to_main_ledger for output in outputs) <= MAX_WITHDRAWALS
+        leaving = [output.asset for output in outputs if output.to_main_ledger]
+        is_list = self.link and len(leaving) == len(outputs) and len(set(leaving)) == 1
+        fits = len(leaving) <= (MAX_LISTED if is_list else MAX_WITHDRAWALS)
         require(fits, "TooManyWithdrawals", f"give at most {MAX_WITHDRAWALS} withdrawals")
         if rekey := self.rekey:
             rekey.check()

@@ -93,7 +93,9 @@ pub async fn read_chain(stage: &Stage, heads: &[HeadId]) -> Result<Chain> {
     let unspent = patiently(|| stage.ledger.entries_by_id(&ids)).await?;
     for ((payout, height), unspent) in paid.into_iter().zip(unspent) {
         let reason = match payout.reason {
-            PayoutReason::Withdrawal { number } => PaidFor::Withdrawal { number },
+            PayoutReason::Withdrawal { number } | PayoutReason::Listed { number, .. } => {
+                PaidFor::Withdrawal { number }
+            }
             PayoutReason::Member { member } => PaidFor::Member { member },
             PayoutReason::Owner { leaf } => PaidFor::Owner { leaf },
             PayoutReason::Refund { deposit } => PaidFor::Refund { deposit },
@@ -123,6 +125,7 @@ fn block_use(block: &Block) -> BlockUse {
             Some(Operation::Contest { .. }) => "contest",
             Some(Operation::Settle { .. }) => "settle",
             Some(Operation::Amend { .. }) => "amend",
+            Some(Operation::Payout { .. }) => "payout",
             Some(Operation::Fanout { .. }) => "fanout",
             Some(Operation::Rekey(_) | Operation::Link(_)) => "only for a head",
         };

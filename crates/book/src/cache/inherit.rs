@@ -19,6 +19,18 @@ impl<R: Rows> Cache<R> {
         Ok((self.memory()?.map(|it| it.has_ended), Reverse(gone_until_ms), through))
     }
 
+    /// Whether it has an id that was withdrawn in one of these lists of its own head.
+    pub fn has_any_list(&self, numbers: &[u64]) -> io::Result<bool> {
+        let mut has = false;
+        for_each_record(&self.rows, &[], |page: Vec<(_, Record)>| {
+            let mut own =
+                page.iter().filter(|it| it.1.head.is_none()).filter_map(|it| it.1.withdrawal);
+            has |= own.any(|it| numbers.contains(&it));
+            Ok(())
+        })?;
+        Ok(has)
+    }
+
     /// Has no id paid that may have been created before this time, at which an earlier head settled.
     pub fn note_earlier_settlement(&mut self, time_ms: u64) -> io::Result<()> {
         let mut memory = self.memory()?.ok_or_else(|| io::Error::other("the journal is empty"))?;
@@ -135,7 +147,8 @@ impl<R: Rows> Cache<R> {
 
 impl Task {
     fn unpaid(id: String, order: Option<crate::Order>, why: Unpaid) -> Self {
-        let (key, (created_at_ms, valid_until, is_funded)) = (IdHash::of(&id), Default::default());
-        Self { key, id, order, created_at_ms, verdict: Some(why), valid_until, is_funded }
+        let (key, (created_at_ms, valid_until, is_funded, is_bulk)) =
+            (IdHash::of(&id), Default::default());
+        Self { key, id, order, created_at_ms, verdict: Some(why), valid_until, is_funded, is_bulk }
     }
 }

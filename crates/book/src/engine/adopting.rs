@@ -255,7 +255,7 @@ impl<R: Rows> Engine<R> {
         }
         let mut is_left = self.purse(pocket).entries() > 0;
         while is_left {
-            self.split(pocket, Vec::new());
+            self.split(pocket, Vec::new(), Vec::new());
             is_left = self.purse(pocket).entries() > 1;
         }
         self.preparation.swept.insert(account);

@@ -75,7 +75,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn awaited_answer(&self, line: Line) -> Option<Answer> {
         let lacks = |why| Some(Answer::Refused(Refused::Invalid(why)));
         match line {
-            Line::Withdrawals => lacks(Invalid::UnpaidListFull),
+            Line::Withdrawals | Line::List(_) => lacks(Invalid::UnpaidListFull),
             Line::Aside => self.setbacks.last_invalid.and_then(lacks),
             _ => self.flights.first()?.answer.filter(|it| !it.is_final()),
         }
@@ -131,7 +131,7 @@ impl<R: Rows> Engine<R> {
                 Purpose::Probes => {
                     (self.may_have_forgotten, self.preparation.has_probed) = (false, true)
                 }
-                Purpose::Ends(_) | Purpose::Chore => {}
+                Purpose::Ends(_) | Purpose::Lists(_) | Purpose::Chore => {}
             }
         }
         let setbacks = &mut self.setbacks;
@@ -190,7 +190,7 @@ impl<R: Rows> Engine<R> {
             first.from,
             match &first.purpose {
                 Purpose::Ends(key) => vec![*key],
-                Purpose::Splits(keys) => keys.clone(),
+                Purpose::Splits(keys) | Purpose::Lists(keys) => keys.clone(),
                 Purpose::Refuses { .. } | Purpose::Probes | Purpose::Chore => Vec::new(),
             },
         );
@@ -261,6 +261,8 @@ impl<R: Rows> Engine<R> {
             if let Purpose::Ends(key) | Purpose::Refuses { key, .. } = purpose {
                 self.open.entry(key).and_modify(|open| open.is_offer_seen = false);
                 self.enqueue(key);
+            } else if let Purpose::Lists(keys) = purpose {
+                keys.into_iter().for_each(|key| self.enqueue(key));
             }
         }
     }

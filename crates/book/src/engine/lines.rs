@@ -25,6 +25,8 @@ pub enum Line {
     Asked(u64),
     /// For a place on the list of unpaid withdrawals.
     Withdrawals,
+    /// For such a place, and since this height for others to share it.
+    List(u64),
     /// For the next block.
     Aside,
     Signed,
@@ -49,6 +51,9 @@ pub struct Lines {
     pub early: BTreeMap<(u64, u64), IdHash>,
     pub verdicts: BTreeMap<u64, IdHash>,
     pub withdrawals: BTreeMap<u64, IdHash>,
+    pub lists: BTreeMap<(Pocket, u64), IdHash>,
+    /// Lists that are not full go by then at the latest.
+    pub lists_due_ms: u64,
     pub aside: BTreeMap<u64, IdHash>,
     pub offers: BTreeMap<u64, IdHash>,
     pub purses: HashMap<Pocket, Purse>,
@@ -168,6 +173,9 @@ impl<R: Rows> Engine<R> {
             }
             Line::Verdicts => set(&mut self.lines.verdicts, *arrival, key),
             Line::Withdrawals => set(&mut self.lines.withdrawals, *arrival, key),
+            Line::List(_) => {
+                set(&mut self.lines.lists, (pocket.expect("only orders are listed"), *arrival), key)
+            }
             Line::Aside => set(&mut self.lines.aside, *arrival, key),
             Line::Offers => set(&mut self.lines.offers, *arrival, key),
             Line::Purse | Line::Asked(_) | Line::Signed => {}

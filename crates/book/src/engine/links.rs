@@ -4,6 +4,7 @@ use std::io;
 
 use headwater_format::{Asset, Body, TransferId};
 use headwater_mutants::mutant;
+use smallvec::SmallVec;
 
 use super::reading::{Adoption, Frame};
 use super::{Engine, Stage};
@@ -174,6 +175,9 @@ impl<R: Rows> Engine<R> {
                 order.is_none_or(|it| body.outputs.first() == Some(&it.output))
             }),
             Some(Note::Unpaid(key, _)) => self.open.contains_key(&key),
+            Some(Note::List) => {
+                Note::listed(&link.note).iter().flatten().all(|it| self.open.contains_key(it))
+            }
             note => link.note.is_empty() || matches!(note, Some(Note::Nonce(_))),
         };
         let is_told = matches!(self.effects.notices.last(), Some(Notice::OtherWriter { .. }));
@@ -202,9 +206,12 @@ impl<R: Rows> Engine<R> {
         if is_own && self.stage < Stage::Ready && self.owns(link.from) {
             self.preparation.bound.extend([link.book, link.from.account()]);
         }
-        let (key, ending) = match Note::read(&link.note) {
-            Some(Note::Paid(key)) => (key, Ending::Saved(id)),
-            Some(Note::Unpaid(key, why)) => (key, Ending::Unpaid(why)),
+        let (keys, ending): (SmallVec<[_; 1]>, _) = match Note::read(&link.note) {
+            Some(Note::Paid(key)) => ([key].into(), Ending::Saved(id)),
+            Some(Note::List) => {
+                (Note::listed(&link.note).unwrap_or_default().into(), Ending::Saved(id))
+            }
+            Some(Note::Unpaid(key, why)) => ([key].into(), Ending::Unpaid(why)),
             _ => return Ok(()),
         };
         // The wallet's own books go by time. A thief's must not, or it could overturn an ending.
@@ -216,12 +223,18 @@ impl<R: Rows> Engine<R> {
         if ending != Ending::Unpaid(Unpaid::Stopped) {
             progress.turn = turn;
         }
-        let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn, is_own });
-        if record.is_paid() {
-            record.order = Order::done_by(body);
-            record.withdrawal = withdrawal.filter(|_| record.is_withdrawn());
+        let is_list = body.view().makes_list();
+        let count = if mutant("wallet-reads-one-of-a-list") { 1 } else { keys.len() };
+        for (at, key) in keys.into_iter().enumerate().take(count) {
+            let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn, is_own });
+            if record.is_paid() {
+                record.order = Order::done_by(body, at);
+                record.withdrawal = withdrawal.filter(|_| record.is_withdrawn());
+                record.place = (is_list && record.is_withdrawn()).then_some(at as u8);
+            }
+            self.note_ending(source, key, record)?;
         }
-        self.note_ending(source, key, record)
+        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ mod formers;
 mod hearsay;
 mod lines;
 mod links;
+mod lists;
 mod memos;
 mod offers;
 mod preparing;

@@ -77,9 +77,10 @@ impl<R: Rows> Engine<R> {
                 self.pay_from(pocket);
             }
         }
+        self.link_lists();
     }
 
-    fn withdrawal_room(&self) -> usize {
+    pub(super) fn withdrawal_room(&self) -> usize {
         match self.setbacks.lacks_withdrawal_room {
             true => 0,
             false => MAX_UNPAID.saturating_sub(self.flights.withdrawals()),
@@ -125,6 +126,10 @@ impl<R: Rows> Engine<R> {
                     return self.want_listing(pocket, open.first_listing);
                 }
                 self.fail(key, has);
+            } else if is_withdrawal && open.task.is_bulk {
+                self.amend(key, |open| {
+                    (open.line, open.task.is_funded) = (Line::List(height), true)
+                });
             } else if is_withdrawal && withdrawal_room == 0 {
                 self.amend(key, |open| {
                     (open.line, open.task.is_funded) = (Line::Withdrawals, true)
@@ -141,23 +146,19 @@ impl<R: Rows> Engine<R> {
             self.split_and_pay(pocket, pieces, sum);
         }
         if self.purse(pocket).entries() > MAX_ENTRIES {
-            self.split(pocket, Vec::new());
+            self.split(pocket, Vec::new(), Vec::new());
         }
         self.give_turn(pocket);
     }
 
     /// Splits off each payment's exact amount, so that no payee's receipt shows the change. The links
     /// follow the split at once, and the head saves them all in one round.
-    fn split_and_pay(&mut self, pocket: Pocket, pieces: Vec<(IdHash, u64)>, sum: u64) {
-        let is_covered = |coins: &[Coin]| coins.iter().map(|it| it.amount).sum::<u64>() >= sum;
-        while !is_covered(&self.purse(pocket).largest()) && self.purse(pocket).largest().len() > 1 {
-            self.split(pocket, Vec::new());
-        }
-        let coins = self.purse(pocket).largest();
-        if !is_covered(&coins) || (self.setbacks.lacks_entry_room && coins.len() <= pieces.len()) {
+    pub(super) fn split_and_pay(&mut self, pocket: Pocket, pieces: Vec<(IdHash, u64)>, sum: u64) {
+        if !self.gather(pocket, sum, pieces.len()) {
             return pieces.into_iter().for_each(|(key, _)| self.set_aside(key));
         }
-        let split = self.split(pocket, pieces.clone());
+        let (keys, amounts) = pieces.iter().copied().unzip();
+        let split = self.split(pocket, keys, amounts);
         for (at, (key, amount)) in pieces.into_iter().enumerate() {
             self.link_payment(
                 key,
@@ -167,14 +168,24 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    /// Spends the pocket's largest entries into these pieces, and the change.
+    /// Merges until one split can make so many pieces of that sum. False if none can now.
+    pub(super) fn gather(&mut self, pocket: Pocket, sum: u64, pieces: usize) -> bool {
+        let is_covered = |coins: &[Coin]| coins.iter().map(|it| it.amount).sum::<u64>() >= sum;
+        while !is_covered(&self.purse(pocket).largest()) && self.purse(pocket).largest().len() > 1 {
+            self.split(pocket, Vec::new(), Vec::new());
+        }
+        let coins = self.purse(pocket).largest();
+        is_covered(&coins) && !(self.setbacks.lacks_entry_room && coins.len() <= pieces)
+    }
+
+    /// Spends the pocket's largest entries into these amounts for those ids, and the change.
     pub(super) fn split(
         &mut self,
         pocket: Pocket,
-        pieces: Vec<(IdHash, u64)>,
+        keys: Vec<IdHash>,
+        mut amounts: Vec<u64>,
     ) -> headwater_format::TransferId {
         let coins = self.purse(pocket).largest();
-        let (keys, mut amounts): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
         let change = coins.iter().map(|it| it.amount).sum::<u64>() - amounts.iter().sum::<u64>();
         amounts.extend((change > 0).then_some(change));
         let Pocket { address, asset } = pocket;
@@ -191,7 +202,8 @@ impl<R: Rows> Engine<R> {
         let order = task.order.as_ref().expect("only orders queue");
         let valid_until = task.valid_until.filter(|_| !mutant("wallet-pays-late"));
         let (takes, valid_from) = (order.takes.as_deref().copied(), order.first_height());
-        let body = self.link(pocket.address, Some(Note::Paid(key)), (takes, coin), order.outputs());
+        let body =
+            self.link(pocket.address, Note::Paid(key).bytes(), (takes, coin), order.outputs());
         self.amend(key, |open| open.line = Line::Signed);
         self.launch(
             pocket,
@@ -236,15 +248,16 @@ impl<R: Rows> Engine<R> {
         adjust: impl FnOnce(&mut Body),
     ) {
         let from = from.or(self.memory.book).expect("the book is chosen");
+        let note = note.map_or_else(Vec::new, |it| it.bytes());
         let mut body = self.link(from, note, (None, None), Vec::new());
         adjust(&mut body);
         self.launch(Pocket::of_coin(from), &[], body, purpose);
     }
 
-    fn link(
+    pub(super) fn link(
         &self,
         from: Address,
-        note: Option<Note>,
+        note: Vec<u8>,
         (takes, coin): (Option<Offered>, Option<Coin>),
         outputs: Vec<Output>,
     ) -> Body {
@@ -254,12 +267,11 @@ impl<R: Rows> Engine<R> {
             .flights
             .tip()
             .unwrap_or(self.sources[Source::Book(self.scope(book))].position.last);
-        let note = note.map_or_else(Vec::new, |it| it.bytes());
         let inputs = takes.map(|it| it.entry).into_iter().chain(coin.map(|it| it.id)).collect();
         Link::new(book, from, note).taking(takes).into_body(self.head(), last, inputs, outputs)
     }
 
-    fn launch(
+    pub(super) fn launch(
         &mut self,
         pocket: Pocket,
         coins: &[Coin],

@@ -153,6 +153,7 @@ impl<R: Rows> Engine<R> {
             verdict: (request.action == Action::Cancel).then_some(Unpaid::Cancelled),
             valid_until: request.valid_until.into_iter().chain(lapse).min(),
             is_funded: false,
+            is_bulk: request.is_bulk,
         })
     }
 

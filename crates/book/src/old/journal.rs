@@ -152,6 +152,7 @@ pub(crate) fn read_commit(body: &[u8]) -> Option<(HeadId, u64, Vec<Task>)> {
         verdict,
         valid_until: None,
         is_funded: false,
+        is_bulk: false,
     };
     Some((head, number, tasks.into_iter().map(task).collect()))
 }

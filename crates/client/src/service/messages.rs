@@ -35,6 +35,10 @@ pub struct Order {
     pub price: Option<Price>,
     /// For an offer or a reservation: the last height at which `to` can take it.
     pub until: Option<u64>,
+    /// For a withdrawal: it may share a list with others.
+    pub bulk: Option<bool>,
+    /// In a batch, unless it is a payment. For example, `withdrawal`.
+    pub kind: Option<String>,
 }
 
 impl Order {
@@ -87,6 +91,8 @@ pub struct Payout {
     #[serde(rename = "final")]
     pub is_final: bool,
     pub number: Option<u64>,
+    /// In its list, if it is in one.
+    pub place: Option<u8>,
     pub entry: Option<EntryId>,
 }
 

@@ -7,6 +7,7 @@ mod trades;
 use std::path::Path;
 use std::time::Duration;
 
+use futures_util::stream::{self, StreamExt, TryStreamExt};
 use headwater_api::{ErrorCode, MAX_LIMIT};
 use headwater_format::HeadId;
 use headwater_http::ServiceUrl;
@@ -76,6 +77,21 @@ impl WalletService {
             results.extend(self.pay_batch(batch, false, deadline).await?);
         }
         Ok(results)
+    }
+
+    /// As [`Self::withdraw`], in lists of up to 100. The results are in the same order.
+    pub async fn withdraw_all(
+        &self,
+        orders: &[Order],
+        deadline: Instant,
+    ) -> Result<Vec<BatchItem>, Error> {
+        let in_bulk =
+            |it: &Order| Order { bulk: Some(true), kind: Some("withdrawal".into()), ..it.clone() };
+        let orders: Vec<_> = orders.iter().map(in_bulk).collect();
+        // A batch takes minutes to become final, so enough are on their way to keep the head busy.
+        let batches: Vec<_> =
+            orders.chunks(BATCH_ORDERS).map(|it| self.pay_batch(it, false, deadline)).collect();
+        stream::iter(batches).buffered(16).try_concat().await
     }
 
     /// As one batch, of which the wallet takes all or none. It fails with

@@ -51,6 +51,11 @@ fn link(book: Address, from: Address, last: TransferId, coin: Option<usize>) -> 
     Link::new(book, from, b"a note".into()).into_body(header().head, last, inputs, outputs)
 }
 
+fn withdrawing(count: usize) -> Body {
+    let outputs = vec![Output { to_main_ledger: true, ..Output::new(1, fresh()) }; count];
+    Body { outputs, ..link(desk(), desk().sub_account(7), LAST, Some(0)) }
+}
+
 fn noted(bytes: usize) -> Body {
     let link = Link::new(desk(), desk(), vec![0; bytes]);
     link.into_body(header().head, LAST, vec![], vec![])
@@ -89,6 +94,9 @@ pub fn cases() -> Vec<Case<Transfer, Invalid>> {
             &[4],
             Ok(()),
         ),
+        case("a list", withdrawing(10), &[3], Ok(())),
+        case("the longest list, with too little", withdrawing(100), &[3], Err(Unbalanced)),
+        case("a list that is too long", withdrawing(101), &[3], flaw(Flaw::TooManyWithdrawals)),
         case("the longest note", noted(MAX_NOTE_BYTES), &[3], Ok(())),
         case("by a replaced key", pay(0, fresh()), &[2], Err(BadWitness)),
         case("one asset for another", with_outputs(pay(2, sub), coins()), &[1], Err(Unbalanced)),

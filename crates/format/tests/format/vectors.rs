@@ -304,3 +304,26 @@ fn amendments() {
             "certificates": certificates(), "receipts": receipts }),
     );
 }
+
+#[test]
+fn lists() {
+    let (head, number, replaced) = (header().head, 7, address(3, Some(4)));
+    let case = |(asset, has_replaced): (Asset, bool)| {
+        let payees = [address(1, None), address(1, Some(2)), replaced];
+        let list = List(
+            (5..).zip(payees).map(|(amount, address)| Entry { amount, address, asset }).collect(),
+        );
+        let unpaid = list.reference(|it| has_replaced && it == replaced).entry();
+        let payouts = ListRef::in_entry(&unpaid).unwrap().payouts(&list).unwrap();
+        json!({
+            "list": list, "hash": list.hash(), "unpaid": unpaid, "unpaid_bytes": bytes(&unpaid),
+            "operation_bytes": bytes(&Operation::Payout { head, number, list: list.clone() }),
+            "payouts": payouts, "payout_ids": array((0..3).map(|at| json!(EntryId::of_listed(head, number, at)))),
+        })
+    };
+    let cases = [(Asset::COIN, false), (Asset(9), true)].map(case);
+    pin(
+        "lists",
+        json!({ "head_id": head, "number": number, "replaced": replaced, "cases": cases }),
+    );
+}

@@ -388,6 +388,10 @@ impl Executor {
         });
     }
 
+    pub fn list(&self, hash: headwater_format::Hash) -> Option<headwater_format::List> {
+        self.state()?.read().list(hash)
+    }
+
     pub fn checkpoint_to_propose(&self) -> Option<CheckpointRef> {
         self.checkpoints.to_propose(self.loaded()?.view.pending_checkpoint?)
     }

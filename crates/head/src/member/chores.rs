@@ -146,6 +146,7 @@ impl Keeper {
                 approved: certificates.approved(),
                 closing: false,
                 page,
+                list: &|hash| self.executor.list(hash),
             };
             self.duties.run(&self.ledger, knows, &mut self.out);
         });

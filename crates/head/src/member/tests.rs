@@ -277,6 +277,7 @@ fn a_deposed_leader_does_not_take_back_a_close_that_the_ledger_shows() {
     let certificate = head.sign(Header::first(&head.manifest), Vec::new());
     let phase = LedgerPhase::Settled { height: 0, paid_pages: Default::default() };
     view.head = Some(HeadOnLedger {
+        lists: Default::default(),
         certificate,
         phase,
         balance: Default::default(),

@@ -2,7 +2,7 @@
 
 use headwater_format::limits::*;
 use headwater_format::{
-    Address, Asset, Body, Deposit, Entry, Hash, HeaderVersion, MAX_LANDMARKS, Operation,
+    Address, Asset, Body, Deposit, Entry, Hash, HeaderVersion, List, MAX_LANDMARKS, Operation,
     OtherOwners, Output, Transfer, encoded_len,
 };
 use headwater_ledger::testkit;
@@ -33,14 +33,24 @@ fn run_bulky(world: &mut World, operation: Operation) -> usize {
     world.ledger.mine().transactions[0].payouts.len()
 }
 
-fn fill_unpaid(world: &mut World) {
+fn longest_list() -> List {
+    List((0..MAX_LISTED).map(|index| Entry { asset: Asset(1), ..long_entry(index) }).collect())
+}
+
+fn fill_unpaid(world: &mut World, has_lists: bool) {
     world.head.unpaid.clear();
-    let entry = |index| Entry { asset: Asset(1), ..long_entry(index) };
+    let list = longest_list();
+    let entry =
+        |index: usize| if has_lists { list.reference(|_| true).entry() } else { list.0[index] };
     (0..MAX_UNPAID).for_each(|index| world.head.withdraw(0, entry(index)));
 }
 
 #[test]
 fn the_largest_of_each_operation_fits_one_transaction() {
+    [false, true].into_iter().for_each(run_the_largest_operations);
+}
+
+fn run_the_largest_operations(has_lists: bool) {
     let mut world = World::unopened(Config::default(), MAX_MEMBERS).with_assets(MAX_ASSETS - 1);
     let HeaderVersion::V3 { landmarks, .. } = &mut world.head.header.version else {
         unreachable!()
@@ -81,9 +91,16 @@ fn the_largest_of_each_operation_fits_one_transaction() {
         (&World::settle_last, MAX_UNPAID + MAX_MEMBERS * MAX_ASSETS + MAX_UNCREDITED_WITH_ASSETS),
     ];
     for (step, payouts) in steps {
-        fill_unpaid(&mut world);
+        fill_unpaid(&mut world, has_lists);
         let operation = step(&mut world);
-        assert_eq!(run_bulky(&mut world, operation), payouts);
+        assert_eq!(run_bulky(&mut world, operation), payouts - MAX_UNPAID * usize::from(has_lists));
+        for number in world.on_ledger().lists.into_keys() {
+            let payout = Operation::Payout { head: world.head.id, number, list: longest_list() };
+            let payout = bulky(&mut world, payout);
+            world.ledger.offer(payout).unwrap();
+        }
+        let paid: usize = world.ledger.mine().transactions.iter().map(|it| it.payouts.len()).sum();
+        assert_eq!(paid, MAX_UNPAID * MAX_LISTED * usize::from(has_lists));
     }
     let fanout = world.fanout(&pages[0]);
     assert_eq!(run_bulky(&mut world, fanout), PAGE_OWNERS);

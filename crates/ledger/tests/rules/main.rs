@@ -8,6 +8,7 @@ mod forgeries;
 mod funding;
 mod histories;
 mod limits;
+mod lists;
 mod queue;
 mod rivals;
 mod rollbacks;

@@ -202,8 +202,8 @@ fn payment(
             PaymentKind::Received { entry, reference, from }
         }
         MovementKind::Spent { inputs, outputs } => PaymentKind::Spent { inputs, outputs },
-        MovementKind::Withdrawal { number, reference, from } => {
-            PaymentKind::Withdrawal { number, reference, from }
+        MovementKind::Withdrawal { number, place, reference, from } => {
+            PaymentKind::Withdrawal { number, place, reference, from }
         }
         MovementKind::Returned { entry, reference, offer } => {
             PaymentKind::Returned { entry, reference, offer }

@@ -21,14 +21,20 @@ impl Wallets<'_> {
         let (mut last, mut chain) = (self.snapshot.record(book).last, Vec::new());
         for _ in 0..self.dice.within(1..=4) {
             let spent = coin.take_if(|_| self.dice.percent(70));
-            let Body { inputs, outputs, .. } =
+            let Body { inputs, mut outputs, .. } =
                 spent.map_or(Body::new(Vec::new(), Vec::new()), |spent| self.body(&[spent]));
             let from = spent.map_or(book, |(_, entry)| entry.address);
-            let link = Link::new(book, from, self.dice.any().to_le_bytes().into());
+            let note = self.dice.any();
+            // A list takes a whole entry out of the head, so there must be some to spare.
+            let is_list =
+                note.is_multiple_of(8) && outputs.len() > 1 && self.snapshot.entries.len() > 8;
+            outputs.iter_mut().for_each(|it| it.to_main_ledger = is_list);
+            let link = Link::new(book, from, note.to_le_bytes().into());
             let body = link.into_body(self.snapshot.header.head, last, inputs, outputs);
             let signers = [book, from].map(|it| self.snapshot.record(it).key.unwrap_or(it.owner));
             let link = body.sign(signers.map(|key| self.cast.secret(key)));
-            (last, coin) = (link.id(), spent.map(|_| first_output(&link)).or(coin));
+            (last, coin) =
+                (link.id(), spent.map(|_| first_output(&link)).or(coin).filter(|_| !is_list));
             chain.push(encode(&link));
         }
         chain

@@ -42,19 +42,26 @@ impl World {
         invoice.created_at_ms =
             self.dice.percent(70).then(|| self.wall_ms() + self.dice.one_of(&[0, 0, 0, 2000]));
         invoice.valid_until = expires.then(|| self.head.height + self.dice.within(0..=3));
+        invoice.is_bulk = to_main_ledger && self.is_diverse && self.dice.percent(50);
         self.invoices.open(id.clone(), invoice);
         id
     }
 
     /// A look, if the wallet lists no address of the order's account.
     pub fn order_for(&self, wallet: usize, id: &str, order: usize) -> Request {
-        let Invoice { orders, created_at_ms, valid_until, .. } = &self.invoices.all[id];
+        let Invoice { orders, created_at_ms, valid_until, is_bulk, .. } = &self.invoices.all[id];
         let Order { from, output, .. } = orders[order].clone();
         let mut listed =
             self.wallets[wallet].signers.iter().map(|it| it.address.sub_account(from.number));
         let from = listed.find(|it| self.invoices.origin(*it) == from);
         let action = from.map_or(Action::Look, |from| Action::Pay(Order::new(from, output)));
-        Request { id: id.into(), action, created_at_ms: *created_at_ms, valid_until: *valid_until }
+        Request {
+            id: id.into(),
+            action,
+            created_at_ms: *created_at_ms,
+            valid_until: *valid_until,
+            is_bulk: *is_bulk,
+        }
     }
 
     pub fn ask_about(&mut self, id: &str) -> Verdict {
@@ -95,6 +102,18 @@ impl World {
     pub fn send_batch(&mut self) -> Verdict {
         let (wallet, count) = (self.dice.index(self.wallets.len()), self.dice.up_to(12));
         let ids: Vec<_> = (0..count).map(|_| self.open_invoice()).collect();
+        if self.is_diverse && self.dice.percent(50) {
+            let from = self.invoices.all[&ids[0]].orders[0].from;
+            for id in &ids {
+                let invoice = self.invoices.all.get_mut(id).expect("it is open");
+                let output = Output {
+                    to_main_ledger: true,
+                    address: outsider("payee"),
+                    ..invoice.orders[0].output.clone()
+                };
+                (invoice.orders[0], invoice.is_bulk) = (Order::new(from, output), true);
+            }
+        }
         let requests: Vec<_> = ids.iter().map(|id| self.order_for(wallet, id, 0)).collect();
         match self.dice.percent(50) {
             true => self.request_whole(wallet, requests),

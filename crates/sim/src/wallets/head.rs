@@ -165,7 +165,7 @@ impl Head {
         let mut applied = Vec::new();
         for AppliedTransfer { transfer: Transfer { body, .. }, debits, .. } in round.applied_from(0)
         {
-            let count = body.outputs.iter().filter(|it| it.to_main_ledger).count() as u64;
+            let count = body.view().withdrawal_numbers();
             let (from, withdrawal) =
                 (debits.first().map(|it| it.address), (count > 0).then_some(withdrawals));
             withdrawals += count;

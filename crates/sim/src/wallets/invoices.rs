@@ -17,6 +17,7 @@ pub struct Invoice {
     pub orders: Vec<Order>,
     pub created_at_ms: Option<u64>,
     pub valid_until: Option<u64>,
+    pub is_bulk: bool,
     pub paid: Option<Paid>,
     /// The unpaid ending that a caller was told, other than `stopped`.
     pub told: Option<Unpaid>,
@@ -69,6 +70,7 @@ pub struct Paid {
     pub snapshot: u64,
     pub order: Order,
     pub withdrawal: Option<u64>,
+    pub place: Option<u8>,
 }
 
 #[derive(Default)]
@@ -124,11 +126,16 @@ impl Invoices {
 
     pub fn on_round(&mut self, head: &Head, applied: &[Applied]) -> Verdict {
         for transfer in applied {
-            self.on_transfer(head, transfer)?;
+            (0..transfer.body.outputs.len())
+                .try_for_each(|at| self.on_output(head, transfer, at))?;
             let note = transfer.body.link().and_then(|it| Note::read(&it.note));
             if let Some(Note::Unpaid(key, why)) = note {
                 let invoice = self.all.get_mut(&self.by_key[&key]).expect("it has a key");
-                invoice.is_stopped_first |= why == Unpaid::Stopped && !invoice.has_ended();
+                // The payment that it was to stop can overtake it.
+                let is_overtaken =
+                    invoice.paid.as_ref().is_some_and(|it| Some(it.transfer) == invoice.loose);
+                invoice.is_stopped_first |=
+                    why == Unpaid::Stopped && (!invoice.has_ended() || is_overtaken);
                 invoice.end_in(head);
             }
         }
@@ -136,18 +143,19 @@ impl Invoices {
         Ok(())
     }
 
-    fn on_transfer(
+    fn on_output(
         &mut self,
         head: &Head,
         &Applied { id: transfer, ref body, from, withdrawal }: &Applied,
+        at: usize,
     ) -> Verdict {
-        let mut outputs =
-            body.outputs.iter().map(|it| (String::from_utf8_lossy(&it.reference), it));
-        let Some(((id, output), from)) = outputs.find(|it| self.all.contains_key(&*it.0)).zip(from)
-        else {
+        let output = &body.outputs[at];
+        let id = String::from_utf8_lossy(&output.reference);
+        let Some(from) = from.filter(|_| self.all.contains_key(&*id)) else {
             return Ok(());
         };
-        let order = Order::new(from, output.clone());
+        let (order, place) =
+            (Order::new(from, output.clone()), body.view().makes_list().then_some(at as u8));
         require!(
             W1,
             self.all[&*id].orders.contains(&self.at_origin(&order)),
@@ -155,7 +163,9 @@ impl Invoices {
         );
         require!(
             W6,
-            body.outputs.len() == 1 || !head.is_upgraded,
+            body.outputs.len() == 1
+                || !head.is_upgraded
+                || (place.is_some() && self.all[&*id].is_bulk),
             "the receipt for {id} shows other money"
         );
         let invoice = self.all.get_mut(&*id).expect("it was ordered");
@@ -171,8 +181,14 @@ impl Invoices {
             "{id} is paid after it was stopped"
         );
         require!(W2, invoice.told.is_none(), "{id} is paid after {:?}", invoice.told);
-        invoice.paid =
-            Some(Paid { head: head.id, transfer, snapshot: head.saved(), order, withdrawal });
+        invoice.paid = Some(Paid {
+            head: head.id,
+            transfer,
+            snapshot: head.saved(),
+            order,
+            withdrawal,
+            place,
+        });
         invoice.end_in(head);
         Ok(())
     }
@@ -291,9 +307,18 @@ impl World {
             broken!(W2, "{id} is said to be saved by a transfer that did not pay it");
         };
         let order = order.clone().map(|it| Order { from: former.unwrap_or(it.from), ..it });
-        let told =
-            (order.as_ref(), head.unwrap_or(self.head.id), *snapshot, payout.map(|it| it.number));
-        let truth = (Some(&paid.order), paid.head, Some(paid.snapshot), paid.withdrawal.map(Some));
+        let told = (
+            order.as_ref(),
+            head.unwrap_or(self.head.id),
+            *snapshot,
+            payout.map(|it| (it.number, it.place)),
+        );
+        let truth = (
+            Some(&paid.order),
+            paid.head,
+            Some(paid.snapshot),
+            paid.withdrawal.map(|it| (Some(it), paid.place)),
+        );
         require!(W2, told == truth, "{id} is told as {told:?}, and was {truth:?}");
         let is_out =
             paid.head != self.head.id || paid.withdrawal.is_none_or(|it| it < self.head.paid_out);
@@ -302,6 +327,7 @@ impl World {
             is_out || !report.state.is_final(),
             "{id} is final before the main ledger has paid it"
         );
+        self.paths.reach_if(paid.place > Some(0), "wallet: withdrawals share a list");
         self.paths.reach_if(former.is_some(), "wallet: an id was paid from a former address");
         self.paths.reach_if(head.is_some(), "wallet: an id was paid in the head before");
         self.paths.reach_if(payout.is_some_and(|it| it.is_final), "wallet: a withdrawal is final");

@@ -245,7 +245,7 @@ impl World {
                     ))
                 }
                 _ => {
-                    let (id, created_at_ms, (verdict, valid_until, is_funded)) =
+                    let (id, created_at_ms, (verdict, valid_until, is_funded, is_bulk)) =
                         (id.clone(), invoice.created_at_ms, Default::default());
                     let task = Task {
                         key,
@@ -255,6 +255,7 @@ impl World {
                         verdict,
                         valid_until,
                         is_funded,
+                        is_bulk,
                     };
                     tasks.extend(past.pending.contains_key(&task.id).then_some(task));
                     continue;

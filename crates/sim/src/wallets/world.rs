@@ -131,6 +131,8 @@ pub struct World {
     /// Until then, no member answers a question.
     pub silent_until_us: u64,
     pub is_rough: bool,
+    /// Callers also withdraw in bulk, and trade.
+    pub is_diverse: bool,
     pub pays_out: bool,
     pub is_calm: bool,
     pub feigns_gaps: bool,
@@ -167,6 +169,7 @@ impl World {
             stalled_until_us: 0,
             silent_until_us: 0,
             is_rough: super::rough::is_rough(seed),
+            is_diverse: super::rough::is_diverse(seed),
             pays_out: true,
             is_calm: false,
             feigns_gaps: false,

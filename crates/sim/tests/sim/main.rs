@@ -28,6 +28,7 @@ mod horizons;
 mod hung_history;
 mod junk;
 mod leaders;
+mod lists;
 mod mass_close;
 mod mates;
 mod mutants;

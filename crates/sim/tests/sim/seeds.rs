@@ -17,6 +17,7 @@ const PATHS: &[&str] = &[
     "an outsider outbid a Sync, and took its own back",
     "answer: history is not here yet",
     "answer: pending",
+    "ledger: Payout",
     "answer: refused, other book",
     "answer: rejected, settled",
     "checkpoint fetched",

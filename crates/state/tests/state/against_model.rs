@@ -23,6 +23,10 @@ pub fn assert_same_money(state: &State, model: &Model, manifest: &Manifest) {
     }
     assert_eq!(state.entry_count(), model.entries.len() as u64);
     assert_eq!(state.unpaid(), model.withdrawals[model.paid..]);
+    for (number, owed) in model.lists.range(model.paid..) {
+        let place = headwater_format::ListRef::in_entry(&model.withdrawals[*number]).unwrap();
+        assert_eq!(place.payouts(&state.list(place.hash).unwrap()).as_ref(), Some(owed));
+    }
     assert_eq!(header.withdrawals.unpaid, unpaid_hash(&state.unpaid()));
     assert_eq!(header.withdrawals.first_unpaid, model.paid as u64);
     assert_eq!(header.deposits.approved, approved_hash(&state.approved()));

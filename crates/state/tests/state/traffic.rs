@@ -172,7 +172,8 @@ impl Traffic {
             let left = left as u64;
             let is_last = self.merging || self.rng.random_bool(0.4);
             let amount = if is_last { left } else { self.rng.random_range(1..=left) };
-            let to_main_ledger = self.rng.random_bool(0.05);
+            let begins_list = is_link && body.outputs.first().is_some_and(|it| it.to_main_ledger);
+            let to_main_ledger = self.rng.random_bool(0.05) || begins_list;
             let to = if to_main_ledger { self.address().account() } else { self.address() };
             body.outputs.push(Output { to_main_ledger, asset, ..Output::new(amount, to) });
             all_left.take(asset, amount);

@@ -89,7 +89,16 @@ impl Tables {
 
 fn task(id: String, order: Option<Order>, verdict: Option<Unpaid>) -> Task {
     let key = IdHash::of(&id);
-    Task { key, id, order, created_at_ms: None, verdict, valid_until: None, is_funded: false }
+    Task {
+        key,
+        id,
+        order,
+        created_at_ms: None,
+        verdict,
+        valid_until: None,
+        is_funded: false,
+        is_bulk: false,
+    }
 }
 
 fn open_tables(folder: &Path) -> Result<(Store, Store, HeadId)> {

@@ -20,6 +20,7 @@ fn task(id: &str) -> Task {
         verdict: None,
         valid_until: None,
         is_funded: false,
+        is_bulk: false,
     }
 }
 

@@ -49,6 +49,7 @@ pub struct OrderBody {
     reference: String,
     valid_until: Option<u64>,
     created_at: Option<Time>,
+    bulk: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +81,7 @@ impl OrderBody {
             ("amount", self.amount.is_some() && ends && kind != Kind::Capture),
             ("price", self.price.is_some() && kind != Kind::Offer),
             ("until", self.until.is_some() && !matches!(kind, Kind::Offer | Kind::Reservation)),
+            ("bulk", self.bulk.is_some() && kind != Kind::Withdrawal),
             ("offer", self.offer.is_some() && !ends),
         ];
         let stray = strays.iter().find(|it| it.1);
@@ -120,7 +122,13 @@ impl ServiceState {
         let pays_owner = kind == Kind::Withdrawal && body.to.is_none();
         let action = if pays_owner { Action::PayOwner(order) } else { Action::Pay(order) };
         let created_at_ms = body.created_at.map(|time| time.0);
-        Ok(Request { id: body.id.0, action, created_at_ms, valid_until: body.valid_until })
+        Ok(Request {
+            id: body.id.0,
+            action,
+            created_at_ms,
+            valid_until: body.valid_until,
+            is_bulk: body.bulk == Some(true),
+        })
     }
 
     fn spending(
@@ -241,6 +249,7 @@ impl ServiceState {
             reference: String::from_utf8_lossy(&output.reference).into(),
             valid_until: task.valid_until,
             created_at: task.created_at_ms.map(Time),
+            bulk: task.is_bulk.then_some(true),
         };
         (PATHS.iter().find(|it| it.0 == kind).expect("each kind has a path").1, body)
     }

@@ -60,6 +60,9 @@ struct Line {
     time: Time,
     #[serde(skip)]
     at: Cursor,
+    /// In its list of withdrawals.
+    #[serde(skip)]
+    place: usize,
     #[serde(skip)]
     is_out: bool,
     #[serde(skip)]
@@ -140,6 +143,7 @@ fn line_at_end(offered: Offered, at: Cursor, time_ms: u64) -> Line {
         snapshot: at.snapshot - 1,
         time: Time(time_ms),
         at,
+        place: 0,
         is_out: false,
         is_ordered: false,
     }
@@ -157,6 +161,12 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
         MovementKind::OfferEnded { by, .. } => by == it.address,
         _ => matches!(it.kind, MovementKind::Spent { .. }),
     });
+    // Each withdrawal of a list is an order, and so has a line of its own.
+    let place = |it: &Movement| match it.kind {
+        MovementKind::Withdrawal { place, .. } => place.filter(|_| is_ordered),
+        _ => None,
+    };
+    let is_list = movements.iter().any(|it| place(it).is_some());
     let line = |it: &Movement| {
         let (kind, amount, parties, reference) = match &it.kind {
             MovementKind::Deposit { .. } => ("deposit", it.amount, Vec::new(), &[][..]),
@@ -169,7 +179,10 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
             MovementKind::Offered { reference, maker, offer, .. } if *maker == it.address => {
                 ("offered", it.amount, vec![offer.taker], &reference[..])
             }
-            MovementKind::Spent { outputs, .. } if it.amount > kept => {
+            MovementKind::Withdrawal { reference, .. } if is_list => {
+                ("withdrawn", it.amount, vec![it.address], &reference[..])
+            }
+            MovementKind::Spent { outputs, .. } if it.amount > kept && !is_list => {
                 let away =
                     outputs.iter().filter(|to| to.address != it.address || to.to_main_ledger);
                 let kind =
@@ -190,7 +203,9 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
             snapshot: it.cursor.snapshot,
             time: Time(it.time_ms),
             at: it.cursor,
-            is_out: matches!(it.kind, MovementKind::Spent { .. } | MovementKind::Offered { .. }),
+            place: place(it).map_or(0, usize::from),
+            is_out: is_list
+                || matches!(it.kind, MovementKind::Spent { .. } | MovementKind::Offered { .. }),
             is_ordered,
         })
     };
@@ -203,14 +218,16 @@ impl ServiceState {
         let paid =
             &lines.iter().filter(|it| it.is_ordered).map(|it| (it.snapshot, it.transfer)).collect();
         let read = |it: Node| async move { members.verifier.ids_paid_by(&it.client, paid).await };
-        let keys: Vec<(TransferId, IdHash)> = members.ask(read).await.map_err(no_feed)?;
+        let keys: Vec<((TransferId, usize), IdHash)> = members.ask(read).await.map_err(no_feed)?;
         let look = move |wallet: &mut Wallet| {
             let name =
                 |(transfer, key)| Ok((transfer, wallet.cache().record(key)?.and_then(|it| it.id)));
             keys.into_iter().map(name).collect::<std::io::Result<HashMap<_, _>>>()
         };
         let ids = self.inspect(look).await?.map_err(unreadable)?;
-        lines.iter_mut().for_each(|line| line.id = ids.get(&line.transfer).cloned().flatten());
+        lines
+            .iter_mut()
+            .for_each(|line| line.id = ids.get(&(line.transfer, line.place)).cloned().flatten());
         Ok(())
     }
 }

@@ -87,20 +87,23 @@ impl Verifier {
         Ok(links)
     }
 
-    /// The ids that these saved transfers paid, each of which is in the snapshot beside it.
+    /// The ids that these saved transfers paid, by transfer and output. Each is in the snapshot beside it.
     pub(crate) async fn ids_paid_by(
         &self,
         client: &Client,
         transfers: &BTreeSet<(u64, TransferId)>,
-    ) -> Result<Vec<(TransferId, IdHash)>> {
+    ) -> Result<Vec<((TransferId, usize), IdHash)>> {
         let mut paid = Vec::new();
         let collect = |Round { applied, ids }: &Round| {
             for (id, it) in ids.iter().zip(&applied.transfers) {
                 if transfers.contains(&(applied.header.number, *id))
-                    && let Some(Note::Paid(key)) =
-                        it.transfer.body.link().and_then(|it| Note::read(&it.note))
+                    && let Some(link) = it.transfer.body.link()
                 {
-                    paid.push((*id, key));
+                    let keys = match Note::read(&link.note) {
+                        Some(Note::Paid(key)) => vec![key],
+                        _ => Note::listed(&link.note).unwrap_or_default(),
+                    };
+                    paid.extend((0..).map(|at| (*id, at)).zip(keys));
                 }
             }
         };
@@ -151,7 +154,7 @@ pub(crate) fn links_in(round: &AppliedRound, book: Address) -> Vec<SavedLink> {
     // The header counts withdrawals up to the round's end.
     let mut number = header.withdrawals.count;
     for body in round.transfers.iter().rev().map(|it| &it.transfer.body) {
-        let withdrawals = body.outputs.iter().filter(|it| it.to_main_ledger).count() as u64;
+        let withdrawals = body.view().withdrawal_numbers();
         number = number.saturating_sub(withdrawals);
         if body.link().is_some_and(|link| link.book == book) {
             links.push(SavedLink {

@@ -8,8 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Condition, MAX_LIMIT, SnapshotsQuery};
-use headwater_format::{Address, Entry, Hash, Header, TransferId};
-use headwater_store::{Movement, MovementKind, Party, movements};
+use headwater_format::{Address, Entry, Hash, Header, ListRef, TransferId};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -57,29 +56,38 @@ impl Verifier {
         let Some(head) = ledger.head(self.head).await? else { return Ok(0) };
         let is_paid = |&(number, entry): &(u64, &Entry)| {
             // If an address's key has been replaced, its owner alone is paid.
-            let owners = Entry { address: Address::owner_only(entry.address.owner), ..*entry };
-            head.certificate
-                .listed_withdrawal(number)
-                .is_some_and(|it| [entry, &owners].contains(&it))
+            let keyless =
+                |it: &Entry| Entry { address: Address { account: None, ..it.address }, ..*it };
+            let is_it = |it: &Entry| match ListRef::in_entry(it) {
+                Some(_) => keyless(it) == keyless(entry),
+                None => [*entry, keyless(entry)].contains(it),
+            };
+            head.certificate.listed_withdrawal(number).is_some_and(is_it)
         };
         Ok((first..head.final_withdrawals).zip(entries).take_while(is_paid).count() as u64)
     }
 
-    /// The one that this payer's transfer made, which is proven saved.
+    /// The first that this transfer made, which is proven saved.
     pub async fn withdrawal(
         &self,
         client: &Client,
-        (payer, snapshot, id): (Address, u64, TransferId),
-        entry: Entry,
+        snapshot: u64,
+        id: TransferId,
     ) -> Result<Withdrawal> {
-        let number = |it: Movement| match it.kind {
-            MovementKind::Withdrawal { number, .. } if it.id == id => Some(number),
-            _ => None,
-        };
         let round = &self.rounds(client, snapshot..=snapshot).await?[0].applied;
-        let number = movements(round, Party::Address(payer)).into_iter().find_map(number);
-        let number = number.ok_or_else(|| lie(format!("{id} withdrew nothing")))?;
-        Ok(Withdrawal { number, entry, header: round.header.clone() })
+        // The header counts withdrawals up to the round's end.
+        let mut number = round.header.withdrawals.count;
+        for body in round.transfers.iter().rev().map(|it| &it.transfer.body) {
+            number = number.saturating_sub(body.view().withdrawal_numbers());
+            if let Some(first) =
+                body.outputs.iter().find(|it| it.to_main_ledger).filter(|_| body.id() == id)
+            {
+                let entry =
+                    body.view().list().map_or(first.entry(), |it| it.reference(|_| false).entry());
+                return Ok(Withdrawal { number, entry, header: round.header.clone() });
+            }
+        }
+        Err(lie(format!("{id} withdrew nothing")))?
     }
 
     /// Whether a certificate shows every withdrawal from before the snapshot `first` paid for good.

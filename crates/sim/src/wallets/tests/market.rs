@@ -313,7 +313,7 @@ fn a_thiefs_link_that_pays_the_price_and_keeps_the_goods_is_not_the_order() {
             (Link::new(order.from, order.from, Vec::new()).taking(Some(offered)), order.outputs());
         outputs[1].address = goods_to;
         let body = link.into_body(Default::default(), Default::default(), Vec::new(), outputs);
-        Order::done_by(&body).as_ref() == Some(&order)
+        Order::done_by(&body, 0).as_ref() == Some(&order)
     };
     assert_eq!([order.from, outsider("thief")].map(is_it), [true, false]);
     assert_eq!(with_mutant("wallet-reads-one-leg", || is_it(outsider("thief"))), Some(true));

@@ -1,7 +1,9 @@
+mod lists;
+
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use headwater_claim::{Pages, pay_all, pay_page, rebuild};
+use anyhow::{Context, Result, ensure};
+use headwater_claim::{Pages, pay_all, pay_lists, pay_page, rebuild};
 use headwater_files::{ExitKit, KIT_FILE, read_key, read_manifest};
 use headwater_format::{Address, Amounts, Asset, Manifest, PublicKey, SecretKey, Sum};
 use headwater_ledger_net::Views;
@@ -17,7 +19,7 @@ use crate::output::Output;
 /// The owner's page comes from any member's node, data folder or archive, and is checked against
 /// the main ledger.
 #[derive(clap::Args)]
-#[command(group(clap::ArgGroup::new("files").multiple(true).args(["data", "archive"])))]
+#[command(group(clap::ArgGroup::new("files").multiple(true).args(["data", "archive", "lists"])))]
 pub struct Args {
     /// The key that pays the fee on the main ledger.
     #[arg(long, value_name = "FILE", env = "HEADWATER_KEY_FILE")]
@@ -37,7 +39,10 @@ pub struct Args {
     /// The head's manifest. [default: the archive's, or that of the data folder's exit kit]
     #[arg(long, value_name = "FILE", requires = "files")]
     manifest: Option<PathBuf>,
-    /// Pay every page that is still unpaid, at the least fee.
+    /// Instead, pay your own bulk withdrawals that no node has paid. The file has their reports, as a wallet's `GET /v1/payments` or `withdraw --csv --json` gives them.
+    #[arg(long, value_name = "FILE", requires = "manifest", conflicts_with_all = ["owner", "max_fee", "all", "data", "archive"])]
+    lists: Option<PathBuf>,
+    /// Pay every page, and every list of withdrawals, that is still unpaid.
     #[arg(long, requires = "files", conflicts_with_all = ["owner", "max_fee"])]
     all: bool,
     #[command(flatten)]
@@ -70,6 +75,21 @@ async fn claim(args: Args, out: Output) -> Result<()> {
         format!("the head is {phase}: a page can be claimed once the head's settlement is final")
     })?;
 
+    if let Some(path) = &args.lists {
+        let lists = lists::read(path).with_context(|| format!("--lists {}", path.display()))?;
+        let (paid, unpaid) =
+            pay_lists(&mut views, &manifest, &|hash| lists.get(&hash).cloned(), &payer).await?;
+        let text = format!(
+            "paid {} lists of withdrawals for good. {} are unpaid, which the file does not have whole",
+            paid.len(),
+            unpaid.len()
+        );
+        out.result(
+            &json!({ "head": manifest.head_id(), "lists": paid, "unpaid_lists": unpaid }),
+            text,
+        );
+        return Ok(());
+    }
     let owner = args.owner.unwrap_or(payer.public());
     let (mut found, units) = (Vec::new(), manifest.units());
     if args.data.is_some() || archive.is_some() {
@@ -124,6 +144,14 @@ async fn claim_all(
         }
     };
     pay_all(views, manifest, pages, payer, report).await?;
+    let (lists, unpaid) = pay_lists(views, manifest, &|hash| pages.list(hash), payer).await?;
+    ensure!(
+        unpaid.is_empty(),
+        "this data lacks the lists of withdrawals {unpaid:?}: try another member's, or a later archive"
+    );
+    if !lists.is_empty() {
+        out.progress(format_args!("paid {} lists of withdrawals", lists.len()));
+    }
     let owners = pages.header().other_owners;
     let (count, amount) = (owners.count, owners.total);
     let assets = manifest

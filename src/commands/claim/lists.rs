@@ -1,0 +1,51 @@
+//! Putting lists of withdrawals together again from their payer's reports.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+
+use anyhow::Result;
+use headwater_files::read_text_up_to;
+use headwater_format::{Address, Asset, Entry, Hash, List, Unit};
+use serde::Deserialize;
+use serde_with::{DisplayFromStr, serde_as};
+
+const MAX_FILE_BYTES: u64 = 256 << 20;
+
+#[derive(Deserialize)]
+struct Page {
+    payments: Vec<Report>,
+}
+
+#[serde_as]
+#[derive(Deserialize)]
+struct Report {
+    to: Option<Address>,
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    amount: Option<u64>,
+    unit: Option<Unit>,
+    payout: Option<Payout>,
+}
+
+#[derive(Deserialize)]
+struct Payout {
+    number: Option<u64>,
+    place: Option<u8>,
+}
+
+/// The file may have several pages, one after the other.
+pub fn read(path: &Path) -> Result<HashMap<Hash, List>> {
+    let (text, mut lists) =
+        (read_text_up_to(path, MAX_FILE_BYTES)?, BTreeMap::<_, BTreeMap<_, _>>::new());
+    for page in serde_json::Deserializer::from_str(&text).into_iter::<Page>() {
+        for Report { to, amount, unit, payout } in page?.payments {
+            if let Some(Payout { number: Some(number), place: Some(place) }) = payout
+                && let Some((address, amount)) = to.zip(amount)
+            {
+                let asset = unit.map_or(Asset::COIN, |it| it.asset);
+                lists.entry(number).or_default().insert(place, Entry { amount, address, asset });
+            }
+        }
+    }
+    let lists = lists.into_values().map(|it| List(it.into_values().collect()));
+    Ok(lists.map(|it| (it.hash(), it)).collect())
+}

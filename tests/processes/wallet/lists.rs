@@ -1,0 +1,196 @@
+//! Bulk withdrawals.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Context;
+use headwater_client::service::{BatchItem, Order, WalletService};
+use headwater_devnet::wait_for;
+use headwater_files::{ExitKit, write_key};
+use headwater_format::{Address, Asset, BY_HAND_BLOCK_MS, Entry, SecretKey};
+use headwater_ledger::HeadStatus;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::Instant;
+
+use super::firm::{Firm, init};
+use super::records::statement_with_ids;
+use crate::support::*;
+
+const FUNDS: u64 = 100_000;
+
+fn payees(count: usize) -> Vec<Address> {
+    (0..count).map(|_| Address::owner_only(SecretKey::generate().public())).collect()
+}
+
+fn batch(name: &str, payees: &[Address]) -> Value {
+    let order = |(at, to)| json!({ "id": format!("{name}-{at}"), "kind": "withdrawal", "bulk": true, "to": to, "amount": "3" });
+    json!({ "payments": payees.iter().enumerate().map(order).collect::<Vec<_>>() })
+}
+
+fn all_have(reply: &Value, field: &str, value: Value) -> bool {
+    reply["payments"].as_array().is_some_and(|all| all.iter().all(|it| it[field] == value))
+}
+
+async fn on_ledger(firm: &Firm, is_so: impl Fn(&HeadStatus) -> bool) -> HeadStatus {
+    let (ledger, head) = (firm.net.ledger_client(), firm.net.plan().manifests[0].head_id());
+    wait_for(None, || async { ledger.head(head).await?.filter(&is_so).context("not yet") })
+        .await
+        .unwrap()
+}
+
+async fn assert_paid_once(firm: &Firm, payees: &[Address], entries: &[Value]) {
+    assert_eq!(payees.len(), entries.len());
+    for (payee, entry) in payees.iter().zip(entries) {
+        let has = firm.net.ledger_client().all_entries(payee, Asset::COIN).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(has.iter().map(|it| (json!(it.id), it.entry.amount))),
+            [(entry.clone(), 3)]
+        );
+    }
+}
+
+fn entries_in(reply: &Value) -> Vec<Value> {
+    reply["payments"].as_array().unwrap().iter().map(|it| it["payout"]["entry"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_is_paid_once_through_a_rollback_crashes_a_close_and_a_new_journal() {
+    let (firm, early, late) = (Firm::start(FUNDS).await, payees(450), payees(150));
+    let (admin, head) = (firm.net.ledger_admin().unwrap(), firm.net.plan().manifests[0].head_id());
+    let is_saved = |it: &Value| all_have(it, "status", json!("saved"));
+    firm.call(Method::POST, "/v1/batches?wait_ms=0", &batch("early", &early)).await;
+    firm.crash().await;
+    firm.until(Method::POST, "/v1/batches?wait_ms=0", &batch("early", &early), is_saved).await;
+    on_ledger(&firm, |it| {
+        it.certificate.header.withdrawals.count > 0 && it.unpaid_lists.is_empty()
+    })
+    .await;
+    admin
+        .roll_back(
+            serde_json::from_value(
+                json!({ "depth": 10, "erased": "drop", "fork": vec![json!([]); 10] }),
+            )
+            .unwrap(),
+        )
+        .await
+        .unwrap();
+    firm.until(Method::POST, "/v1/batches?wait_ms=0", &batch("late", &late), is_saved).await;
+    firm.net.client(member(1)).unwrap().close(head).await.unwrap();
+    firm.process.stop().await.unwrap();
+
+    let second = firm.serve("second", &firm.config, init).await;
+    let wallet =
+        WalletService::new(&*second.url.lock().unwrap(), &second.token, None, head).unwrap();
+    let mut expected = BTreeMap::new();
+    for (name, payees) in [("early", early), ("late", late)] {
+        let order = |(at, to): (usize, &Address)| Order::new(format!("{name}-{at}"), 3, *to);
+        let orders: Vec<_> = payees.iter().enumerate().map(order).collect();
+        expected.extend(orders.iter().map(|it| (it.id.clone(), json!([it.to]))));
+        let results =
+            wallet.withdraw_all(&orders, Instant::now() + Duration::from_secs(120)).await.unwrap();
+        let entry = |item| match item {
+            BatchItem::Report(report) if report.is_final => json!(report.payout.unwrap().entry),
+            other => panic!("{other:?}"),
+        };
+        assert_paid_once(&firm, &payees, &Vec::from_iter(results.into_iter().map(entry))).await;
+    }
+    let (mut from, mut lines) = (String::new(), Vec::new());
+    loop {
+        let path = format!("/v1/statement?limit=70{from}");
+        let page =
+            second.until(Method::GET, &path, &Value::Null, |it| it["lines"].is_array()).await;
+        let out = page["lines"].as_array().unwrap().iter().filter(|it| it["kind"] == "withdrawn");
+        lines.extend(out.map(|it| (text(&it["id"]).to_owned(), it["parties"].clone())));
+        from = format!("&from={}", text(&page["next"]));
+        if page["caught_up"] == true {
+            assert_eq!(page["balance"], (FUNDS - 3 * 600).to_string());
+            break;
+        }
+    }
+    assert_eq!((lines.len(), &BTreeMap::from_iter(lines)), (600, &expected));
+    let statement = statement_with_ids(&firm, &second);
+    let out =
+        statement["movements"].as_array().unwrap().iter().filter(|it| it["kind"] == "withdrawal");
+    let named = out.map(|it| (text(&it["payment_id"]).to_owned(), it["counterparties"].clone()));
+    assert_eq!(BTreeMap::from_iter(named), expected);
+    let settled = on_ledger(&firm, |it| it.settled_height.is_some()).await;
+    assert_eq!(settled.certificate.header.withdrawals.total, 3 * 600);
+    assert!(settled.certificate.header.withdrawals.count < 12);
+}
+
+#[tokio::test]
+async fn only_a_withdrawal_can_be_bulk() {
+    let firm = Firm::start(FUNDS).await;
+    let mut order = firm.order("rent", 7);
+    order["bulk"] = json!(true);
+    let error = &firm.call(Method::POST, "/v1/payments", &order).await["error"];
+    assert!(text(&error["message"]).contains("`bulk`"), "{error}");
+}
+
+fn withdraw_file(firm: &Firm, payees: &[Address]) -> String {
+    let rows: String =
+        payees.iter().enumerate().map(|(at, to)| format!("wage-of-{at},{to},3\n")).collect();
+    let (folder, url) = (firm.folder.path().display(), firm.net.plan().member(member(0)).api_url());
+    std::fs::write(firm.folder.path().join("out.csv"), format!("id,to,amount\n{rows}")).unwrap();
+    format!(
+        "withdraw --csv {folder}/out.csv --from {} --key {folder}/desk.key --url {url} --token-file token --manifest manifest.json",
+        firm.account
+    )
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_file_is_withdrawn_once() {
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(201));
+    let folder = firm.net.folder(member(0));
+    assert_fails(
+        &folder,
+        &withdraw_file(&firm, &[payees[0].sub_account(1)]),
+        "line 2 pays a sub-account",
+    );
+    let command = withdraw_file(&firm, &payees);
+    assert_eq!(run(&folder, &format!("{command} --check"))["due"], "603");
+    let (first, again) = (run(&folder, &command), run(&folder, &command));
+    assert_eq!(first, again);
+    assert_eq!(on_ledger(&firm, |_| true).await.final_withdrawals, 3);
+    assert_paid_once(&firm, &payees, &entries_in(&first)).await;
+    let alone = format!(
+        "withdraw 3 --to {} --id wage-of-7{}",
+        payees[7],
+        command.split_once("out.csv").unwrap().1
+    );
+    assert_eq!(run(&folder, &alone)["withdrawal"]["entry"], entries_in(&first)[7]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lists_that_no_node_has_paid_are_claimed_from_their_reports_or_a_data_folder() {
+    let (firm, payees) = (Firm::prepare(FUNDS).await, payees(150));
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let mut reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
+    let last = reports["payments"][149]["snapshot"].as_u64().unwrap();
+    let certificate = firm.net.client(member(0)).unwrap().snapshot(last).await.unwrap();
+    let manifest = firm.net.plan().manifests[0].clone();
+    ExitKit { manifest, certificate }.write(&folder.join("kit.json")).unwrap();
+    for (_, node) in firm.net.members() {
+        node.stop().await.unwrap();
+    }
+    admin.set_block_ms(50).await.unwrap();
+    let (key, ledger) = (SecretKey::generate(), firm.net.plan().ledger_url());
+    write_key(&folder.join("claim.key"), &key).unwrap();
+    admin.faucet(&[Entry::new(1000, Address::owner_only(key.public()))]).await.unwrap();
+    run(
+        &folder,
+        &format!("exit kit.json --key head.key --fuel-key fuel.key --yes --ledger {ledger}"),
+    );
+    assert_eq!(on_ledger(&firm, |it| it.settled_height.is_some()).await.unpaid_lists, [0, 1]);
+
+    let entries = entries_in(&reports);
+    reports["payments"].as_array_mut().unwrap().pop();
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    let claim = format!("claim --key claim.key --ledger {ledger} --manifest manifest.json");
+    let claimed = run(&folder, &format!("{claim} --lists reports.json"));
+    assert_eq!((&claimed["lists"], &claimed["unpaid_lists"]), (&json!([0]), &json!([1])));
+    run(&folder, &format!("{claim} --all --data {}", firm.net.data_folder(member(0)).display()));
+    assert_paid_once(&firm, &payees, &entries).await;
+}
