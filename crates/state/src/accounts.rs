@@ -5,6 +5,7 @@ mod tree;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
 use headwater_format::{
     Account, AccountProof, Address, BodyView, EntryId, Hash, HeadId, Header, HeaderVersion,
     PublicKey, RecordLeaf, TransferId, TransferView, decode, encode,
@@ -21,7 +22,7 @@ const PIECE_RECORDS: u32 = 256;
 /// The records after some round, each with its leaf's number.
 /// A copy costs nothing, and later rounds leave it as it is.
 #[derive(Clone, Default)]
-pub struct Records(HashTrieMapSync<Address, (Account, u32)>);
+pub struct Records(HashTrieMapSync<Address, (Account, u32), RandomState>);
 
 impl Records {
     pub fn get(&self, address: &Address) -> Option<Account> {

@@ -132,18 +132,22 @@ impl Book {
         }
     }
 
-    /// An unspent entry, and its slot for [`Self::spend`].
+    /// Of an unspent entry.
     #[inline]
-    pub fn find(&self, id: &EntryId) -> Option<(Slot, HeadEntry)> {
-        let Some(slot) = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0))
-        else {
-            return self.offers.find(id).map(|(at, it)| (Slot::Offer(at), it.head_entry()));
-        };
-        let entry = &self.entries.slots[slot];
-        Some((
-            Slot::Entry(slot),
-            self.at(&self.accounts.slots[entry.account.get()], entry.amount.get()).into(),
-        ))
+    pub fn slot_of(&self, id: &EntryId) -> Option<Slot> {
+        let slot = self.entries.find(self.hasher.key(&id.0), |entry| entry.id.is(&id.0));
+        slot.map(Slot::Entry).or_else(|| self.offers.find(id).map(|(at, _)| Slot::Offer(at)))
+    }
+
+    #[inline]
+    pub fn entry_in(&self, slot: Slot) -> HeadEntry {
+        match slot {
+            Slot::Entry(slot) => {
+                let entry = &self.entries.slots[slot];
+                self.at(&self.accounts.slots[entry.account.get()], entry.amount.get()).into()
+            }
+            Slot::Offer(sequence) => self.offers.all[&sequence].0.head_entry(),
+        }
     }
 
     #[inline]

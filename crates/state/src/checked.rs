@@ -20,6 +20,15 @@ pub struct Checked {
     /// Of a sound one. A payment has two outputs at most, and then nothing is allocated.
     output_ids: SmallVec<[EntryId; 2]>,
     needs_version_3: bool,
+    traits: Traits,
+}
+
+/// What a round would otherwise read all of a sound one's outputs for, several times over.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Traits {
+    pub withdrawals: u16,
+    /// Whether it has one can depend on its inputs' addresses.
+    pub may_have_old_memo: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +44,7 @@ pub(crate) struct Sound<'a> {
     pub transfer: TransferView<'a>,
     /// One for each output, withdrawals too.
     pub output_ids: &'a [EntryId],
+    pub traits: Traits,
 }
 
 impl<'a> Sound<'a> {
@@ -50,8 +60,8 @@ impl Checked {
     /// Bytes that are no transfer, as those of version 3 are to an earlier round.
     pub(crate) fn undecodable(bytes: Bytes) -> Self {
         let outcome = Outcome::Misshapen(Flaw::Undecodable.into());
-        let (id, output_ids) = Default::default();
-        Self { id, bytes, outcome, output_ids, needs_version_3: false }
+        let (id, output_ids, traits) = Default::default();
+        Self { id, bytes, outcome, output_ids, needs_version_3: false, traits }
     }
 
     pub fn needs_version_3(&self) -> bool {
@@ -108,9 +118,10 @@ impl Checked {
         self.transfer().map_or(&[], |transfer| transfer.body.money_inputs())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn sound(&self) -> Result<Sound<'_>, Invalid> {
-        Ok(Sound { transfer: self.outline()?.view(&self.bytes), output_ids: &self.output_ids })
+        let transfer = self.outline()?.view(&self.bytes);
+        Ok(Sound { transfer, output_ids: &self.output_ids, traits: self.traits })
     }
 
     /// Starts loading its bytes, which another thread has read last. A long one's rest follows unasked.
@@ -157,6 +168,10 @@ fn read(transfers: &mut [Checked]) {
         let shape = check_shape_of(&transfer, one.bytes.len(), Venue::Head);
         let outputs = shape.map_or(0, |()| transfer.body.outputs.len());
         one.needs_version_3 = transfer.body.needs_version_3();
+        one.traits = Traits {
+            withdrawals: transfer.body.outputs.iter().filter(|it| it.to_main_ledger).count() as u16,
+            may_have_old_memo: transfer.body.has_old_memo(|_| true),
+        };
         one.outcome = shape.map_or_else(Outcome::Misshapen, |()| Outcome::Sound(outline));
         decodable.push((one, outline, outputs));
     }

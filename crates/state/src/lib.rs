@@ -109,7 +109,7 @@ impl State {
 
     /// The entry with this id, if it is unspent.
     pub fn entry(&self, id: &EntryId) -> Option<HeadEntry> {
-        self.book.find(id).map(|(_, entry)| entry)
+        self.book.slot_of(id).map(|slot| self.book.entry_in(slot))
     }
 
     /// If so, it was never applied. A tip or a key entry counts too.

@@ -5,12 +5,12 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use headwater_format::limits::MAX_HEIGHT_LAG;
 use headwater_format::{
-    Account, Address, EntryId, HeadEntry, Invalid, Rekey, TransferId, TransferView,
-    check_spend_in_head,
+    Account, Address, EntryId, HeadEntry, Invalid, Rekey, TransferId, check_spend_in_head,
 };
 use headwater_mutants::mutant;
 use smallvec::SmallVec;
 
+use crate::checked::Sound;
 use crate::{Checked, Excerpt, FifoMap, Room};
 
 /// What the transfers in a member's own lane will do, until they are executed.
@@ -71,8 +71,8 @@ impl OwnLane {
         only_at: Option<&[Address]>,
         final_height: u64,
     ) -> Result<(), Objection> {
-        let transfer = &one.sound().map_err(Objection::Invalid)?.transfer;
-        let body = &transfer.body;
+        let sound = &one.sound().map_err(Objection::Invalid)?;
+        let body = &sound.transfer.body;
         let is_hidden = |address: &Address| {
             only_at.is_some_and(|listed| !listed.iter().any(|it| it.covers(address)))
         };
@@ -101,7 +101,7 @@ impl OwnLane {
         let follows_state = excerpt.records.is_next(excerpt.header().head, body);
         let is_unknown = || !follows_state && !is_any_in_state && !mutant("reject-by-own-outputs");
         let record = |account: &Address| self.record(excerpt, account, follows_state);
-        let checked = self.check(excerpt, &entries, record, transfer, final_height);
+        let checked = self.check(excerpt, &entries, record, sound, final_height);
         checked.map_err(|objection| match objection {
             // The lane may hold a copy of a transfer whose outputs this one has spent long ago.
             Objection::Invalid(_) if is_unknown() => Objection::Invalid(Invalid::InputMissing),
@@ -129,7 +129,7 @@ impl OwnLane {
         excerpt: &Excerpt,
         entries: &[Option<&HeadEntry>],
         record: impl Fn(&Address) -> Account,
-        transfer: &TransferView,
+        sound @ Sound { transfer, traits, .. }: &Sound,
         final_height: u64,
     ) -> Result<(), Objection> {
         let (header, soonest) = (excerpt.header(), transfer.body.valid_from.unwrap_or(0));
@@ -138,14 +138,16 @@ impl OwnLane {
         check_spend_in_head(*transfer, header.head, height, |_| unread.next()?.cloned(), record)
             .map_err(Objection::Invalid)?;
         let payers = entries.iter().flatten().map(|it| it.entry.address);
-        if transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address)) {
+        if traits.may_have_old_memo
+            && transfer.body.has_old_memo(|output| payers.clone().any(|it| it == output.address))
+        {
             return Err(Objection::Invalid(Invalid::OldMemo));
         }
         let is_late = |last: u64| last.saturating_add(MAX_HEIGHT_LAG) < final_height;
         if transfer.body.valid_until.is_some_and(is_late) && !mutant("stream-late-transfers") {
             return Err(Objection::Late);
         }
-        let needed = Room::needed_by(transfer);
+        let needed = Room::needed_by(sound);
         let rooms = excerpt.rooms();
         rooms.check(self.member, self.room, needed).map_err(|reason| {
             match rooms.check(self.member, Room::default(), needed).is_ok() {
@@ -198,7 +200,7 @@ impl OwnLane {
                 self.named.push_back((account, one.id));
                 share.named += 1;
             }
-            share.room = Room::needed_by(&sound.transfer);
+            share.room = Room::needed_by(&sound);
         }
         self.room += share.room;
         self.shares.push_back(share);

@@ -95,7 +95,9 @@ impl Pages {
     fn apply(&mut self, transfer: &Transfer) -> Option<()> {
         check_shape(transfer, Venue::Head).ok()?;
         let mut slots = Vec::new();
-        let find = |id: &EntryId| self.book.find(id).inspect(|it| slots.push(it.0)).map(|it| it.1);
+        let find = |id: &EntryId| {
+            self.book.slot_of(id).inspect(|it| slots.push(*it)).map(|it| self.book.entry_in(it))
+        };
         let record = |it: &_| self.accounts.records().or_initial(it);
         check_spend_in_head(transfer, self.header.head, self.header.ledger_height, find, record)
             .ok()?;

@@ -2,12 +2,13 @@
 //!
 //! Hashing is a third of a round's work, and its results are in the logged headers. So the roots are
 //! taken from those, and all else in each header must come out the same. The two roots over the
-//! state are checked once, after the last round.
+//! state are checked once, after the last round. A round that skipped nothing is not judged again.
 
 use std::io;
 
-use headwater_format::{Hash, Header, Round, RoundInputs};
+use headwater_format::{Hash, Header, Parcel, Round, RoundInputs};
 
+use crate::round::Run;
 use crate::{Checked, State, recall_checks};
 
 /// A logged round, with all the work on it that needs no state.
@@ -22,7 +23,10 @@ pub struct Recalled {
 impl Recalled {
     /// Checks no signature; see [`recall_checks`].
     pub fn new(header: Header, inputs: RoundInputs) -> Self {
-        let (hash, digest, checked) = (header.hash(), inputs.digest(), recall_checks(&inputs));
+        let (hash, checked) = (header.hash(), recall_checks(&inputs));
+        // Nothing else in a replay would notice a changed transfer.
+        let is_sealed = inputs.parcels.iter().all(Parcel::matches_seal);
+        let digest = if is_sealed { inputs.digest() } else { Hash::default() };
         Self { header, hash, inputs, digest, checked }
     }
 }
@@ -55,7 +59,9 @@ impl State {
             }
             self.header.begin_round_after(previous, (inputs, *digest), header.version_number());
             let checked: Vec<_> = checked.iter().collect();
-            self.advance(inputs, &checked, header.ledger_height, None);
+            let is_whole = header.transfer_count as usize == checked.len();
+            let run = if is_whole { Run::AllApplied } else { Run::Judging };
+            self.advance(inputs, &checked, header.ledger_height, run);
             self.header.take_roots_of(header);
             self.advance_checkpoints(inputs);
             require_same(&self.header, header)?;

@@ -8,10 +8,11 @@ use std::ops::{AddAssign, SubAssign};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_MEMBERS, MAX_UNPAID};
-use headwater_format::{Header, Invalid, TransferView};
+use headwater_format::{Header, Invalid};
 
 use crate::State;
 use crate::book::Charges;
+use crate::checked::Sound;
 use crate::records::Charge;
 
 /// The lanes' slices together are one part in this many of `max_entries`.
@@ -36,9 +37,9 @@ pub struct Room {
 }
 
 impl Room {
-    pub(crate) fn needed_by(transfer: &TransferView) -> Self {
+    pub(crate) fn needed_by(Sound { transfer, traits, .. }: &Sound) -> Self {
         let (inputs, outputs) = (transfer.body.money_inputs(), &transfer.body.outputs);
-        let withdrawals = outputs.iter().filter(|output| output.to_main_ledger).count();
+        let withdrawals = usize::from(traits.withdrawals);
         let entries = (outputs.len() - withdrawals).saturating_sub(inputs.len());
         Self {
             entries: entries as u64,

@@ -16,6 +16,15 @@ use crate::{Room, State};
 /// Transfers whose memory is requested together, before any of them runs.
 pub(crate) const PREFETCH_TRANSFERS: usize = 64;
 
+/// How much work a round's transfers need.
+pub(crate) enum Run<'a> {
+    /// They are judged, and noted for the header's roots.
+    Noting(&'a mut Applied),
+    Judging,
+    /// A certified header says that all of them were applied.
+    AllApplied,
+}
+
 impl State {
     /// Runs the next round, whatever its members put in it.
     ///
@@ -79,7 +88,7 @@ impl State {
             self.schedule.leave_version_1();
         }
         let mut applied = Applied::with_capacity(checked.len());
-        let mut results = self.advance(&inputs, checked, height, Some(&mut applied));
+        let mut results = self.advance(&inputs, checked, height, Run::Noting(&mut applied));
         results.debits = applied.name_in(&mut self.header, &inputs.events);
         self.book.write_root(&mut self.header);
         self.accounts.write_root(&mut self.header);
@@ -99,7 +108,7 @@ impl State {
         inputs: &RoundInputs,
         checked: &[&Checked],
         height: u64,
-        applied: Option<&mut Applied>,
+        run: Run,
     ) -> RoundResults {
         self.turn_if_due();
         let header = &mut self.header;
@@ -107,7 +116,7 @@ impl State {
         header.last |= inputs.parcels.iter().all(|parcel| parcel.seal.proposals.end);
         self.funding.open_round(inputs, header, &mut self.book);
         self.withdrawal_lanes.forget_old(header);
-        let results = self.run_lanes(checked, inputs, applied);
+        let results = self.run_lanes(checked, inputs, run);
         self.header.transfer_count = (checked.len() - results.skipped.len()) as u32;
         self.funding.close_round(&mut self.header);
         self.book.close_round(&mut self.header);
@@ -119,11 +128,11 @@ impl State {
         &mut self,
         checked: &[&Checked],
         inputs: &RoundInputs,
-        mut applied: Option<&mut Applied>,
+        mut run: Run,
     ) -> RoundResults {
-        let ids = checked.iter().map(|one| one.id).collect();
-        let (mut results, mut spent) =
-            (RoundResults { ids, ..RoundResults::default() }, Vec::new());
+        let mut results =
+            RoundResults { ids: Vec::with_capacity(checked.len()), ..RoundResults::default() };
+        let (mut slots, mut entries) = (Vec::new(), Vec::new());
         let lanes = lane_order(inputs.number, inputs.parcels.len()).flat_map(|lane| {
             std::iter::repeat_n(lane, inputs.parcels[lane].chunks.iter().map(Chunk::count).sum())
         });
@@ -137,13 +146,22 @@ impl State {
                 self.book.prefetch(now);
                 next.iter().for_each(|one| one.prefetch());
             }
-            spent.clear();
+            results.ids.push(one.id);
             let outcome = one.sound().and_then(|sound| {
-                self.apply(lane, one.id, &sound, &mut spent)?;
-                if let Some(applied) = &mut applied {
+                let ids = sound.transfer.body.money_inputs();
+                slots.clear();
+                for id in ids {
+                    slots.push(self.book.slot_of(id).ok_or(Invalid::InputMissing)?);
+                }
+                if !matches!(run, Run::AllApplied) {
+                    entries.clear();
+                    entries.extend(slots.iter().map(|&slot| self.book.entry_in(slot)));
+                    self.judge(lane, &sound, &entries)?;
+                }
+                self.apply(lane, one.id, &sound, &slots);
+                if let Run::Noting(applied) = &mut run {
                     applied.push(one.id, sound.transfer.witnesses);
-                    let ids = sound.transfer.body.money_inputs();
-                    for (id, (_, entry)) in ids.iter().zip(spent.drain(..)) {
+                    for (id, entry) in ids.iter().zip(entries.drain(..)) {
                         Debit::note(&mut applied.debits, position, id, entry);
                     }
                 }
@@ -152,6 +170,53 @@ impl State {
             results.skipped.extend(outcome.err().map(|reason| (position, reason)));
         }
         results
+    }
+
+    /// `spent` has its money inputs.
+    fn judge(&self, lane: usize, sound: &Sound, spent: &[HeadEntry]) -> Result<(), Invalid> {
+        let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
+        let (mut unread, body) = (spent.iter(), &sound.transfer.body);
+        let record = |account: &_| records.or_initial(account);
+        check_spend_in_head(sound.transfer, *head, *ledger_height, |_| unread.next(), record)?;
+        let pays_from =
+            |output: &OutputView| spent.iter().any(|it| it.entry.address == output.address);
+        if sound.traits.may_have_old_memo
+            && body.has_old_memo(pays_from)
+            && self.header.version_number() > 2
+        {
+            return Err(Invalid::OldMemo);
+        }
+        match self.header.is_v1() {
+            false => self.rooms().check(lane, Room::default(), Room::needed_by(sound))?,
+            true => self.rooms().check_unshared(Room::needed_by(sound))?,
+        }
+        if !body.is_plain() {
+            let new_records = body.accounts().filter(|it| records.get(it).is_none()).count() as u64;
+            if new_records > 0 && new_records > self.records_left(lane) {
+                return Err(Invalid::TooManyRecords);
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, lane: usize, id: TransferId, sound: &Sound, spent: &[Slot]) {
+        let (body, is_shared) = (&sound.transfer.body, !self.header.is_v1());
+        if !body.is_plain() {
+            let before = self.accounts.count();
+            self.accounts.apply(id, &sound.transfer, self.header.inputs);
+            self.records_made[lane] += self.accounts.count() - before;
+        }
+        let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
+        let mut inputs = spent.iter();
+        for (id, output) in sound.staying() {
+            // Taking over an input's charge keeps one lane from freeing another's room for nothing.
+            let charge = inputs.next().map_or(added, |&slot| self.book.charge_of(slot));
+            self.book.add(id, output.head_entry(), charge);
+        }
+        if sound.traits.withdrawals > 0 {
+            self.withdraw(is_shared.then_some(lane), body);
+        }
+        spent.iter().for_each(|&slot| self.book.spend(slot));
     }
 
     fn withdraw(&mut self, lane: Option<usize>, body: &BodyView) {
@@ -171,54 +236,5 @@ impl State {
             lane.into_iter().for_each(|lane| self.withdrawal_lanes.add(lane, &self.header));
             self.funding.withdraw(entry, &mut self.header);
         }
-    }
-
-    /// Applies all of a transfer or nothing. Leaves its inputs, with their slots, in `spent`.
-    fn apply(
-        &mut self,
-        lane: usize,
-        id: TransferId,
-        sound: &Sound,
-        spent: &mut Vec<(Slot, HeadEntry)>,
-    ) -> Result<(), Invalid> {
-        let (Header { head, ledger_height, .. }, records) = (&self.header, self.accounts.records());
-        for id in sound.transfer.body.money_inputs() {
-            spent.push(self.book.find(id).ok_or(Invalid::InputMissing)?);
-        }
-        let mut unread = spent.iter();
-        let find = |_: &_| unread.next().map(|(_, entry)| entry);
-        check_spend_in_head(sound.transfer, *head, *ledger_height, find, |it| {
-            records.or_initial(it)
-        })?;
-        let pays_from =
-            |output: &OutputView| spent.iter().any(|(_, it)| it.entry.address == output.address);
-        if sound.transfer.body.has_old_memo(pays_from) && self.header.version_number() > 2 {
-            return Err(Invalid::OldMemo);
-        }
-        let (needed, is_shared) = (Room::needed_by(&sound.transfer), !self.header.is_v1());
-        match is_shared {
-            true => self.rooms().check(lane, Room::default(), needed)?,
-            false => self.rooms().check_unshared(needed)?,
-        }
-        let body = &sound.transfer.body;
-        if !body.is_plain() {
-            let new_records = body.accounts().filter(|it| records.get(it).is_none()).count() as u64;
-            if new_records > 0 && new_records > self.records_left(lane) {
-                return Err(Invalid::TooManyRecords);
-            }
-            self.records_made[lane] += new_records;
-            self.accounts.apply(id, &sound.transfer, self.header.inputs);
-        }
-        let added = if is_shared { Charge::to(lane) } else { Charge::NONE };
-        for (index, (id, output)) in sound.staying().enumerate() {
-            // Taking over an input's charge keeps one lane from freeing another's room for nothing.
-            let charge = spent.get(index).map_or(added, |&(slot, _)| self.book.charge_of(slot));
-            self.book.add(id, output.head_entry(), charge);
-        }
-        if needed.withdrawals > 0 {
-            self.withdraw(is_shared.then_some(lane), body);
-        }
-        spent.iter().for_each(|&(slot, _)| self.book.spend(slot));
-        Ok(())
     }
 }

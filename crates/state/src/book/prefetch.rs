@@ -12,7 +12,7 @@ use crate::records::Record;
 use crate::slab::gather;
 
 impl Book {
-    /// Only what [`Self::find`] reads.
+    /// Only what [`Self::slot_of`] and [`Self::entry_in`] read.
     pub fn prefetch_inputs<'a>(&self, ids: impl Iterator<Item = &'a EntryId>) {
         let hashes = gather(ids.map(|id| self.hasher.key(&id.0)));
         self.entries.index.prefetch(&hashes);
@@ -24,7 +24,8 @@ impl Book {
     pub fn prefetch(&self, transfers: &[&Checked]) {
         let [mut inputs, mut made, mut payees] =
             [(); 3].map(|()| Vec::with_capacity(2 * transfers.len()));
-        for Sound { transfer, output_ids } in transfers.iter().filter_map(|it| it.sound().ok()) {
+        for Sound { transfer, output_ids, .. } in transfers.iter().filter_map(|it| it.sound().ok())
+        {
             inputs.extend(transfer.body.inputs.iter().map(|id| self.hasher.key(&id.0)));
             for (id, output) in output_ids.iter().zip(transfer.body.outputs.iter()) {
                 made.push(self.hasher.key(&id.0));
