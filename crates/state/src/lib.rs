@@ -6,6 +6,7 @@
 mod accounts;
 mod book;
 mod checked;
+mod errand;
 mod excerpt;
 mod fifo_map;
 mod funding;

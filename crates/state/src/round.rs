@@ -89,9 +89,10 @@ impl State {
         }
         let mut applied = Applied::with_capacity(checked.len());
         let mut results = self.advance(&inputs, checked, height, Run::Noting(&mut applied));
-        results.debits = applied.name_in(&mut self.header, &inputs.events);
+        let hashing = applied.hash(&self.header, &inputs.events);
         self.book.write_root(&mut self.header);
         self.accounts.write_root(&mut self.header);
+        results.debits = hashing.name_in(&mut self.header);
         self.advance_checkpoints(&inputs);
         Round { header: self.header.clone(), inputs, results }
     }
