@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
 use crate::limits::PAGE_OWNERS;
-use crate::{Address, Asset, Entry, Hash, OtherOwners, PublicKey, hash_bytes, merkle};
+use crate::{Address, Asset, Entry, Hash, OtherOwners, PublicKey, hash_bytes, hash_many, merkle};
+
+const LEAF_DOMAIN: &str = "owner";
 
 /// No page has this index. In its place, it says that the index follows, and that leaves have assets.
 const WITH_ASSETS: u64 = u64::MAX;
@@ -30,9 +32,22 @@ impl OwnerTotal {
     }
 
     pub fn leaf(&self) -> Hash {
-        let (total, asset) = (self.total.to_le_bytes(), self.asset.0.to_le_bytes());
-        let asset = if self.asset.is_coin() { &[][..] } else { &asset };
-        hash_bytes("owner", &[&self.owner.0, &total, asset])
+        let (bytes, length) = self.leaf_bytes();
+        hash_bytes(LEAF_DOMAIN, &[&bytes[..length]])
+    }
+
+    /// The [`Self::leaf`] of each, hashed many at once.
+    pub fn leaves(all: impl Iterator<Item = Self>) -> Vec<Hash> {
+        let all: Vec<_> = all.map(|it| it.leaf_bytes()).collect();
+        hash_many(LEAF_DOMAIN, &Vec::from_iter(all.iter().map(|(bytes, length)| &bytes[..*length])))
+    }
+
+    /// With how many of them count. The coin goes unnamed.
+    fn leaf_bytes(&self) -> ([u8; 44], usize) {
+        let mut bytes = [0; _];
+        borsh::to_writer(&mut bytes[..], &(self.owner, self.total, self.asset.0))
+            .expect("they fit");
+        (bytes, bytes.len() - if self.asset.is_coin() { size_of::<Asset>() } else { 0 })
     }
 
     /// What the main ledger pays for it.

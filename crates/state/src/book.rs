@@ -213,6 +213,15 @@ impl Book {
             is_same
         });
         self.tree.begin_round(header.number, &touched, &self.owners.slots);
+        // Only those that come or go need an order.
+        touched.retain(|&(slot, _)| {
+            let owner = &self.owners.slots[slot];
+            let stays = !owner.is_empty() && owner.leaf.get() != NO_SLOT;
+            if stays {
+                self.tree.mark_changed(owner.leaf.get());
+            }
+            !stays
+        });
         // Slots differ between members, once one has loaded a version 2 image.
         if !header.is_v1() {
             touched.sort_unstable_by_key(|&(slot, _)| self.owners.slots[slot].link.sequence.get());
@@ -220,8 +229,8 @@ impl Book {
         for (slot, _) in touched {
             let owner = &self.owners.slots[slot];
             let leaf = owner.leaf.get();
-            match (owner.accounts.len.get() == 0 && owner.total.get() == 0, leaf) {
-                (true, _) => {
+            match owner.is_empty() {
+                true => {
                     if leaf != NO_SLOT {
                         let moved = self.tree.swap_remove(leaf, &self.owners.slots);
                         let field = &self.owners.slots[moved].leaf;
@@ -233,8 +242,7 @@ impl Book {
                     let hash = self.hasher.owner(&owner.key.get(), owner.asset.get());
                     self.owners.remove(&self.all_owners, hash, slot);
                 }
-                (_, NO_SLOT) => owner.leaf.set(self.tree.push(slot)),
-                _ => self.tree.mark_changed(leaf),
+                false => owner.leaf.set(self.tree.push(slot)),
             }
         }
         header.other_owners.count = self.tree.count();

@@ -91,7 +91,7 @@ impl OwnerTree {
             let hashes = match self.levels[..level].last() {
                 None => {
                     let owners = changed.iter().map(|&leaf| &owners[self.leaves[leaf]]);
-                    owners.map(|owner| owner_total(owner).leaf()).collect()
+                    OwnerTotal::leaves(owners.map(owner_total))
                 }
                 Some(children) => parents(children, changed),
             };

@@ -128,6 +128,11 @@ impl AccountRecord {
 }
 
 impl OwnerRecord {
+    /// It has neither an entry nor an offer.
+    pub fn is_empty(&self) -> bool {
+        self.accounts.len.get() == 0 && self.total.get() == 0
+    }
+
     /// `members` are the funds keys, in order.
     pub fn fill(&self, key: &[u8; 32], Asset(asset): Asset, leaf: u32, members: &[PublicKey]) {
         self.key.set(key);
