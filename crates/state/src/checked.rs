@@ -10,6 +10,11 @@ use smallvec::SmallVec;
 
 use crate::shared::prefetch;
 
+/// Of a payment with three inputs and two outputs.
+const USUAL_BYTES: usize = 384;
+/// Four more inputs cost about as much as a whole payment.
+const BYTES_PER_WORK: usize = 4 * size_of::<EntryId>();
+
 /// A transfer's bytes, checked for shape and signatures. It shares them with their chunk.
 #[derive(Debug, Clone)]
 pub struct Checked {
@@ -129,6 +134,11 @@ impl Checked {
         self.bytes.iter().step_by(64).take(8).chain(self.bytes.last()).for_each(prefetch);
     }
 
+    /// What running it costs, counted in usual transfers.
+    pub fn work(&self) -> usize {
+        1 + self.bytes.len().saturating_sub(USUAL_BYTES) / BYTES_PER_WORK
+    }
+
     pub fn is_forged(&self) -> bool {
         matches!(self.outcome, Outcome::Forged)
     }
@@ -148,6 +158,18 @@ impl Checked {
             self.output_ids.clear();
         }
     }
+}
+
+/// Takes the next transfers whose memory is requested together, before any of them runs. All that
+/// they touch fits in a core's own cache.
+pub(crate) fn take_group<'a, 'b>(rest: &mut &'a [&'b Checked]) -> &'a [&'b Checked] {
+    const GROUP_WORK: usize = 64;
+    let mut work = 0;
+    let last = rest.iter().position(|it| {
+        work += it.work();
+        work >= GROUP_WORK
+    });
+    rest.split_off(..last.map_or(rest.len(), |last| last + 1)).unwrap_or_default()
 }
 
 /// [`Checked::recall`] of many, which keep sharing their bytes.

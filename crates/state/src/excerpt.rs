@@ -4,8 +4,8 @@ use headwater_format::{HeadEntry, Header};
 
 use crate::accounts::Records;
 use crate::book::Charges;
+use crate::checked::take_group;
 use crate::room::{RecordsMade, Rooms, WithdrawalLanes};
-use crate::round::PREFETCH_TRANSFERS;
 use crate::{Checked, State};
 
 /// The state after one round, as far as some transfers' inputs go.
@@ -25,9 +25,9 @@ pub struct Excerpt {
 }
 
 impl State {
-    pub fn excerpt(&self, transfers: &[&Checked]) -> Excerpt {
+    pub fn excerpt(&self, mut transfers: &[&Checked]) -> Excerpt {
         let (mut inputs, mut ends) = (Vec::with_capacity(2 * transfers.len()), Vec::new());
-        for group in transfers.chunks(PREFETCH_TRANSFERS) {
+        while let group @ [_, ..] = take_group(&mut transfers) {
             self.book.prefetch_inputs(group.iter().flat_map(|one| one.money_inputs()));
             for one in group {
                 inputs.extend(one.money_inputs().iter().map(|id| self.entry(id)));

@@ -8,13 +8,10 @@ use headwater_format::{
 use headwater_mutants::mutant;
 
 use crate::book::Slot;
-use crate::checked::{Checked, Sound, recall_checks};
+use crate::checked::{Checked, Sound, recall_checks, take_group};
 use crate::records::Charge;
 use crate::roots::Applied;
 use crate::{Room, State};
-
-/// Transfers whose memory is requested together, before any of them runs.
-pub(crate) const PREFETCH_TRANSFERS: usize = 64;
 
 /// How much work a round's transfers need.
 pub(crate) enum Run<'a> {
@@ -137,14 +134,13 @@ impl State {
         let lanes = lane_order(inputs.number, inputs.parcels.len()).flat_map(|lane| {
             std::iter::repeat_n(lane, inputs.parcels[lane].chunks.iter().map(Chunk::count).sum())
         });
+        let (mut rest, mut loaded) = (checked, 0);
+        let mut next = take_group(&mut rest);
+        next.iter().for_each(|one| one.prefetch());
         for ((position, one), lane) in (0..).zip(checked).zip(lanes) {
-            if (position as usize).is_multiple_of(PREFETCH_TRANSFERS) {
-                let mut groups = checked[position as usize..].chunks(PREFETCH_TRANSFERS);
-                let [now, next] = [(); 2].map(|()| groups.next().unwrap_or_default());
-                if position == 0 {
-                    now.iter().for_each(|one| one.prefetch());
-                }
-                self.book.prefetch(now);
+            if position as usize == loaded {
+                self.book.prefetch(next);
+                (loaded, next) = (loaded + next.len(), take_group(&mut rest));
                 next.iter().for_each(|one| one.prefetch());
             }
             results.ids.push(one.id);

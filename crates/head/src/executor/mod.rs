@@ -219,7 +219,7 @@ impl Executor {
     /// longer. Either way the result goes to [`Self::on_ran`].
     pub fn start(&mut self, round: FullRound, certified: u64, out: &mut Outbox) -> Option<Ran> {
         let state = self.begin_job(0, out);
-        if round.transfers() < self.identity.tuning.inline_transfers
+        if round.is_below(self.identity.tuning.inline_transfers)
             && let Some(mut state) = state.try_write()
         {
             return Some(round.run(&mut state, certified));

@@ -48,6 +48,12 @@ pub(crate) enum Mail {
 }
 
 impl Mail {
+    /// Of judging what it brings, counted in usual transfers.
+    fn work(&self) -> usize {
+        let Self::Checked { checked, .. } = self else { return 0 };
+        checked.iter().map(Checked::work).sum()
+    }
+
     /// The others change no answer until a round is saved, which brings a turn anyway.
     fn needs_turn(&self) -> bool {
         !matches!(self, Self::Sealed { .. } | Self::Executed(_))
@@ -229,7 +235,9 @@ impl IntakeStage {
             round_size: lanes.as_deref().map(Lanes::round_size).unwrap_or_default(),
         };
         let may_wait = is_running || evidence.state.is_some_and(|it| it.is_locked_exclusive());
-        match self.waiting.transfers < self.inline_transfers && !may_wait {
+        let is_small = self.waiting.transfers < self.inline_transfers
+            && turn.mail.iter().map(Mail::work).sum::<usize>() < self.inline_transfers;
+        match is_small && !may_wait {
             true => self.on_turn_taken(turn.take(), lanes, out),
             false => out.run(Task::Intake(Box::new(|| turn.take()))),
         }

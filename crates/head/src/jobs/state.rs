@@ -76,8 +76,10 @@ pub(crate) struct Ran {
 }
 
 impl FullRound {
-    pub fn transfers(&self) -> usize {
-        self.checked.iter().map(|chunk| chunk.transfers.len()).sum()
+    /// Whether it costs less than so many usual transfers.
+    pub fn is_below(&self, work: usize) -> bool {
+        let transfers = self.checked.iter().flat_map(|chunk| &chunk.transfers);
+        transfers.take(work).map(Checked::work).sum::<usize>() < work
     }
 
     /// No close can settle below `certified`, so the pages before it are of no more use.
