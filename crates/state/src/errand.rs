@@ -28,7 +28,7 @@ impl<T: Send + 'static> Errand<T> {
         let progress = Arc::new(Mutex::new(Some(Progress::Waiting(Box::new(work)))));
         if is_long {
             let progress = progress.clone();
-            let _ = std::thread::Builder::new().name("roots".into()).spawn(move || {
+            let _ = std::thread::Builder::new().name("errand".into()).spawn(move || {
                 let mut progress = progress.lock();
                 *progress = progress.take().map(|it| Progress::Done(it.finish()));
             });

@@ -6,6 +6,7 @@
 
 use wide::u32x8;
 
+use crate::errand::Errand;
 use crate::shared::prefetch;
 
 const SHARDS: usize = 512;
@@ -14,6 +15,10 @@ const BUCKET_CELLS: usize = 7;
 const MAX_LOAD: usize = 4;
 /// The tag of an empty cell.
 const EMPTY: u32 = 0;
+/// A restored index with so many keys is built by several threads.
+const LONG_BUILD_KEYS: usize = 100_000;
+const BUILDERS: usize = 4;
+const MOST_EXPECTED: usize = 1 << 25;
 
 pub struct Index {
     shards: Box<[Shard; SHARDS]>,
@@ -44,13 +49,12 @@ fn split(hash: u64) -> (usize, u32) {
 /// Each shard's tags and slots. Built from these one at a time, a shard stays in the cache.
 pub struct Unplaced(Vec<Vec<(u32, u32)>>);
 
-impl Default for Unplaced {
-    fn default() -> Self {
-        Self(vec![Vec::new(); SHARDS])
-    }
-}
-
 impl Unplaced {
+    /// With room for about so many, as a guess that may be wrong.
+    pub fn expecting(keys: usize) -> Self {
+        Self((0..SHARDS).map(|_| Vec::with_capacity(keys.min(MOST_EXPECTED) / SHARDS)).collect())
+    }
+
     pub fn push(&mut self, hash: u64, slot: u32) {
         let (number, tag) = split(hash);
         self.0[number].push((tag, slot));
@@ -58,14 +62,15 @@ impl Unplaced {
 }
 
 impl From<Unplaced> for Index {
-    fn from(unplaced: Unplaced) -> Self {
-        let mut index = Self::default();
-        for (number, cells) in unplaced.0.into_iter().enumerate().filter(|it| !it.1.is_empty()) {
-            let shard = &mut index.shards[number];
-            shard.used = cells.len();
-            shard.resize(staggered(cells.len() * 21 / 20 / MAX_LOAD + 1, number));
-            cells.into_iter().for_each(|(tag, slot)| shard.place(tag, slot));
-        }
+    fn from(Unplaced(all): Unplaced) -> Self {
+        let (is_long, mut all) =
+            (all[0].len() * SHARDS >= LONG_BUILD_KEYS, all.into_iter().enumerate());
+        let errands = [(); BUILDERS].map(|()| {
+            let some: Vec<_> = all.by_ref().take(SHARDS / BUILDERS).collect();
+            Errand::new(is_long, || Vec::from_iter(some.into_iter().map(Shard::of)))
+        });
+        let (mut index, built) = (Self::default(), errands.into_iter().flat_map(Errand::finish));
+        index.shards.iter_mut().zip(built).for_each(|(shard, built)| *shard = built);
         index
     }
 }
@@ -163,6 +168,15 @@ impl Bucket {
 }
 
 impl Shard {
+    fn of((number, cells): (usize, Vec<(u32, u32)>)) -> Self {
+        let mut shard = Self { used: cells.len(), ..Self::default() };
+        if !cells.is_empty() {
+            shard.resize(staggered(cells.len() * 21 / 20 / MAX_LOAD + 1, number));
+        }
+        cells.into_iter().for_each(|(tag, slot)| shard.place(tag, slot));
+        shard
+    }
+
     fn home(&self, tag: u32) -> usize {
         (u64::from(tag).wrapping_mul(self.buckets.len() as u64) >> 32) as usize
     }

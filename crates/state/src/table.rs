@@ -183,13 +183,16 @@ impl<T: Record> Table<T> {
 }
 
 /// What an index is built from, noted while each record is at hand.
-#[derive(Default)]
 pub struct Keys {
     unplaced: Unplaced,
     signposts: Vec<u32>,
 }
 
 impl Keys {
+    pub fn expecting(count: usize) -> Self {
+        Self { unplaced: Unplaced::expecting(count), signposts: Vec::new() }
+    }
+
     pub fn push(&mut self, hash: u64, slot: u32) {
         self.unplaced.push(hash, slot);
         if has_signpost(hash) {
@@ -198,7 +201,7 @@ impl Keys {
     }
 
     pub fn of<T: Record>(table: &Table<T>, hash: impl Fn(&T) -> u64) -> Self {
-        let mut keys = Self::default();
+        let mut keys = Self::expecting(table.len() as usize);
         table.all().for_each(|(slot, record)| keys.push(hash(record), slot));
         keys
     }

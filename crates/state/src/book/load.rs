@@ -22,7 +22,7 @@ impl Book {
         self.entries = Table::after(newest.entry);
         self.all_owners = List::default();
         let (mut place, mut count) = (Place::default(), 0);
-        let mut keys = Keys::default();
+        let mut keys = Keys::expecting(items as usize);
         while count < items {
             let mut bytes = &pieces.next().ok_or_else(|| damaged("it is cut short"))??[..];
             while !bytes.is_empty() {
