@@ -130,11 +130,21 @@ def counters(members: list[int]) -> dict[str, float]:
     return found
 
 
+def thread_seconds(members: list[int]) -> dict[str, float]:
+    """The first member's processor time, by the names of its threads."""
+    found: dict[str, float] = defaultdict(float)
+    for thread in (it for pid in members[:1] for it in Path(f"/proc/{pid}/task").iterdir()):
+        for running_ns in text_if_any(thread / "schedstat").split()[:1]:
+            found[f"thread {text_if_any(thread / 'comm').strip()}"] += int(running_ns) / 1e9
+    return found
+
+
 def observe(members: list[int], seconds: float) -> dict[str, float]:
     """Cores in use, and the disk's work each second."""
-    before = counters(members)
+    before = counters(members) | thread_seconds(members)
     time.sleep(seconds)
-    return {name: (value - before[name]) / seconds for name, value in counters(members).items()}
+    after = counters(members) | thread_seconds(members)
+    return {name: (value - before[name]) / seconds for name, value in after.items()}
 
 
 def profile(folder: Path, lines: int) -> str:
@@ -162,7 +172,10 @@ def stages(folder: Path, start_us: float) -> str:
 def summary(report: dict[str, Any], machine: dict[str, float], form: str, series: bool) -> str:
     # An older release, run for comparison, reports fewer figures.
     figures = defaultdict(lambda: math.nan, report | report["phases"][-1] | machine)
-    figures["machine"] = " ".join(f"{name} {value:.1f}" for name, value in machine.items())
+    whole = {name: value for name, value in machine.items() if not name.startswith("thread ")}
+    busy = sorted((-cores, name) for name, cores in machine.items() - whole.items() if cores > 0.05)
+    figures["machine"] = " ".join(f"{name} {value:.1f}" for name, value in whole.items())
+    figures["threads"] = " ".join(f"{name.split()[-1]} {-cores:.2f}" for cores, name in busy)
     figures["stages"] = " ".join(f"{name} {ms:.2f}" for name, ms in report.get("stages_ms", []))
     text = form.format_map(figures)
     if series:

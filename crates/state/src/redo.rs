@@ -7,6 +7,7 @@
 use std::io;
 
 use headwater_format::{Hash, Header, Parcel, Round, RoundInputs};
+use headwater_mutants::mutant;
 
 use crate::round::Run;
 use crate::{Checked, State, recall_checks};
@@ -25,7 +26,7 @@ impl Recalled {
     pub fn new(header: Header, inputs: RoundInputs) -> Self {
         let (hash, checked) = (header.hash(), recall_checks(&inputs));
         // Nothing else in a replay would notice a changed transfer.
-        let is_sealed = inputs.parcels.iter().all(Parcel::matches_seal);
+        let is_sealed = inputs.parcels.iter().all(Parcel::matches_seal) || mutant("redo-any-bytes");
         let digest = if is_sealed { inputs.digest() } else { Hash::default() };
         Self { header, hash, inputs, digest, checked }
     }

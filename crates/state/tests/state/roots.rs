@@ -1,6 +1,7 @@
 //! Roots come out the same as their definitions give, and when a restart puts them off.
 
 use headwater_format::*;
+use headwater_mutants::with_mutant;
 use headwater_state::{Recalled, State};
 use proptest::prelude::*;
 
@@ -69,6 +70,17 @@ fn a_log_that_does_not_lead_to_its_own_headers_is_refused() {
             *accounts = other;
         }
     }));
+    // It moves the same money, and makes an entry with another id.
+    let add_a_reference = |[_, round]: &mut [Round; 2]| {
+        let mut all: Vec<Transfer> =
+            round.inputs.transfers().map(|it| decode(it).unwrap()).collect();
+        all[0].body.outputs[0].reference = [1].into();
+        let parcel = round.inputs.parcels.iter_mut().find(|it| !it.chunks.is_empty()).unwrap();
+        parcel.chunks =
+            Chunk::pack(Vec::from_iter(all.iter().map(encode)).iter().map(Vec::as_slice));
+    };
+    assert!(is_refused(&add_a_reference));
+    assert_eq!(with_mutant("redo-any-bytes", || is_refused(&add_a_reference)), Some(false));
 }
 
 #[test]
