@@ -15,7 +15,8 @@ impl Item for Number {}
 const COMMITS: u64 = 4;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    Note::read(bytes).inspect(|note| assert_eq!(note.bytes(), bytes));
+    let listing = Note::listed(bytes).map(|ids| Note::listing(&ids));
+    Note::read(bytes).inspect(|note| assert_eq!(listing.unwrap_or(note.bytes()), bytes));
     let _ = (first::<Task>(bytes), Task::of_version_1(bytes), read::<Task>(bytes));
     let _ = headwater_book::old::Memo::in_reference(bytes);
 

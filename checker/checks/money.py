@@ -28,8 +28,8 @@ def payouts_are_exact(truth: Truth) -> Iterator[str]:
     assets = defaultdict(int, truth.ledger["assets"])
     owed: dict[str, Counter[tuple[int, int]]] = defaultdict(Counter)
     named = []
-    for number, out in enumerate(truth.withdrawals):
-        named.append((entry_id(MadeBy.WITHDRAWAL, head, number), out["address"], int(out["amount"])))
+    for out in truth.withdrawals.values():
+        named.append((out["payout"]["entry"], out["address"], int(out["amount"])))
         owed[out["address"]][asset_of(out), int(out["amount"])] += 1
     for asset, totals in truth.owner_totals.items():
         for place, key in enumerate(truth.funds_keys(truth.headers[truth.last])):

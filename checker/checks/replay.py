@@ -10,7 +10,7 @@ from ..client.headers import Totals, totals_of
 from ..client.proofs import editions, funds_keys, head_id
 from ..client.transfers import MadeBy, entry_id, rekey_body, tip_id, transfer_id
 from ..record import Record
-from .rules import Entry, flaws_of, is_balanced, is_valid_at, offer_flaw
+from .rules import Entry, flaws_of, is_balanced, is_valid_at, makes_list, offer_flaw
 
 FINAL_DEPTH = 10
 
@@ -64,7 +64,9 @@ class Truth:
         self.saved_in: dict[str, int] = {}
         self.entries: dict[str, Entry] = {}
         self.credited_in: dict[str, int] = {}
-        self.withdrawals: list[Json] = []
+        # By transfer and place among its outputs.
+        self.withdrawals: dict[tuple[str, int], Json] = {}
+        self._withdrawal_numbers = 0
         self.books: dict[str, list[str]] = defaultdict(list)
         self.rekeys: dict[str, list[str]] = defaultdict(list)
         self.movements: list[Movement] = []
@@ -197,7 +199,7 @@ class Truth:
             return "an input is missing or spent"
         if flaws_of(body) or not is_balanced(body, inputs.values()):
             return "it is malformed or unbalanced"
-        self._pay_out(number, transfer, body["outputs"], self._take_in(number, transfer, inputs))
+        self._pay_out(number, transfer, body, self._take_in(number, transfer, inputs))
         if not is_valid_at(body, header["ledger_height"]):
             return "it is outside its interval"
         return offer_flaw(body, inputs)
@@ -216,9 +218,8 @@ class Truth:
             self.movements.append(Movement(number, transfer, "spent", address, amount, "", "", asset))
         return put_in
 
-    def _pay_out(
-        self, number: int, transfer: str, outputs: list[Json], put_in: dict[str, Counter[tuple[str, int]]]
-    ) -> None:
+    def _pay_out(self, number: int, transfer: str, body: Json, put_in: dict[str, Counter[tuple[str, int]]]) -> None:
+        outputs, is_list = body["outputs"], makes_list(body)
         # Of several outputs to a payer, the last are its change.
         parts = [dict[str, int]() for _ in outputs]
         for out, its in zip(outputs[::-1], parts[::-1], strict=True):
@@ -231,7 +232,10 @@ class Truth:
         for at, out in enumerate(outputs):
             if out.get("to_main_ledger"):
                 move = (out["address"], int(out["amount"]), "", out.get("reference", ""), asset_of(out))
-                self.withdrawals.append(out | {"address": self._payable(out["address"])})
+                self._withdrawal_numbers += not (is_list and at)
+                payout: Json = {"number": self._withdrawal_numbers - 1} | ({"place": at} if is_list else {})
+                payout["entry"] = entry_id(MadeBy.WITHDRAWAL, self.head, payout["number"] + (at * is_list << 56))
+                self.withdrawals[transfer, at] = out | {"address": self._payable(out["address"]), "payout": payout}
                 self._withdrawn[asset_of(out)] += int(out["amount"])
                 self.movements.append(Movement(number, transfer, "withdrawal", *move))
             else:
@@ -252,7 +256,9 @@ class Truth:
             rows[asset] = Totals(members, others, self._deposited[asset], self._withdrawn[asset])
             leaves -= sum(total > 0 for total in members)
         counts = [header[part]["count"] for part in ("other_owners", "deposits", "withdrawals")]
-        if (replayed := (rows, [leaves, len(self.credited_in), len(self.withdrawals)])) != (signed := (totals, counts)):
+        if (replayed := (rows, [leaves, len(self.credited_in), self._withdrawal_numbers])) != (
+            signed := (totals, counts)
+        ):
             self.broken_rules.append(f"snapshot {number} has the totals {signed}, but its transfers give {replayed}")
 
     def is_kept(self, snapshot: int, time: float) -> bool:

@@ -59,6 +59,12 @@ def link_of(body: Json) -> Json:
     return link
 
 
+def makes_list(body: Json) -> bool:
+    outputs = body["outputs"]
+    is_alike = all(out.get("to_main_ledger") and asset_of(out) == asset_of(outputs[0]) for out in outputs)
+    return bool(link_of(body)) and 2 <= len(outputs) <= 100 and is_alike
+
+
 def offer_flaw(body: Json, inputs: dict[str, Entry]) -> str | None:
     link, offers = link_of(body), [entry.offered(each) for each, entry in inputs.items() if entry.offer]
     if any(out.get("offer") and out["address"] != link.get("from") for out in body["outputs"]):

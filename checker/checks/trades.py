@@ -9,7 +9,7 @@ from .chain import where
 from .replay import Truth
 from .rules import link_of
 
-PAID_NOTE = "00"
+PAID_NOTE, LIST_NOTE = "00", "05"
 Leg = tuple[str, int, int, Json | None, bool]
 
 
@@ -17,13 +17,17 @@ def _note(order: str) -> str:
     return PAID_NOTE + digest("wallet id", sized(order.encode()))[:32]
 
 
-def _links(truth: Truth) -> dict[tuple[str, str], list[str]]:
-    """Those that move money, by firm and note."""
-    links = defaultdict(list)
+def _links(truth: Truth) -> dict[tuple[str, str], list[tuple[str, int | None]]]:
+    """Those that move money, by firm and note. Each place in a list counts as a link of its own."""
+    links: dict[tuple[str, str], list[tuple[str, int | None]]] = defaultdict(list)
     for firm in truth.record["firm"]:
         for link in truth.books[firm["book"]]:
-            if (body := truth.bodies[link])["outputs"]:
-                links[firm["name"], link_of(body)["note"]].append(link)
+            outputs, note = truth.bodies[link]["outputs"], link_of(truth.bodies[link])["note"]
+            if note.startswith(LIST_NOTE):
+                for place in range(len(outputs)):
+                    links[firm["name"], PAID_NOTE + note[10 + 32 * place :][:32]].append((link, place))
+            elif outputs:
+                links[firm["name"], note].append((link, None))
     return links
 
 
@@ -61,10 +65,11 @@ def trades_are_as_ordered(truth: Truth) -> Iterator[str]:
     """A firm's money moves once for each order, with both legs. With no order, it only takes back what has lapsed."""
     orders = {(event["firm"], _note(event["order"]["id"])): event["order"] for event in truth.record["trade_order"]}
     links = _links(truth)
-    for name, (first, *others) in links.items():
+    for name, ((first, place), *others) in links.items():
         body, order = truth.bodies[first], orders.get(name)
         link, takes = link_of(body), link_of(body).get("takes")
         legs = [_leg(out["address"], out, out.get("offer"), out["to_main_ledger"]) for out in body["outputs"]]
+        legs = legs if place is None else [legs[place]]
         if order:
             source = order.get("from") or order["offer"]["maker" if order["kind"] == "retract" else "taker"]
             due = source, _legs(order["kind"], order), order.get("offer") and _offered(order["offer"])
@@ -75,7 +80,7 @@ def trades_are_as_ordered(truth: Truth) -> Iterator[str]:
         if others or (link["from"], legs, takes) != due:
             yield f"the order {order} led to {body}, and to {others}"
     firms = {address for firm in truth.record["firm"] for address in firm["addresses"]}
-    linked = {link for each in links.values() for link in each}
+    linked = {link for each in links.values() for link, _ in each}
     for move in truth.movements:
         if move.kind == "spent" and move.address in firms and move.id not in linked and truth.ledger:
             outputs = truth.bodies[move.id]["outputs"]
@@ -98,8 +103,9 @@ def trade_reports_are_true(truth: Truth) -> Iterator[str]:
         if status == "saved" and event["action"] == "alter":
             yield f"{said}, for other details than those of the first order"
         paid = links.get((event["firm"], _note(event["id"])), [])
-        claimed = [(reply["transfer"], reply["snapshot"])] if status == "saved" else []
-        if truth.ledger and claimed != [(link, truth.saved_in[link]) for link in paid]:
+        place = reply.get("payout", {}).get("place")
+        claimed = [(reply["transfer"], place, reply["snapshot"])] if status == "saved" else []
+        if truth.ledger and claimed != [(link, at, truth.saved_in[link]) for link, at in paid]:
             yield f"{said}, but the chain has {paid}"
         elif truth.ledger and not _is_borne_out(truth, orders[name], reply):
             yield f"{said}, but the chain has that offer otherwise"

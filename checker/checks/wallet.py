@@ -5,8 +5,6 @@ from collections.abc import Iterator
 from math import inf
 
 from ..client.codec import Json
-from ..client.proofs import head_id
-from ..client.transfers import MadeBy, entry_id
 from .replay import Movement, Truth
 
 
@@ -81,19 +79,22 @@ def withdrawals_end_on_the_ledger(truth: Truth) -> Iterator[str]:
     """The ledger is asked for its final height right after a wallet has called a payout final."""
     if not truth.ledger:
         return
-    numbers = {move.id: at for at, move in enumerate(each for each in truth.movements if each.kind == "withdrawal")}
-    for event in truth.record["wallet"]:
-        payout, number = event["reply"].get("payout", {}), numbers.get(event["reply"].get("transfer"))
-        if not payout.get("final") or number is None:
+    for event in [*truth.record["wallet"], *truth.record["trade"]]:
+        payout = event["reply"].get("payout", {})
+        withdrawal = truth.withdrawals.get((event["reply"].get("transfer"), payout.get("place", 0)))
+        if not payout.get("final") or withdrawal is None:
             continue
-        true = {"number": number, "entry": entry_id(MadeBy.WITHDRAWAL, head_id(truth.manifest), number), "final": True}
+        true = withdrawal["payout"] | {"final": True}
         if not payout.items() <= true.items():
             yield f"{_said(event)}, but its payout is {true}"
-        shown = min(
-            (each["height"] for each in truth.ledger["operations"] if each["withdrawals"] > number), default=inf
+        paying = (
+            each["height"]
+            for each in truth.ledger["operations"]
+            if (each.get("list") == true["number"] if "place" in true else each["withdrawals"] > true["number"])
         )
+        shown = min(paying, default=inf)
         if event["final_height"] < shown:
-            yield f"{_said(event)}, when block {event['final_height']} was final, and none before {shown} knew of it"
+            yield f"{_said(event)}, when block {event['final_height']} was final, and none before {shown} paid it"
 
 
 def wallet_remembers(truth: Truth) -> Iterator[str]:

@@ -57,8 +57,11 @@ def skim_certificate(reader: Reader) -> tuple[int, str]:
     reader.take((96 if header["version"] >= 3 else 64) * reader.number(4))
     for _ in range(reader.number(4)):
         reader.take(8)
-        reader.take(4 + 1 + 32 if reader.number(1) == 4 else 32)
-        reader.take(32 * reader.number(1))
+        if (kind := reader.number(1)) == 4:
+            kind = reader.take(4 + 1)[-1]
+        reader.take(32)
+        # A list of withdrawals has the form of a sub-account.
+        reader.take(32 * reader.number(1) + 4 * (kind == 2))
     return header["number"], header_hash(header)
 
 

@@ -86,6 +86,7 @@ async def record_ledger(cluster: Cluster, traders: Traders) -> None:
                     certificate = operation[name].get("certificate")
                     withdrawals = certificate["header"]["withdrawals"]["count"] if certificate else 0
                     operations.append({"height": block["height"], "name": name, "withdrawals": withdrawals})
+                    operations[-1]["list"] = operation[name].get("number")
         height = blocks[-1]["height"] + 1
     owners = {address_of(owner_of(address)) for address in traders.paid}
     addresses = [*owners, *(key.address for key in cluster.deposits.values())]

@@ -33,9 +33,10 @@ class Amender:
 
     def _choose(self, changes: set[str]) -> None:
         cluster = self.cluster
-        free = [member for member in cluster.members[STEADY_MEMBERS:] if member.is_lone]
+        free = cluster.members[STEADY_MEMBERS:]
         self.rng.shuffle(free)
         self._rekeyed = free.pop() if free and "rekey" in changes else None
+        free = [member for member in free if member.is_lone]
         self._leaver = free.pop() if free and "leave" in changes else None
         self._joiner = None
         most = min(MOST_MEMBERS, cluster.plan.members + 1 + self._stalls)
@@ -147,6 +148,7 @@ class Amender:
                 node.keys[role] = read_key((node.folder / f"next/{role}.key").replace(node.folder / f"{role}.key"))
             shutil.rmtree(node.folder / "next")
             shutil.copy(cluster.manifest_file, node.folder / "manifest.json")
-            cluster.configure(node, node)
+            for each in node.group:
+                cluster.configure(each, node)
         for node in cluster.members:
             node.is_changing = False

@@ -14,8 +14,9 @@ from .audit import audit
 from .cluster import Node
 from .ledger_faults import bad_endpoint
 from .liar import Liar
+from .service import until
 from .traders import Traders
-from .upgrade import Upgrade
+from .upgrade import Upgrade, stage_next_release
 
 # These may come second, on another member.
 BRIEF = ("kill", "terminate", "pause", "partition", "one_link", "ledger_cut", "slow_disk")
@@ -31,7 +32,7 @@ FALSE_VOTES = ("hide_certificates", "withhold_holds", "false_holds", "forged_vot
 LIES = ("false_votes", "odd_messages", "false_recovery")
 ALONE = (
     *("kill_all", "storm", "troubled_recovery", "lose_all_but_one", "broken_catch_up", "lose_each_in_turn"),
-    *("tower_old_disk", *TWINS, *OF_GROUPS, *AMENDMENTS, *LIES),
+    *("tower_old_disk", "staged_upgrade", *TWINS, *OF_GROUPS, *AMENDMENTS, *LIES),
 )
 ALL_FAULTS = [*MILD, *OF_ENDPOINTS, *LOSSY, *ALONE]
 OF_LINKS = ("partition", "one_link")
@@ -440,6 +441,20 @@ class Faults:
     async def new_terms(self, _: Node) -> None:
         await self._amend()
 
+    async def staged_upgrade(self, node: Node) -> None:
+        """Another fault strikes about when the last process has the new program."""
+        cluster = self.cluster
+        program, release = await stage_next_release(cluster, self.rng)
+        await asyncio.sleep(self.rng.uniform(0, 2.5))
+        name = self.rng.choice(["kill", "terminate", "pause", "slow_disk", "kill_all", "storm"])
+        await self._strike(name, node)
+
+        async def switched() -> bool:
+            return all([(await cluster.status(each)).get("release") == release for each in cluster.machines])
+
+        await until(f"every node ran {release}", switched)
+        program.replace(cluster.binary)
+
     async def false_votes(self, _: Node) -> None:
         """Meanwhile a victim may lose power."""
         async with self.liar.telling(self.rng.choice(FALSE_VOTES)) as victims:
@@ -478,6 +493,8 @@ class Faults:
         if name.startswith("tower"):
             return cluster.members[:1] if cluster.plan.tower else []
         if (name in AMENDMENTS and not cluster.plan.amends) or (name in LIES and not cluster.liar):
+            return []
+        if name == "staged_upgrade" and cluster.liar:
             return []
         if name in TWINS or name in OF_GROUPS:
             return [member for member in cluster.members if member.is_lone == (name in TWINS)]

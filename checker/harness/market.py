@@ -63,7 +63,8 @@ class Firm(WalletCallers):
                 reply = reply.get("payments", [reply])[0]
             else:
                 reply = await service.post(f"/v1/{PATHS[order['kind']]}{wait}", body)
-        self.recorder.write("trade", t0=t0, firm=self.name, id=order["id"], action=action, reply=reply)
+        told = await self._told(service, t0, reply)
+        self.recorder.write("trade", firm=self.name, id=order["id"], action=action, **told)
         if reply.get("final"):
             self._open.discard(order["id"])
         return reply
@@ -158,6 +159,14 @@ class Market:
         chosen = rng.sample(decisions, rng.choice([0, 1, 1, 1, 1, 2, 2, 3]))
         await asyncio.gather(*(firm.place(kind, order, rng.choice([0, 0, 0.01, 0.5])) for firm, kind, order in chosen))
 
+    async def _withdraw_in_bulk(self, firm: Firm, fields: Json) -> None:
+        """Some expire as they wait for their list."""
+        orders, height = [], self.traders.readers.header["ledger_height"]
+        for payee in self.rng.choices(self.traders.payees_on_ledger, k=self.rng.choice([2, 10, 40])):
+            until = height + self.rng.choice([0, 1, 2, *[100_000] * 7])
+            orders.append(fields | {"bulk": True, "to": payee, "amount": self._sum()["amount"], "valid_until": until})
+        await asyncio.gather(*(firm.place("withdrawal", order) for order in orders))
+
     async def trade(self) -> None:
         while self.traders.active:
             await asyncio.sleep(self.rng.uniform(0, 0.1))
@@ -168,12 +177,14 @@ class Market:
             source = self.rng.choice(maker.places)
             to = self.rng.choice([place["from"] for place in taker.places if place is not source])
             fields = source | self._sum() | {"to": to}
-            match self.rng.choices(["bargain", "payment", "withdrawal", "repeat"], [70, 15, 2, 13])[0]:
+            match self.rng.choices(["bargain", "payment", "withdrawal", "bulk", "repeat"], [68, 15, 2, 2, 13])[0]:
                 case "bargain":
                     await self._bargain(maker, taker, fields)
                 case "payment":
                     await maker.place("payment", fields | {"to": self.rng.choice([to, *self.traders.addresses[:2]])})
                 case "withdrawal":
                     await maker.place("withdrawal", fields | {"to": self.rng.choice(self.traders.payees_on_ledger)})
+                case "bulk":
+                    await self._withdraw_in_bulk(maker, fields)
                 case _:
                     await maker.repeat()

@@ -7,11 +7,28 @@ import json
 import random
 import signal
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 
 from ..client.codec import Json
 from .audit import read_history
 from .cluster import Cluster, Node
 from .service import Service, Stuck, until
+
+LINK_OPENING = b"headwater-link"
+
+
+async def stage_next_release(cluster: Cluster, rng: random.Random) -> tuple[Path, str]:
+    """It is a copy of the program that names the next version of the peer protocol. Gives its file and its name."""
+    version, protocol = (await cluster.members[0].insist("/v1/status"))["release"].split("+")
+    old, new = (LINK_OPENING + (int(protocol) + step).to_bytes(2, "little") for step in range(2))
+    program = cluster.folder / "headwater-next"
+    program.touch(0o755)
+    await asyncio.to_thread(lambda: program.write_bytes(Path(cluster.binary).read_bytes().replace(old, new)))
+    targets = [node.folder / "node.toml" for node in cluster.machines]
+    targets += [cluster.tower.folder / "data"] * cluster.plan.tower
+    for target in rng.sample(targets, len(targets)):
+        await cluster.cli(cluster.folder, "upgrade", "stage", program, target)
+    return program, f"{version}+{int(protocol) + 1}"
 
 
 class Upgrade:

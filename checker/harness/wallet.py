@@ -92,15 +92,19 @@ class WalletCallers:
             body = {field: order[field] for field in ("id", "to", "amount", "account")} | {"reference": payment}
             path = "withdrawals" if order["withdrawal"] else "payments"
             reply = await service.post(f"/v1/{path}?wait_ms={wait_ms}", body)
-        told: Json = {"t0": t0, "t": self.recorder.now(), "wallet": service.folder.name, "reply": reply}
-        if reply.get("payout", {}).get("final"):
-            told["final_height"] = (await self.cluster.ledger.insist("/v1/info"))["final_height"]
+        told = await self._told(service, t0, reply)
         self.recorder.write("wallet", id=payment, action=action, **told)
         if reply.get("final"):
             self._open.discard(payment)
         if action == "pay" and reply.get("status") == "saved":
             self.paid.append(order)
         return reply
+
+    async def _told(self, service: Service, t0: float, reply: Json) -> Json:
+        told: Json = {"t0": t0, "t": self.recorder.now(), "wallet": service.folder.name, "reply": reply}
+        if reply.get("payout", {}).get("final"):
+            told["final_height"] = (await self.cluster.ledger.insist("/v1/info"))["final_height"]
+        return told
 
     async def _until_final(self, action: str, order: Json, delay_s: float = 0) -> None:
         await asyncio.sleep(delay_s)
