@@ -50,11 +50,14 @@ impl World {
     /// A look, if the wallet lists no address of the order's account.
     pub fn order_for(&self, wallet: usize, id: &str, order: usize) -> Request {
         let Invoice { orders, created_at_ms, valid_until, is_bulk, .. } = &self.invoices.all[id];
-        let Order { from, output, .. } = orders[order].clone();
+        let Order { from, output, takes } = orders[order].clone();
         let mut listed =
             self.wallets[wallet].signers.iter().map(|it| it.address.sub_account(from.number));
         let from = listed.find(|it| self.invoices.origin(*it) == from);
-        let action = from.map_or(Action::Look, |from| Action::Pay(Order::new(from, output)));
+        // An offer names its sides exactly.
+        let is_named = |it: &Address| *it == self.invoices.present(self.invoices.origin(*it));
+        let from = from.filter(|it| is_named(it) || !self.invoices.all[id].is_trade());
+        let action = from.map_or(Action::Look, |from| Action::Pay(Order { from, output, takes }));
         Request {
             id: id.into(),
             action,
@@ -67,8 +70,9 @@ impl World {
     pub fn ask_about(&mut self, id: &str) -> Verdict {
         let (wallet, from) = (self.dice.index(self.wallets.len()), self.any_address());
         let from = self.invoices.origin(from);
+        let is_trade = self.invoices.all[id].is_trade();
         let orders = &mut self.invoices.all.get_mut(id).expect("it is open").orders;
-        if self.dice.percent(4) && !self.invoices.keeps_promises {
+        if self.dice.percent(4) && !self.invoices.keeps_promises && !is_trade {
             orders.push(Order { from, ..orders[0].clone() });
         }
         let order = self.dice.index(orders.len());

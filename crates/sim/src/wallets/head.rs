@@ -262,6 +262,10 @@ impl Head {
     }
 
     pub fn balance(&self, address: Address) -> u64 {
-        self.state.balance(&address, Asset::COIN).0
+        self.balance_in(address, Asset::COIN)
+    }
+
+    pub fn balance_in(&self, address: Address, asset: Asset) -> u64 {
+        self.state.balance(&address, asset).0
     }
 }

@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 
 use headwater_book::*;
-use headwater_format::{Address, Body, HeadId, TransferId};
+use headwater_format::{Address, Body, EntryId, HeadId, Offered, TransferId};
 
 use super::head::{Applied, Head};
+use super::trades::has_both_legs;
 use super::world::World;
 use crate::Verdict;
 
@@ -48,6 +49,10 @@ impl Invoice {
         self.ended_ms.is_some()
     }
 
+    pub fn is_trade(&self) -> bool {
+        self.orders[0].takes.is_some() || self.orders[0].output.offer.is_some()
+    }
+
     pub fn end_in(&mut self, head: &Head) {
         self.ended_ms.get_or_insert(head.time_ms(head.saved()));
     }
@@ -80,6 +85,8 @@ pub struct Invoices {
     /// For each later address of an account its first, and for the first its last.
     pub origins: BTreeMap<Address, Address>,
     pub presents: BTreeMap<Address, Address>,
+    /// All that were ever saved.
+    pub offers: Vec<Offered>,
     /// Only one wallet spends, and it has its orders.
     pub keeps_promises: bool,
 }
@@ -116,11 +123,11 @@ impl Invoices {
         let is_open = |it: &Invoice| it.sendings > 0 && !it.has_ended();
         let mut needs = BTreeMap::new();
         for order in self.all.values().filter(|it| is_open(it)).flat_map(|it| &it.orders) {
-            *needs.entry(order.from).or_insert(0) += order.output.amount;
+            *needs.entry(order.pocket()).or_insert(0) += order.cost();
         }
-        needs.retain(|from, need| head.balance(self.present(*from)) < *need);
+        needs.retain(|it, need| head.balance_in(self.present(it.address), it.asset) < *need);
         for invoice in self.all.values_mut().filter(|it| is_open(it) && !needs.is_empty()) {
-            invoice.was_short |= invoice.orders.iter().any(|it| needs.contains_key(&it.from));
+            invoice.was_short |= invoice.orders.iter().any(|it| needs.contains_key(&it.pocket()));
         }
     }
 
@@ -151,11 +158,16 @@ impl Invoices {
     ) -> Verdict {
         let output = &body.outputs[at];
         let id = String::from_utf8_lossy(&output.reference);
+        self.offers.extend(output.head_entry().offered(EntryId::of_output(transfer, at)));
+        let (link, takes) = (body.link(), body.link().and_then(|it| it.takes.clone()));
+        let from = link.map(|it| it.from).or(from).filter(|_| at == 0 || takes.is_none());
         let Some(from) = from.filter(|_| self.all.contains_key(&*id)) else {
             return Ok(());
         };
-        let (order, place) =
-            (Order::new(from, output.clone()), body.view().makes_list().then_some(at as u8));
+        let (order, place) = (
+            Order { from, output: output.clone(), takes },
+            body.view().makes_list().then_some(at as u8),
+        );
         require!(
             W1,
             self.all[&*id].orders.contains(&self.at_origin(&order)),
@@ -164,10 +176,13 @@ impl Invoices {
         require!(
             W6,
             body.outputs.len() == 1
+                || order.takes.is_some()
                 || !head.is_upgraded
                 || (place.is_some() && self.all[&*id].is_bulk),
             "the receipt for {id} shows other money"
         );
+        let is_whole = order.takes.as_ref().is_none_or(|it| has_both_legs(body, from, it));
+        require!(W1, is_whole, "{id} leaves a side of its trade short");
         let invoice = self.all.get_mut(&*id).expect("it was ordered");
         require!(W1, invoice.paid.is_none(), "{id} is paid twice");
         require!(
@@ -328,6 +343,13 @@ impl World {
             "{id} is final before the main ledger has paid it"
         );
         self.paths.reach_if(paid.place > Some(0), "wallet: withdrawals share a list");
+        for (kind, path) in [
+            (Kind::Accept, "wallet: a swap is made"),
+            (Kind::Capture, "wallet: a reservation is captured"),
+            (Kind::Retract, "wallet: an offer is taken back"),
+        ] {
+            self.paths.reach_if(paid.order.kind() == kind, path);
+        }
         self.paths.reach_if(former.is_some(), "wallet: an id was paid from a former address");
         self.paths.reach_if(head.is_some(), "wallet: an id was paid in the head before");
         self.paths.reach_if(payout.is_some_and(|it| it.is_final), "wallet: a withdrawal is final");
@@ -341,7 +363,9 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
-        let Invoices { all, keeps_promises, .. } = &mut self.invoices;
+        let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
+        let open = named.and_then(|it| self.head.offer(it.entry));
+        let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
         let invoice = all.get_mut(id).expect("callers ask about their own ids");
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
@@ -368,6 +392,10 @@ impl World {
                 self.head.settled.is_some() || self.last_head.is_some(),
                 "wallet: the head has settled",
             ),
+            Unpaid::OfferGone => (named.is_some() && open.is_none(), "wallet: an offer is gone"),
+            Unpaid::OtherTerms => {
+                (named.is_some_and(|it| !offers.contains(&it)), "wallet: an offer has other terms")
+            }
             _ => (invoice.is_cancelled, "wallet: an order is cancelled"),
         };
         self.paths.reach(path);

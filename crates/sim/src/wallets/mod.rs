@@ -18,6 +18,7 @@ mod rough;
 #[cfg(test)]
 mod tests;
 mod thief;
+mod trades;
 mod world;
 
 use headwater_book::{Event, Role};
@@ -195,6 +196,9 @@ impl Story {
                 world.dice.pick(self.troubles.clone()).filter(|_| world.dice.percent(fault_percent))
             {
                 self.cause(trouble)?;
+            }
+            if self.world.is_diverse && self.world.dice.percent(25) {
+                self.world.trade()?;
             }
             if self.world.is_rough {
                 self.roughen()?;
