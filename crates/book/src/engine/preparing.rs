@@ -210,7 +210,9 @@ impl<R: Rows> Engine<R> {
                 book.into_iter().for_each(|book| self.list_book(book));
             }
         }
-        let gaps: BTreeSet<_> = self.doubted().filter(|it| it.scope().is_some()).collect();
+        // Also those that do not count yet, as the link that adopts one may be still to read.
+        let lacking = self.sources.iter().filter(|it| it.1.gone_until_ms.is_some()).map(|it| it.0);
+        let gaps: BTreeSet<_> = lacking.filter(|it| it.scope().is_some()).collect();
         let gaps = &gaps & self.preparation.unasked_gaps.get_or_insert_with(|| gaps.clone());
         let is_due = |it: &Progress| {
             it.is_listed || (it.is_unfinished && !mutant("wallet-leaves-a-reading-unfinished"))

@@ -101,11 +101,9 @@ impl World {
             Some(Ok(report)) if report.state.is_final() => {
                 for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
                     let seen = self.engine(wallet).request(look).expect("its cache is whole");
-                    // Money that has moved is never hidden.
-                    let is_loot = self.invoices.all[id].is_forestalled()
-                        && seen.as_ref().is_ok_and(|it| {
-                            matches!(it.state, State::Ended { ending: Ending::Saved(_), .. })
-                        });
+                    let invoice = &self.invoices.all[id];
+                    let is_loot = self.may_read_forged(wallet, id)
+                        && matches!(seen, Ok(Report { state: State::Ended { ending, .. }, .. }) if invoice.shows_loot_after_failing(ending));
                     require!(
                         W2,
                         seen.as_ref() == Ok(&report) || is_loot,

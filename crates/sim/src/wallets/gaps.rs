@@ -52,13 +52,14 @@ impl World {
 
     /// It asks for its gaps at each start, so it now lacks only what this run was denied.
     pub fn note_caught_up(&mut self, wallet: usize) {
+        self.note_misleadings(wallet);
         let wallet = &self.wallets[wallet];
         wallet.disk.0.borrow_mut().gaps = wallet.denied.clone();
     }
 
     /// A payment that was read behind a gap stays when history turns up. It could be the firm's own, for
     /// an order that was sent again with a newer date.
-    pub fn note_misleadings(&mut self, wallet: usize) {
+    fn note_misleadings(&mut self, wallet: usize) {
         let mut shown = self.wallets[wallet].disk.0.borrow().shown_loot.clone();
         shown.retain(|id| self.may_read_forged(wallet, id));
         self.wallets[wallet].disk.0.borrow_mut().misled.append(&mut shown);

@@ -63,6 +63,12 @@ impl Invoice {
         self.end_in(head);
     }
 
+    /// No link shows that failure to be first, and money that has moved is never hidden.
+    pub fn shows_loot_after_failing(&self, ending: Ending) -> bool {
+        self.told == Some(Unpaid::Settled)
+            && matches!(ending, Ending::Saved(it) if self.loot.contains(&it))
+    }
+
     /// It failed as its head settled, and a thief was first to link it in the next.
     pub fn is_forestalled(&self) -> bool {
         self.told == Some(Unpaid::Settled) && self.forged == Some(true)
@@ -227,8 +233,9 @@ impl World {
     /// Only `stopped` can give way, once history turns up.
     fn check_stays(&mut self, wallet: usize, id: &str, ending: Ending) -> Verdict {
         let disk = &mut *self.wallets[wallet].disk.0.borrow_mut();
-        let is_thiefs =
-            self.invoices.all[id].is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled);
+        let invoice = &self.invoices.all[id];
+        let is_thiefs = invoice.shows_loot_after_failing(ending)
+            || (invoice.is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled));
         if !is_thiefs && let Some(told) = disk.told.insert(id.into(), ending) {
             let stays = told == ending || told == Ending::Unpaid(Unpaid::Stopped);
             require!(W2, stays, "{id} was {told:?} by this journal, and is {ending:?}");

@@ -299,7 +299,6 @@ impl World {
             commits: 1,
             ..Wallet::default()
         };
-        self.note_misleadings(index);
         self.agenda.after(0, Step::Tick(run));
     }
 
