@@ -159,7 +159,13 @@ impl<R: Rows> Engine<R> {
     /// The note that the book lacks for this source.
     fn adoption_of(&self, source: Source) -> Option<Note> {
         let progress = &self.sources[source];
-        let is_adopted = self.is_adopted(source) || mutant("wallet-adopts-nothing");
+        // A thief may have been first to adopt it. Others who disown that link need one of the firm's.
+        let is_by_firm = self.sources.is_reached(
+            source,
+            |it, _| Some(it) == self.book(),
+            |it| !self.is_disowned(it),
+        ) || mutant("wallet-rests-on-disowned-links");
+        let is_adopted = (self.is_adopted(source) && is_by_firm) || mutant("wallet-adopts-nothing");
         match source {
             Source::Book(of) if Some(source) != self.book() && !is_adopted => {
                 let is_whole = progress.is_read || of.head == self.head();

@@ -70,9 +70,15 @@ impl<R: Rows> Engine<R> {
     }
 
     /// A source counts if the wallet lists it, or the book adopts it by links that are not disowned.
+    /// So do its own accounts' memos in a head that it can read, whoever has adopted them.
     pub(super) fn counts(&self, source: Source) -> bool {
-        let is_root =
-            |source, progress: &Progress| progress.is_listed || Some(source) == self.book();
+        let is_root = |source: Source, progress: &Progress| {
+            let is_own = source.scope().is_some_and(|it| self.owns(self.present(it.account)))
+                && matches!(source, Source::Memos(_))
+                && progress.through > 0
+                && !mutant("wallet-disowns-its-own-gaps");
+            progress.is_listed || Some(source) == self.book() || is_own
+        };
         self.sources.is_reached(source, is_root, |link| !self.is_disowned(link))
     }
 

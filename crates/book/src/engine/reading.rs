@@ -195,7 +195,8 @@ impl<R: Rows> Engine<R> {
         let Adoption { by, link, snapshot, time_ms, note } = adoption;
         let is_disowned = self.is_disowned(link);
         let progress = self.sources.edit(source);
-        progress.adopted_by.entry(by).or_insert([link; 2])[1] = link;
+        let [_, last] = progress.adopted_by.entry(by).or_insert([link; 2]);
+        *last = if is_disowned { *last } else { link };
         progress.adopted_ms =
             progress.adopted_ms.into_iter().chain((!is_disowned).then_some(time_ms)).min();
         let is_here = source.scope().is_some_and(|it| it.head == by.head);

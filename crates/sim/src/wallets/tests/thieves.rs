@@ -80,3 +80,51 @@ fn a_thiefs_cancellation_is_not_told_while_the_payment_before_it_is_being_read()
     };
     assert_needs("wallet-tells-doubted-endings-early", Promise::W2, story, is_saved);
 }
+
+#[test]
+fn disowning_a_link_that_adopts_a_former_address_leaves_its_gap() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        let former = world.replace_side_key(2);
+        world.signers[SIDE].formers.clear();
+        world.fund_now(world.address(SIDE), 100)?;
+        let (output, memo) = (world.invoice("power", 5), Memo::Paid(IdHash::of("power")));
+        world.wallets[0].disk = world.old_journal(&Past::default(), 7, false);
+        world.spend_all(former, &Default::default(), vec![output], Some(memo))?;
+        world.lose_history();
+        world.upgrade()?;
+        let (of, heir) =
+            (Scope { head: world.head.id, account: former }, Some(world.address(SIDE)));
+        world.link_as_thief(
+            world.address(MAIN),
+            Note::Memos { of, heir, digest: None, vouches: Vouches::ALL },
+        )?;
+        world.disowned.push(world.head.record(world.address(MAIN)).last);
+        world.serve(0)?;
+        world.pay(0, "power", MAIN)
+    };
+    assert_needs("wallet-disowns-its-own-gaps", Promise::W1, story, is_too_old);
+}
+
+#[test]
+fn what_only_a_disowned_link_adopts_is_adopted_again() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.wallets.truncate(1);
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+        world.settle();
+        world.wait(2)?;
+        let of = Scope { head: world.head.id, account: world.address(MAIN) };
+        world.go_to_next_head()?;
+        world.link_as_thief(of.account, Note::Book { of, last: None })?;
+        world.disowned.push(world.head.record(of.account).last);
+        world.serve(0)?;
+        world.wallets[0].disk = Default::default();
+        world.serve(0)?;
+        world.pay(0, "rent", MAIN)
+    };
+    let is_right = |it: &Reply| is_saved(it) || is_too_old(it);
+    assert_needs("wallet-rests-on-disowned-links", Promise::W1, story, is_right);
+}
