@@ -102,6 +102,7 @@ paths:
         - $ref: "#/components/parameters/address"
         - $ref: "#/components/parameters/subAccounts"
         - $ref: "#/components/parameters/lastSaved"
+        - $ref: "#/components/parameters/keptFrom"
         - $ref: "#/components/parameters/asset"
       responses:
         "200":
@@ -223,6 +224,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/owner"
         - $ref: "#/components/parameters/lastSaved"
+        - $ref: "#/components/parameters/keptFrom"
         - $ref: "#/components/parameters/asset"
       responses:
         "200":
@@ -400,6 +402,46 @@ paths:
       responses:
         "200":
           description: In Borsh, a list of rounds, each with an optional certificate
+          content: { application/octet-stream: {} }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/mentions:
+    get:
+      operationId: mentions
+      summary: List the snapshots in which a party's money may have moved
+      description: Give one of `address` and `owner`.
+      x-scope: read
+      parameters:
+        - { name: address, in: query, schema: { $ref: "#/components/schemas/Address" } }
+        - { name: owner, in: query, schema: { $ref: "#/components/schemas/Bytes32" } }
+        - $ref: "#/components/parameters/subAccounts"
+        - { name: after, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+        - { name: last, in: query, required: true, schema: { $ref: "#/components/schemas/Count" } }
+      responses:
+        "200":
+          description: Those up to `next`, which is the next request's `after`
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshots, next]
+                properties:
+                  snapshots: { type: array, items: { $ref: "#/components/schemas/Count" } }
+                  next: { $ref: "#/components/schemas/Count" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/excerpts:
+    get:
+      operationId: excerpts
+      summary: Get some saved rounds in full, with the headers that lead from each to a certificate
+      x-scope: read
+      parameters:
+        - name: snapshots
+          in: query
+          required: true
+          description: Up to 1,000 rising numbers, with commas between. The reply may have only the first few.
+          schema: { type: string }
+      responses:
+        "200":
+          description: As for `/v1/rounds`, but a round that was not asked for has no events or transfers
           content: { application/octet-stream: {} }
         default: { $ref: "#/components/responses/Error" }
   /v1/status:
@@ -607,6 +649,11 @@ components:
       in: query
       description: Answers from the last snapshot that this member knows to be saved, and asks no peer.
       schema: { type: boolean, default: false }
+    keptFrom:
+      name: kept_from
+      in: query
+      description: As `last_saved`, but from the earliest snapshot at or after this one whose balances the member has kept, if there is any.
+      schema: { $ref: "#/components/schemas/Count" }
     subAccounts:
       name: sub_accounts
       in: query

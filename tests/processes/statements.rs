@@ -149,7 +149,9 @@ async fn statements_and_archives_ask_again_for_history_that_is_on_its_way() {
     let http = http.build().unwrap();
     let slow_member = move |request: Request| async move {
         let (uri, token) = (request.uri().clone(), request.headers()["authorization"].clone());
-        let is_history = ["/rounds", "/payments"].iter().any(|it| uri.path().ends_with(it));
+        let is_history = ["/rounds", "/payments", "/mentions", "/excerpts"]
+            .iter()
+            .any(|it| uri.path().ends_with(it));
         if is_history && !asked.lock().unwrap().remove(&uri) {
             asked.lock().unwrap().insert(uri);
             let error = json!({ "error": { "code": "not_here_yet", "message": "ask again" } });

@@ -78,6 +78,9 @@ pub struct BalanceQuery {
     /// Asks for a [`SavedBalance`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub last_saved: bool,
+    /// Likewise, but for the earliest snapshot from this one on whose balances the member has kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -86,6 +89,9 @@ pub struct OwnerBalanceQuery {
     /// Asks for a [`SavedBalance`].
     #[serde(default)]
     pub last_saved: bool,
+    /// Likewise, but for the earliest snapshot from this one on whose balances the member has kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kept_from: Option<u64>,
 }
 
 /// A balance in the last snapshot that the member knows to be saved. It has asked no peer.

@@ -171,7 +171,7 @@ impl Client {
 
     /// The account's money together with its sub-accounts'.
     pub async fn account_balance(&self, account: &Address) -> Result<Balance, Error> {
-        let query = BalanceQuery { sub_accounts: true, last_saved: false };
+        let query = BalanceQuery { sub_accounts: true, ..BalanceQuery::default() };
         self.json(self.get_in_asset(&format!("/v1/addresses/{account}/balance")).query(&query))
             .await
     }
@@ -234,14 +234,33 @@ impl Client {
         address: &Address,
         sub_accounts: bool,
     ) -> Result<SavedBalance, Error> {
-        let query = BalanceQuery { sub_accounts, last_saved: true };
+        self.kept_balance(address, sub_accounts, None).await
+    }
+
+    /// That of the earliest snapshot from `kept_from` on for which the member has kept it, or else
+    /// the last saved one.
+    pub async fn kept_balance(
+        &self,
+        address: &Address,
+        sub_accounts: bool,
+        kept_from: Option<u64>,
+    ) -> Result<SavedBalance, Error> {
+        let query = BalanceQuery { sub_accounts, last_saved: true, kept_from };
         self.json(self.get_in_asset(&format!("/v1/addresses/{address}/balance")).query(&query))
             .await
     }
 
-    /// Likewise.
+    /// As [`Self::saved_balance`].
     pub async fn saved_owner_balance(&self, owner: &PublicKey) -> Result<SavedBalance, Error> {
-        let query = OwnerBalanceQuery { last_saved: true };
+        self.kept_owner_balance(owner, None).await
+    }
+
+    pub async fn kept_owner_balance(
+        &self,
+        owner: &PublicKey,
+        kept_from: Option<u64>,
+    ) -> Result<SavedBalance, Error> {
+        let query = OwnerBalanceQuery { last_saved: true, kept_from };
         self.json(self.get_in_asset(&format!("/v1/owners/{owner}/balance")).query(&query)).await
     }
 
@@ -302,6 +321,21 @@ impl Client {
     pub async fn rounds(&self, query: SnapshotsQuery) -> Result<Vec<AppliedRound>, Error> {
         let request = waiting(self.binary("/v1/rounds"), query.wait_ms).query(&query);
         self.page(request, sizes::ROUNDS, from_binary, |page: &Vec<_>| !page.is_empty()).await
+    }
+
+    /// The snapshots in which a party's money may have moved. It is the member's word.
+    pub async fn mentions(
+        &self,
+        query: headwater_api::MentionsQuery,
+    ) -> Result<headwater_api::Mentions, Error> {
+        self.json(self.get("/v1/mentions").query(&query)).await
+    }
+
+    /// The first few of those rounds, with the headers that lead to certificates. Not yet verified.
+    pub async fn excerpts(&self, snapshots: &[u64]) -> Result<Vec<AppliedRound>, Error> {
+        let query = headwater_api::ExcerptsQuery { snapshots: snapshots.into() };
+        self.page(self.binary("/v1/excerpts").query(&query), sizes::ROUNDS, from_binary, |_| true)
+            .await
     }
 
     /// The payments in and out of this address, and of its sub-accounts if the query asks.

@@ -66,7 +66,7 @@ pub enum Basis {
     Certificate,
     /// All movements since the empty head.
     History,
-    /// The member's present balance, less the movements since.
+    /// A later balance that the member has kept, less the movements up to it.
     Member,
     Given,
 }
@@ -240,16 +240,17 @@ impl Statement {
         if stated == Some(0) {
             return Ok((sum, Basis::Certificate));
         }
-        // It is counted from the nearer end, so a recent period costs the same at any age of the head.
-        let (first, last) = self.source.snapshots().await?.into_inner();
-        let is_late = opening.number > FEW_SNAPSHOTS.max(last / 2);
+        let first = *self.source.snapshots().await?.start();
         if let Source::Member(client) = &self.source
-            && if first == 0 { is_late } else { given.own.is_none() }
+            && if first == 0 { opening.number > FEW_SNAPSHOTS } else { given.own.is_none() }
         {
-            match self.count_back(client, holder).await {
+            // The empty head may be nearer than any balance.
+            let farthest = if first == 0 { 2 * opening.number } else { u64::MAX };
+            match self.count_back(client, holder, farthest).await {
+                Ok(Some(counted)) => return Ok((counted, Basis::Member)),
+                Err(error) if first > 0 => return Err(error),
                 // A member that can give no balance may still have all its history.
-                Err(_) if first == 0 => {}
-                counted => return Ok((counted?, Basis::Member)),
+                _ => {}
             }
         }
         if first == 0 {
@@ -278,24 +279,33 @@ impl Statement {
         Ok((Holding { own, others }, Basis::Given))
     }
 
-    /// The member's last saved balances, each less the movements up to its own snapshot.
-    async fn count_back(&self, member: &Client, holder: &Holder) -> Result<Holding> {
-        let client = member.in_asset(self.unit.asset);
+    /// The next balances that the member has kept, each less the movements up to its own snapshot.
+    /// None if that is past the `farthest`.
+    async fn count_back(
+        &self,
+        member: &Client,
+        holder: &Holder,
+        farthest: u64,
+    ) -> Result<Option<Holding>> {
+        let (client, opening) = (member.in_asset(self.unit.asset), self.opening.0.number);
         let (mut own, mut read_at) = (0, HashMap::new());
         for address in holder.own() {
-            let now = client.saved_balance(address, holder.counts_sub_accounts()).await?;
+            let now =
+                client.kept_balance(address, holder.counts_sub_accounts(), Some(opening)).await?;
             own += i128::from(now.amount);
             read_at.insert(address, now.snapshot);
         }
         let last = read_at.values().copied().max().unwrap_or(0);
         let (mut total, total_at) = match holder.party() {
             Party::Owner(owner) => client
-                .saved_owner_balance(&owner)
+                .kept_owner_balance(&owner, Some(opening))
                 .await
                 .map(|now| (now.amount.into(), now.snapshot))?,
             _ => (own, last),
         };
-        let opening = self.opening.0.number;
+        if last.max(total_at) > farthest {
+            return Ok(None);
+        }
         let is_past = read_at.values().chain([&total_at]).all(|at| *at >= opening);
         ensure!(is_past, "the member's balances are from before snapshot {opening}: try again");
         let mut feed = Feed::new(member, holder.party(), opening, last.max(total_at));
@@ -317,7 +327,7 @@ impl Statement {
                 total -= if number <= total_at { change + in_offers } else { 0 };
             }
         }
-        Ok(Holding { own, others: total - own })
+        Ok(Some(Holding { own, others: total - own }))
     }
 
     /// Headers state each member's total, and that the head starts empty.

@@ -1,23 +1,20 @@
 //! Finds a party's lines between two snapshots. From a member, that costs what the party did: its
-//! feed names the rounds, and several stretches of those are fetched and checked at once.
+//! index names the rounds, and several batches of those are fetched and checked at once.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use headwater_client::Client;
-use headwater_client::api::{HeadMark, MAX_LIMIT, Payment, PaymentsQuery};
+use headwater_client::api::{HeadMark, MAX_LIMIT, Mentions, MentionsQuery, Payment, PaymentsQuery};
 use headwater_format::{Asset, Header, Manifest};
-use headwater_store::{Cursor, Party};
+use headwater_store::{Cursor, Party, check_excerpts};
 
 use crate::chain::Chain;
 use crate::lines::{Line, lines};
 use crate::source::{Source, once_here};
 
-/// Rounds this close together are read in one request, with those between them.
-const NEAR_ROUNDS: u64 = 16;
-const STRETCH_ROUNDS: u64 = 256;
-const STRETCHES_AT_ONCE: usize = 8;
+const BATCH_ROUNDS: usize = 128;
+const BATCHES_AT_ONCE: usize = 8;
 
 /// A party's feed up to a snapshot. It is the member's word.
 pub(crate) struct Feed<'a> {
@@ -77,63 +74,69 @@ impl Source {
         mut visit: impl FnMut(&Header, Vec<Line>) -> Result<()>,
     ) -> Result<()> {
         let Self::Member(client) = self else {
-            let chain = Chain::resume(manifest, from.clone());
-            return self.follow(chain, (party, asset), from.number + 1..=last, visit).await;
+            let mut chain = Chain::resume(manifest, from.clone());
+            while chain.after() < last {
+                let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
+                chain.extend(&rounds)?;
+                for round in rounds.iter().filter(|round| round.header.number <= last) {
+                    visit(&round.header, lines(round, party, asset))?;
+                }
+            }
+            return Ok(());
         };
-        let (mut feed, mut taken) = (Feed::new(client, party, from.number, last), from.number);
-        let (mut stretches, mut reading) = (VecDeque::new(), VecDeque::new());
+        let (mut listed, mut wanted, mut reading) = (from.number, VecDeque::new(), VecDeque::new());
         loop {
-            while reading.len() < STRETCHES_AT_ONCE {
-                let Some(rounds): Option<RangeInclusive<u64>> = stretches.pop_front() else {
-                    let Some(page) = feed.next_page().await? else { break };
-                    stretches = stretches_of(&page, taken);
+            while reading.len() < BATCHES_AT_ONCE && (listed < last || !wanted.is_empty()) {
+                if wanted.len() < BATCH_ROUNDS && listed < last {
+                    let Mentions { snapshots, next } =
+                        mentions(client, party, listed, last).await?;
+                    wanted.extend(snapshots);
+                    listed = next;
                     continue;
-                };
-                // One that follows on from another is checked against that one's last round.
-                let overlap = u64::from(*rounds.start() == taken + 1 && taken > 0);
-                let chain = Chain::new(manifest, rounds.start() - 1 - overlap);
-                let member = Self::Member(client.clone());
-                taken = *rounds.end();
-                reading.push_back(tokio::spawn(async move {
-                    let mut found = Vec::new();
-                    let keep = |header: &Header, lines| {
-                        found.push((header.clone(), lines));
-                        Ok(())
-                    };
-                    member.follow(chain, (party, asset), rounds, keep).await.map(|()| found)
-                }));
+                }
+                let batch = wanted.drain(..wanted.len().min(BATCH_ROUNDS)).collect();
+                reading.push_back(tokio::spawn(lines_in(
+                    client.clone(),
+                    manifest.clone(),
+                    (party, asset),
+                    batch,
+                )));
             }
             let Some(oldest) = reading.pop_front() else { return Ok(()) };
             oldest.await??.into_iter().try_for_each(|(header, lines)| visit(&header, lines))?;
         }
     }
-
-    /// Reads from the chain's last round to the first certificate at or past the end of `wanted`.
-    async fn follow(
-        &self,
-        mut chain: Chain,
-        (party, asset): (Party, Asset),
-        wanted: RangeInclusive<u64>,
-        mut visit: impl FnMut(&Header, Vec<Line>) -> Result<()>,
-    ) -> Result<()> {
-        while chain.after() < *wanted.end() {
-            let rounds =
-                self.rounds_after(chain.after(), Some(wanted.end() - chain.after())).await?;
-            chain.extend(&rounds)?;
-            for round in rounds.iter().filter(|round| wanted.contains(&round.header.number)) {
-                visit(&round.header, lines(round, party, asset))?;
-            }
-        }
-        Ok(())
-    }
 }
 
-fn stretches_of(payments: &[Payment], after: u64) -> VecDeque<RangeInclusive<u64>> {
-    let mut stretches: Vec<RangeInclusive<u64>> = Vec::new();
-    for snapshot in payments.iter().map(|it| it.snapshot).filter(|it| *it > after) {
-        let near = stretches
-            .pop_if(|it| snapshot <= (it.end() + NEAR_ROUNDS).min(it.start() + STRETCH_ROUNDS));
-        stretches.push(near.map_or(snapshot, |near| *near.start())..=snapshot);
+async fn mentions(client: &Client, party: Party, after: u64, last: u64) -> Result<Mentions> {
+    let (address, owner) = match party {
+        Party::Address(it) | Party::Account(it) => (Some(it.into()), None),
+        Party::Owner(it) => (None, Some(it)),
+        Party::Everyone => unreachable!("a statement has a holder"),
+    };
+    let sub_accounts = matches!(party, Party::Account(_));
+    let page =
+        once_here(|| client.mentions(MentionsQuery { address, owner, sub_accounts, after, last }))
+            .await?;
+    let numbers = [after].into_iter().chain(page.snapshots.iter().copied());
+    let is_sound = (after + 1..=last).contains(&page.next)
+        && numbers.chain([page.next + 1]).is_sorted_by(|a, b| a < b);
+    ensure!(is_sound, "the member lists snapshots out of order");
+    Ok(page)
+}
+
+async fn lines_in(
+    client: Client,
+    manifest: Manifest,
+    (party, asset): (Party, Asset),
+    wanted: Vec<u64>,
+) -> Result<Vec<(Header, Vec<Line>)>> {
+    let mut found = Vec::new();
+    while let left @ [first, ..] = &wanted[found.len()..] {
+        let rounds = once_here(|| client.excerpts(left)).await?;
+        let whole = check_excerpts(&manifest, &rounds, left)?;
+        ensure!(!whole.is_empty(), "snapshot {first} is missing");
+        found.extend(whole.into_iter().map(|it| (it.header.clone(), lines(it, party, asset))));
     }
-    stretches.into()
+    Ok(found)
 }

@@ -25,7 +25,7 @@ impl FromRequestParts<Arc<App>> for PathAddress {
     }
 }
 
-fn in_head(address: HeadAddress, head: HeadId) -> Result<Address> {
+pub fn in_head(address: HeadAddress, head: HeadId) -> Result<Address> {
     address.in_head(head).map_err(|other| Problem::bad_request(other.to_string()))
 }
 

@@ -21,7 +21,7 @@ const MAX_HISTORY_IDS: usize = 50_000;
 pub const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 const GAP_WAIT: Duration = Duration::from_secs(5);
 const DOWNLOAD_WAIT: Duration = Duration::from_secs(5);
-const DOWNLOAD_POLL: Duration = Duration::from_millis(20);
+const DOWNLOAD_POLLS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(20)];
 
 impl App {
     /// `number` must be saved.
@@ -128,13 +128,15 @@ impl App {
         is_lacking: fn(&T) -> bool,
     ) -> Result<T> {
         let (db, deadline) = (&self.backend.db, Instant::now() + DOWNLOAD_WAIT);
+        let [mut pause, longest] = DOWNLOAD_POLLS;
         loop {
             let (before, answer) = (db.downloads_ended(), ask().await?);
             let may_come = db.is_downloading() || db.downloads_ended() != before;
             if !is_lacking(&answer) || !may_come || Instant::now() >= deadline {
                 return Ok(answer);
             }
-            sleep(DOWNLOAD_POLL).await;
+            sleep(pause).await;
+            pause = longest.min(2 * pause);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use headwater_api::{ErrorCode, SavedBalance};
 use headwater_format::{AppliedRound, Asset, Hash, Unit};
 use headwater_head::{ReadValue, Reply, Request};
-use headwater_store::{Database, Party};
+use headwater_store::{Database, Horizon, Party};
 use tokio::time::sleep;
 
 use crate::app::App;
@@ -18,8 +18,21 @@ const LOG_PAUSE: Duration = Duration::from_millis(5);
 const LOG_TRIES: usize = 200;
 
 impl App {
-    pub async fn saved_balance(&self, party: Party, unit: Unit) -> Result<SavedBalance> {
-        let asset = unit.asset;
+    /// With `kept_from`, the earliest one from that snapshot on that history has kept, if there is any.
+    pub async fn saved_balance(
+        &self,
+        party: Party,
+        unit: Unit,
+        kept_from: Option<u64>,
+    ) -> Result<SavedBalance> {
+        let (asset, unit, at) =
+            (unit.asset, unit.unless_coin(), Horizon { saved: self.saved(), settled: false });
+        if let Some(first) = kept_from
+            && let Some((snapshot, amount)) =
+                self.read_history(move |db| db.kept_balance(party, asset, first, at)).await?
+        {
+            return Ok(SavedBalance { snapshot, amount, unit, may_be_outdated: true });
+        }
         let pick = |reply| match reply {
             Reply::Executed { round, value: ReadValue::Executed { amount, header } } => {
                 Some((round, header, amount))
@@ -34,7 +47,6 @@ impl App {
                 move |db: &Database| change_since(db, party, asset, snapshot, (round, header));
             if let Some(change) = self.with_db(unsaved).await? {
                 let amount = (i128::from(amount) - change).try_into().expect("it was a balance");
-                let unit = unit.unless_coin();
                 return Ok(SavedBalance { snapshot, amount, unit, may_be_outdated: true });
             }
             sleep(LOG_PAUSE).await;

@@ -7,6 +7,8 @@
 //!
 //! [`Item`]: crate::book::item::Item
 
+mod money;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -15,13 +17,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Header, Manifest, decode, encode};
 use parking_lot::Mutex;
 
+pub use self::money::money_in_image;
 use crate::State;
 use crate::accounts::{FrozenRecords, RecordCount};
 use crate::book::{Contents, FrozenBook, OfferCount};
 use crate::funding::Funding;
+use crate::room::{RecordsMade, WithdrawalLanes};
 use crate::schedule::Schedule;
 
 pub type Pieces<'a> = dyn Iterator<Item = io::Result<Vec<u8>>> + 'a;
+
+/// What follows the common fields in version 3.
+type Rest = (WithdrawalLanes, Contents, RecordsMade, RecordCount, OfferCount);
 
 /// `Rest` differs between the versions.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -146,9 +153,9 @@ impl State {
                 state.book.load(contents, &mut pieces)?;
             }
             [3, summary @ ..] => {
-                let (contents, records, offers): (Contents, RecordCount, OfferCount);
+                let (contents, records, offers);
                 (state.withdrawal_lanes, contents, state.records_made, records, offers) =
-                    state.read_summary(summary)?;
+                    state.read_summary::<Rest>(summary)?;
                 state.funding.load_lists(&mut pieces)?;
                 state.book.load(contents, &mut pieces)?;
                 state.accounts.load(records, &mut pieces)?;

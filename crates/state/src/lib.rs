@@ -40,7 +40,7 @@ pub use crate::checked::{
 pub use crate::excerpt::Excerpt;
 pub use crate::fifo_map::FifoMap;
 use crate::funding::Funding;
-pub use crate::image::Image;
+pub use crate::image::{Image, money_in_image};
 pub use crate::own_lane::{Objection, OwnLane};
 pub use crate::owner_tree::EarlierPages;
 pub use crate::pages::Pages;

@@ -9,6 +9,7 @@ mod checkpoint;
 mod chosen;
 mod database;
 mod disk;
+mod excerpts;
 mod files;
 mod frame;
 mod history;
@@ -42,9 +43,9 @@ pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
-    Backlog, Download, Errand, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED, Objects, Offer,
-    PartName, Share, Thinning, Trust, VolumeConfig, VolumeName, check_rounds, decode_part,
-    encode_part,
+    Backlog, Balances, Download, Errand, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED,
+    Objects, Offer, PartName, Share, Thinning, Trust, VolumeConfig, VolumeName, check_excerpts,
+    check_rounds, decode_part, encode_part,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};

@@ -60,6 +60,23 @@ struct Page<'a, S: Sieve> {
 }
 
 impl Database {
+    /// The next places with any of the keys, and the place up to which there are no others. None if
+    /// there is no key, or that round is not indexed.
+    pub(crate) fn indexed_places(
+        &self,
+        keys: &[Key],
+        from: Place,
+    ) -> Result<Option<(Vec<Place>, Place)>, HistoryError> {
+        let look_up =
+            |key: &Key| self.history().next_places(*key, from, PLACES_AT_ONCE).transpose();
+        let indexed: Option<Vec<_>> = keys.iter().map(look_up).collect();
+        let indexed = indexed.into_iter().flatten().collect::<Result<Vec<_>, _>>()?;
+        let Some(until) = indexed.iter().map(|(_, until)| *until).min() else { return Ok(None) };
+        let all = indexed.into_iter().flat_map(|(places, _)| places);
+        let places: BTreeSet<_> = all.filter(|place| *place < until).collect();
+        Ok(Some((places.into_iter().collect(), until)))
+    }
+
     /// The items at or after `from`, and where the next page starts.
     pub(crate) fn scan<S: Sieve>(
         &self,
@@ -115,13 +132,8 @@ impl<S: Sieve> Page<'_, S> {
 
     /// The next places to read, and the place up to which there are no others.
     fn places(&mut self, from: Place) -> Result<(Vec<Place>, Place), HistoryError> {
-        let look_up = |key| self.db.history().next_places(key, from, PLACES_AT_ONCE).transpose();
-        let indexed: Option<Vec<_>> = self.sieve.keys().into_iter().map(look_up).collect();
-        let indexed = indexed.into_iter().flatten().collect::<Result<Vec<_>, _>>()?;
-        if let Some(until) = indexed.iter().map(|(_, until)| *until).min() {
-            let all = indexed.into_iter().flat_map(|(places, _)| places);
-            let places: BTreeSet<_> = all.filter(|place| *place < until).collect();
-            return Ok((places.into_iter().collect(), until));
+        if let Some(indexed) = self.db.indexed_places(&self.sieve.keys(), from)? {
+            return Ok(indexed);
         }
         let (round, slices) =
             (from.round(), outline_of(&mut self.outline, self.db, from.round())?.slices());

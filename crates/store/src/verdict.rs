@@ -9,11 +9,9 @@ use headwater_format::{
 };
 use headwater_mutants::mutant;
 
+use crate::excerpts::MOST_LINKS;
 use crate::search::{Search, Sighting};
-use crate::{Database, HistoryError, MOST_UNCERTIFIED, misuse};
-
-/// More than all sources together can leave between two certificates, as history is filled in.
-const MOST_LINKS: u64 = 24 * MOST_UNCERTIFIED;
+use crate::{Database, HistoryError, misuse};
 
 /// The snapshot that a question is answered at. Later rounds are ignored.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

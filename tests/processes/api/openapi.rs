@@ -120,6 +120,13 @@ async fn every_path_answers_as_the_openapi_file_says() {
             checker.assert_error(plain, (400, "bad_request"));
             continue;
         }
+        let path = match template.as_str() {
+            "/v1/mentions" => {
+                format!("{path}?address={outsider}&after=0&last={}", answer["snapshot"])
+            }
+            "/v1/excerpts" => format!("{path}?snapshots=1"),
+            _ => path,
+        };
         let reply = checker.call(template, &path, &Value::Null).await;
         match template.as_str() {
             "/metrics" => {

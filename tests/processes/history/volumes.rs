@@ -73,3 +73,32 @@ async fn a_real_s3_server_keeps_a_volume() {
     let (_server, port) = start_seaweed(folder.path()).await;
     Pair::start(|at| s3_at(port, at)).await.assert_restored_by_a_volume().await;
 }
+
+#[tokio::test]
+async fn an_old_statement_opens_from_a_kept_balance() {
+    let mut pair = Pair::start(store_in).await;
+    let (client, own) = (pair.net.client(member(0)).unwrap(), pair.net.address(member(0)));
+    pair.trade(700).await;
+    let from = client.barrier().await.unwrap();
+    let kept = loop {
+        pair.trade(100).await;
+        let now = client.barrier().await.unwrap();
+        let kept = client.kept_balance(&own, false, Some(from)).await.unwrap();
+        assert!(now < from + 5000, "it keeps no balances");
+        if kept.snapshot < now {
+            break kept;
+        }
+    };
+    assert_eq!(kept.amount, DEPOSIT - 1 - PAYEES);
+    // Then the empty head is nearer than the present.
+    pair.trade(kept.snapshot as usize).await;
+    pair.net.send(1, 0, 7).await;
+    let (at, url) = (pair.net.folder(member(0)), pair.net.plan().member(member(0)).api_url());
+    let period = format!("--from {} --to {}", kept.snapshot - 9, kept.snapshot - 8);
+    let statement = run(
+        &at,
+        &format!("statement --owner {} {period} --url {url} --token-file token", own.owner),
+    );
+    assert_eq!(statement["basis"], "member");
+    assert_eq!(statement["opening"]["others_balance"], PAYEES.to_string());
+}

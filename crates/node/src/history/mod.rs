@@ -1,5 +1,6 @@
 //! The threads that copy the log into history, and keep history in order.
 
+mod balances;
 mod bucket;
 mod config;
 mod listing;
@@ -61,6 +62,7 @@ pub(crate) fn spawn(db: &Database, config: &HistoryConfig) -> io::Result<Arc<Not
         }
         db.tidy_history()
     })?;
+    repeat(db, "balances", TIDY_PAUSE, balances::keep_some())?;
     repeat(db, "history", WRITE_PAUSE, Database::write_history_on_threads)
 }
 

@@ -60,9 +60,9 @@ async fn balance(
     InAsset(unit, query): InAsset<BalanceQuery>,
 ) -> Result<Response> {
     let is_whole = query.sub_accounts && !address.is_sub_account();
-    if query.last_saved {
+    if query.last_saved || query.kept_from.is_some() {
         let party = if is_whole { Party::Account(address) } else { Party::Address(address) };
-        return Ok(Json(app.saved_balance(party, unit).await?).into_response());
+        return Ok(Json(app.saved_balance(party, unit, query.kept_from).await?).into_response());
     }
     let request = match is_whole {
         true => Request::AccountBalance { account: address, asset: unit.asset },
@@ -161,8 +161,9 @@ async fn owner_balance(
     Path(owner): Path<PublicKey>,
     InAsset(unit, query): InAsset<OwnerBalanceQuery>,
 ) -> Result<Response> {
-    if query.last_saved {
-        return Ok(Json(app.saved_balance(Party::Owner(owner), unit).await?).into_response());
+    if query.last_saved || query.kept_from.is_some() {
+        return Ok(Json(app.saved_balance(Party::Owner(owner), unit, query.kept_from).await?)
+            .into_response());
     }
     app.read(Request::OwnerTotal { owner, asset: unit.asset }, |snapshot, value| {
         let ReadValue::OwnerTotal(amount) = value else { return None };

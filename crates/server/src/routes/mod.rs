@@ -3,6 +3,7 @@
 mod accounts;
 mod balances;
 mod control;
+mod excerpts;
 mod funding;
 mod health;
 mod links;
@@ -30,7 +31,9 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 14] = [
+const WITH_QUERY: [&str; 16] = [
+    "/mentions",
+    "/excerpts",
     "/ancestors",
     "/horizon",
     "/transfers",
@@ -63,6 +66,7 @@ pub fn router(app: Arc<App>) -> axum::Router {
         .merge(links::routes())
         .merge(snapshots::routes())
         .merge(rounds::routes())
+        .merge(excerpts::routes())
         .merge(payments::routes())
         .merge(funding::routes())
         .merge(websocket::routes());

@@ -5,6 +5,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State, routing::get};
 use headwater_api::{AncestorsQuery, ErrorCode, SnapshotsQuery};
 use headwater_format::{Ancestor, Certificate};
+use headwater_store::Horizon;
 
 use crate::app::{App, Routes, Shared};
 use crate::extract::{self, Path, Query};
@@ -24,12 +25,17 @@ async fn latest(State(app): Shared) -> Result<Json<Certificate>> {
 }
 
 async fn by_number(State(app): Shared, Path(number): Path<u64>) -> Result<Json<Certificate>> {
-    // Another member may have told the client of it a moment before this one knows it is saved.
-    if number > app.saved() && number > app.barrier().await? {
-        let message = format!("snapshot {number} is not saved yet: try again later");
+    saved_through(&app, number).await?;
+    app.certificate(number).await.map(Json)
+}
+
+/// Another member may have told the client of `last` a moment before this one knows that it is saved.
+pub async fn saved_through(app: &App, last: u64) -> Result<Horizon> {
+    if last > app.saved() && last > app.barrier().await? {
+        let message = format!("snapshot {last} is not saved yet: try again later");
         return Err(Problem::new(ErrorCode::NotSaved, message));
     }
-    app.certificate(number).await.map(Json)
+    Ok(Horizon { saved: app.saved().max(last), settled: false })
 }
 
 async fn ancestors(

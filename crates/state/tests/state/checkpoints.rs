@@ -11,6 +11,18 @@ use crate::fixture::*;
 use crate::traffic::Traffic;
 use crate::version_1::old_image;
 
+fn assert_money_is_read_from(image: &[Vec<u8>], state: &State) {
+    let mut totals = std::collections::BTreeMap::<_, u64>::new();
+    let visit = |Entry { amount, address, asset }, is_offer| {
+        assert!(is_offer || state.balance(&address, asset).0 == amount);
+        *totals.entry((address.owner, asset)).or_default() += amount;
+    };
+    headwater_state::money_in_image(image.iter().cloned().map(Ok), visit).unwrap();
+    assert!(totals.iter().all(|((owner, asset), it)| state.owner_total(owner, *asset) == *it));
+    let held: u128 = state.header().all_totals().map(|it| it.deposited - it.withdrawn).sum();
+    assert_eq!(totals.into_values().map(u128::from).sum::<u128>(), held);
+}
+
 /// One member reads each image at once. Another, with another hash seed, reads it a few pieces at a
 /// time between rounds. A third restarts from each image.
 fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
@@ -35,6 +47,9 @@ fn three_members_agree(seed: u64, owners: u64, size: usize) -> usize {
             restarted = restore(&manifest, rng.random(), &expected).unwrap();
             assert_eq!((restarted.header(), frozen(&restarted)), (&result.header, None));
             assert_same_money(&restarted, &traffic.model, &manifest);
+            if result.header.version_number() == 3 {
+                assert_money_is_read_from(&expected, &restarted);
+            }
         }
         assert_eq!(restarted.pending_checkpoint(), prompt.pending_checkpoint());
         for _ in 0..rng.random_range(0..=expected.len() / 2) {

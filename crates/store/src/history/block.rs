@@ -2,14 +2,14 @@
 //!
 //! A round is cut into slices, so that reading one transfer costs the same however large its round.
 
-use std::{io, ops::Range};
+use std::{cell::RefCell, io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
     AppliedRound, AppliedTransfer, Certificate, Debit, Hash, HeadEvent, Header,
 };
 use memchr::memmem::Finder;
-use zstd::bulk::Compressor;
+use zstd::bulk::{Compressor, Decompressor};
 
 use super::kept::KeptRound;
 use super::zstd_frame;
@@ -28,6 +28,10 @@ const MAX_BLOCK_BYTES: u64 = 16 << 20;
 const COMPRESSION_LEVEL: i32 = -7;
 /// A full block of so few slices is nearly all transfers, and a sign of heavy traffic.
 const HEAVY_SLICES: usize = 4;
+
+thread_local! {
+    static UNPACKER: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// One slice of one round.
 #[derive(
@@ -152,7 +156,9 @@ impl Block {
     pub fn unpack(packed: &[u8]) -> io::Result<Self> {
         let size = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten();
         let size = size.filter(|size| *size <= MAX_BLOCK_BYTES);
-        let bytes = size.and_then(|size| zstd::bulk::decompress(packed, size as usize).ok());
+        let unpack =
+            |size| UNPACKER.with_borrow_mut(|it| it.decompress(packed, size as usize).ok());
+        let bytes = size.and_then(unpack);
         bytes.map(Self).ok_or_else(|| damaged("a block of history cannot be unpacked"))
     }
 

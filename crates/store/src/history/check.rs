@@ -1,8 +1,8 @@
 //! Checks rounds from anyone against their headers, and the headers against each other.
 
 use headwater_format::{
-    Address, AppliedRound, AppliedTransfer, Claim, Hash, Header, HeaderChain, Manifest, TransferId,
-    all_valid, merkle, record_hash,
+    Address, AppliedRound, AppliedTransfer, BrokenChain, Claim, Hash, Header, HeaderChain,
+    Manifest, TransferId, all_valid, merkle, record_hash,
 };
 
 use crate::{Party, movements};
@@ -19,36 +19,76 @@ pub struct FalseRound {
 /// This ties all to the last header. The caller must have a reason to trust that one.
 pub fn check_rounds<'a>(
     manifest: &Manifest,
-    mut previous: Option<&'a Header>,
+    previous: Option<&'a Header>,
     rounds: &'a [AppliedRound],
 ) -> Result<Vec<Vec<TransferId>>, FalseRound> {
-    let mut chain = HeaderChain::new(manifest, previous);
-    let (mut claims, mut all_ids) = (Vec::new(), Vec::new());
+    let mut claims = Vec::new();
+    let ids = check_stretch(manifest, previous, rounds, |_| true, &mut claims)?;
+    require_signed(rounds, &claims).map(|()| ids)
+}
+
+/// For what [`crate::Database::excerpts`] gave. Returns the first few of the `wanted` rounds, each of
+/// which every member has signed, or a later one that follows from it.
+pub fn check_excerpts<'a>(
+    manifest: &Manifest,
+    rounds: &'a [AppliedRound],
+    wanted: &[u64],
+) -> Result<Vec<&'a AppliedRound>, FalseRound> {
+    let is_wanted = |round: &AppliedRound| wanted.binary_search(&round.header.number).is_ok();
+    let (whole, mut claims) =
+        (Vec::from_iter(rounds.iter().filter(|it| is_wanted(it))), Vec::new());
+    for (at, round) in whole.iter().enumerate() {
+        require(round, wanted.get(at) == Some(&round.header.number), "it is out of turn")?;
+    }
+    for stretch in rounds.split_inclusive(|round| round.certificate.is_some()) {
+        let last = &stretch[stretch.len() - 1];
+        require(last, last.certificate.is_some(), "no certificate backs it")?;
+        check_stretch(manifest, None, stretch, is_wanted, &mut claims)?;
+    }
+    require_signed(rounds, &claims).map(|()| whole)
+}
+
+/// Checks all headers, and the contents of each round that `is_whole`. Signatures go to `claims`.
+fn check_stretch<'a>(
+    manifest: &Manifest,
+    mut previous: Option<&'a Header>,
+    rounds: &'a [AppliedRound],
+    is_whole: impl Fn(&AppliedRound) -> bool,
+    claims: &mut Vec<Claim>,
+) -> Result<Vec<Vec<TransferId>>, FalseRound> {
+    let (mut chain, mut all_ids) = (HeaderChain::new(manifest, previous), Vec::new());
     for round in rounds {
         let AppliedRound { header, certificate, transfers, .. } = round;
-        let fail = |why: &str| FalseRound { number: header.number, why: why.into() };
-        let require = |holds: bool, why| if holds { Ok(()) } else { Err(fail(why)) };
         let signatures = chain.push(header, certificate.as_ref());
-        claims.extend(signatures.map_err(|why| fail(&why.to_string()))?);
+        let fail = |why: BrokenChain| FalseRound { number: header.number, why: why.to_string() };
+        claims.extend(signatures.map_err(fail)?);
+        let before = previous.replace(header);
+        if !is_whole(round) {
+            continue;
+        }
         let ids: Vec<_> = transfers.iter().map(|applied| applied.transfer.id()).collect();
         require(
+            round,
             names_transfers(header, ids.iter().map(|id| Hash(id.0)).collect()),
             "its transfers are not those that its header names",
         )?;
         let is_recorded = match header.record() {
             Some(record) => Some(record) == record_of(round),
-            None => is_plausible(manifest.first(), previous, round, &ids, &mut claims),
+            None => is_plausible(manifest.first(), before, round, &ids, claims),
         };
-        require(is_recorded, "its record of payers, signatures or deposits is wrong")?;
+        require(round, is_recorded, "its record of payers, signatures or deposits is wrong")?;
         all_ids.push(ids);
-        previous = Some(header);
     }
-    match previous.filter(|_| !all_valid(&claims)) {
-        Some(last) => {
-            Err(FalseRound { number: last.number, why: "a signature up to it is wrong".into() })
-        }
-        None => Ok(all_ids),
-    }
+    Ok(all_ids)
+}
+
+fn require(round: &AppliedRound, holds: bool, why: &str) -> Result<(), FalseRound> {
+    if holds { Ok(()) } else { Err(FalseRound { number: round.header.number, why: why.into() }) }
+}
+
+fn require_signed(rounds: &[AppliedRound], claims: &[Claim]) -> Result<(), FalseRound> {
+    let why = "a signature up to it is wrong";
+    rounds.last().map_or(Ok(()), |last| require(last, all_valid(claims), why))
 }
 
 pub(super) fn names_transfers(header: &Header, ids: Vec<Hash>) -> bool {

@@ -255,8 +255,12 @@ impl Database {
         let top = |posting: &Posting| (posting.hash >> (HASH_BITS - u32::BITS)) as u32;
         let sorted = sorted_by_hash(&postings, top, Posting::rank);
         drop(postings);
+        let last = rounds.end - 1;
         let mut writer = self.create_run(draft.into(), &with(RangeSet::new(), rounds))?;
         writer.extend(&sorted)?;
+        if let Some(balances) = self.take_balances(last) {
+            balances.postings(last).try_for_each(|postings| writer.extend(&postings))?;
+        }
         history.replace_runs(&[], Some(writer.finish(&*history.disk)?));
         Ok(())
     }

@@ -1,14 +1,19 @@
 //! What the index of history is asked for, and what it holds.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_format::{Address, EntryId, EventKind, PublicKey, TransferId, TransferView};
+use headwater_format::{
+    Address, Asset, EntryId, EventKind, PublicKey, TransferId, TransferView, encode,
+};
 
 use super::block::{Place, SLICE_TRANSFERS};
 use super::kept::KeptRound;
+use crate::Party;
 use crate::frame::checksum;
 
 /// With 2^40 keys, one look-up in 256 reads a slice in vain.
 pub const HASH_BITS: u32 = 48;
+/// Two parties that shared a hash would get a wrong balance, so theirs are longer, and lie above the others.
+pub const BALANCE_BITS: u32 = 60;
 
 #[derive(Debug, Clone, Copy)]
 pub enum Key {
@@ -21,6 +26,9 @@ pub enum Key {
     /// A link of this book.
     Book(Address),
     Owner(PublicKey),
+    /// These two hold [amounts](super::balances): the number of a snapshot, and a balance there.
+    Balances,
+    Balance(Party, Asset),
 }
 
 impl Key {
@@ -38,9 +46,15 @@ impl Key {
             Self::Address(address) => of_keys(3 | u64::from(address.number) << u8::BITS, address),
             Self::SubAccounts(account) => of_keys(4, account),
             Self::Book(book) => of_keys(5, book),
+            Self::Balances => return 1 << HASH_BITS,
+            Self::Balance(party, asset) => return balance_hash(secret, *party, *asset),
         };
         whole >> (u64::BITS - HASH_BITS)
     }
+}
+
+fn balance_hash(secret: u64, party: Party, asset: Asset) -> u64 {
+    1 << BALANCE_BITS | checksum(secret, 6, &encode(&(party, asset))) >> (u64::BITS - BALANCE_BITS)
 }
 
 /// Says that a key with this hash is in that slice.

@@ -4,6 +4,7 @@
 //! written once, under a draft's name, and its final name says what it holds.
 
 mod aside;
+mod balances;
 mod block;
 mod check;
 mod drawers;
@@ -38,8 +39,9 @@ use std::{io, sync::Arc};
 use headwater_format::HeadId;
 use parking_lot::Mutex;
 
+pub use balances::Balances;
 pub(crate) use block::{Outline, Place};
-pub use check::{FalseRound, check_rounds};
+pub use check::{FalseRound, check_excerpts, check_rounds};
 pub use fill::{Filled, Trust};
 pub(crate) use holdings::with;
 pub(crate) use keys::{Key, Posting};
@@ -105,6 +107,8 @@ pub(crate) struct History {
     volumes: volumes::Volumes,
     unread_runs: Mutex<index::UnreadRuns>,
     recent: Mutex<index::Recent>,
+    /// Until a run takes them.
+    balances: Mutex<Option<Balances>>,
     cache: Mutex<read::Cache>,
     writing: Mutex<Option<write::OpenPart>>,
     shares: share::Shares,
@@ -161,6 +165,7 @@ impl History {
             index: Mutex::new(Arc::new(index)),
             unread_runs: Mutex::new(unread_runs),
             recent: Mutex::default(),
+            balances: Mutex::default(),
             cache: Mutex::default(),
             writing: Mutex::default(),
             shares: share::Shares::default(),

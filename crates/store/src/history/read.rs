@@ -165,16 +165,31 @@ impl Database {
         }
     }
 
-    /// [`Self::applied_round`] in Borsh, which costs far less than decoding it, and whether it has a certificate.
-    pub(super) fn encoded_round(&self, number: u64) -> Result<(Vec<u8>, bool)> {
-        let (certificate, outline) = (self.saved_certificate(number)?, self.outline(number)?);
-        let mut bytes = encode(&(&outline.header, &certificate, &outline.events, 0u32));
-        let (start, mut count) = (bytes.len(), 0);
+    /// With the certificate that is at hand beside it. The log may have one that a part has left out.
+    pub(crate) fn opening(&self, number: u64) -> Result<(Outline, Option<Certificate>)> {
+        match self.source(number, 0)? {
+            Source::Part(block) if number + super::MOST_UNCERTIFIED < self.saved().saved => {
+                Ok(slice_in(&block, Place::new(number, 0))?.opening()?)
+            }
+            _ => Ok((self.outline(number)?, self.saved_certificate(number)?)),
+        }
+    }
+
+    /// Adds an [`AppliedRound`] in Borsh, which costs far less than decoding it.
+    pub(crate) fn write_round(
+        &self,
+        outline: &Outline,
+        certificate: &Option<Certificate>,
+        bytes: &mut Vec<u8>,
+    ) -> Result<()> {
+        bytes.extend(encode(&(&outline.header, certificate, &outline.events, 0u32)));
+        let (number, start, mut count) = (outline.header.number, bytes.len(), 0);
         for slice in outline.slices() {
             let Source::Part(block) = self.source(number, slice)? else {
-                return self
-                    .applied_round(number)
-                    .map(|it| (encode(&it), it.certificate.is_some()));
+                let transfers = self.slice(outline, slice)?;
+                transfers.iter().try_for_each(|it| borsh::to_writer(&mut *bytes, it))?;
+                count += transfers.len() as u32;
+                continue;
             };
             let (more, transfers) =
                 slice_in(&block, Place::new(number, slice))?.encoded_transfers()?;
@@ -182,7 +197,7 @@ impl Database {
             count += more;
         }
         bytes[start - size_of::<u32>()..start].copy_from_slice(&count.to_le_bytes());
-        Ok((bytes, certificate.is_some()))
+        Ok(())
     }
 
     /// Memory first, and then a local part, as the log is read a whole round at a time.

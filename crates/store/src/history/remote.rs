@@ -15,10 +15,12 @@ use super::volumes::Errands;
 use super::{History, HistoryError};
 use crate::Database;
 
-/// Fetched together: about a mebibyte.
-const GROUP_BLOCKS: usize = 16;
-const CACHED_GROUPS: NonZero<usize> = NonZero::new(48).unwrap();
-const MAX_WANTED_GROUPS: usize = 64;
+/// Fetched together: about a quarter of a mebibyte.
+const GROUP_BLOCKS: usize = 4;
+/// Fetched at once for a reader that goes through a part in order.
+const GROUPS_IN_A_ROW: usize = 4;
+const CACHED_GROUPS: NonZero<usize> = NonZero::new(192).unwrap();
+const MAX_WANTED_GROUPS: usize = 128;
 
 /// Some blocks of a stored part, which a reader waits for.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -121,11 +123,24 @@ impl History {
         if !remote.has_store() {
             drop(remote);
             self.holdings.lock().note_fetch(rounds_of(group, table, part), false);
-        } else if remote.awaited.len() < MAX_WANTED_GROUPS && remote.awaited.insert((part, group)) {
-            let blocks = blocks_of(group, table);
-            let bytes = table.bytes_of(blocks.start).start..table.bytes_of(blocks.end - 1).end;
-            remote.wanted.push(Download { part, bytes, group });
-            remote.wake();
+            return None;
+        }
+        let has =
+            |group: Option<usize>| group.is_some_and(|it| remote.groups.contains(&(part, it)));
+        let row = match (has(group.checked_sub(1)), has(Some(group + 1))) {
+            (true, _) => group..table.blocks().div_ceil(GROUP_BLOCKS).min(group + GROUPS_IN_A_ROW),
+            (_, true) => (group + 1).saturating_sub(GROUPS_IN_A_ROW)..group + 1,
+            _ => group..group,
+        };
+        for group in [group].into_iter().chain(row) {
+            let is_wanted =
+                remote.awaited.len() < MAX_WANTED_GROUPS && !remote.groups.contains(&(part, group));
+            if is_wanted && remote.awaited.insert((part, group)) {
+                let blocks = blocks_of(group, table);
+                let bytes = table.bytes_of(blocks.start).start..table.bytes_of(blocks.end - 1).end;
+                remote.wanted.push(Download { part, bytes, group });
+                remote.wake();
+            }
         }
         None
     }

@@ -79,10 +79,13 @@ impl Database {
 
     /// The same in Borsh, and whether it has a certificate.
     pub fn encoded_proven_round(&self, number: u64) -> Result<(Vec<u8>, bool), HistoryError> {
-        self.require_proven(number).and_then(|()| self.encoded_round(number))
+        self.require_proven(number)?;
+        let (certificate, mut bytes) = (self.saved_certificate(number)?, Vec::new());
+        self.write_round(&self.outline(number)?, &certificate, &mut bytes)?;
+        Ok((bytes, certificate.is_some()))
     }
 
-    fn require_proven(&self, number: u64) -> Result<(), HistoryError> {
+    pub(crate) fn require_proven(&self, number: u64) -> Result<(), HistoryError> {
         if self.history().unproven().contains(&number) { Err(self.lack_of(number)) } else { Ok(()) }
     }
 

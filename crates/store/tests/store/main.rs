@@ -20,6 +20,7 @@ mod other_files;
 mod payments;
 mod recycling;
 mod settled;
+mod statements;
 mod stored_format;
 mod unreadable;
 mod volumes;

@@ -15,6 +15,7 @@ use crate::head::*;
 use crate::history::{NOT_HERE_YET, Past, files, fill, let_ledger_pass};
 use crate::model::{MANIFEST, saved};
 use crate::object_store::upload;
+use crate::statements::{assert_kept, keep_balances};
 
 const ROUNDS: u64 = 900;
 const CONFIG: VolumeConfig = VolumeConfig { key: [5; 32], least_bytes: 1 << 10 };
@@ -68,7 +69,7 @@ struct Rig {
 
 impl Rig {
     fn uploaded(rounds: u64) -> Self {
-        let peer = Past::new(Head::busy(), rounds);
+        let peer = Past::with_pauses(Head::busy(), rounds, keep_balances);
         peer.head.db.flush_history().unwrap();
         let bucket = Arc::new(Bucket {
             objects: Mutex::default(),
@@ -275,6 +276,7 @@ fn a_new_disk_takes_only_its_own_labels_and_then_answers_for_all_history() {
     rig.bucket.calls_left.store(u64::MAX, Relaxed);
     rig.restart();
     rig.assert_whole();
+    assert_kept(ROUNDS, |ask| rig.patiently(ask));
 }
 
 #[test]

@@ -9,11 +9,11 @@ use headwater_format::{decode, encode};
 
 use super::{Objects, Volume};
 use crate::history::block::Place;
-use crate::history::keys::{HASH_BITS, Posting};
+use crate::history::keys::{BALANCE_BITS, Posting};
 use crate::history::part::{PartName, Table};
 use crate::{Database, damaged, if_sound};
 
-const FIRST_HASH: u64 = 1 << HASH_BITS;
+const FIRST_HASH: u64 = 2 << BALANCE_BITS;
 const WORD_BYTES: usize = 4;
 const WORDS: u64 = (size_of::<PartName>() / WORD_BYTES) as u64;
 

@@ -11,6 +11,7 @@ use super::{Objects, Volume};
 use crate::Database;
 use crate::history::block::Place;
 use crate::history::index::find;
+use crate::history::keys::HASH_BITS;
 use crate::history::{History, Key};
 
 const MOST_ERRANDS: usize = 1024;
@@ -166,7 +167,7 @@ impl Database {
                 let found =
                     history.or_give_up(volume, find(&run, hash, range.clone(), PLACES_AT_ONCE))?;
                 range.end = found.get(PLACES_AT_ONCE - 1).map_or(range.end, |last| last.next());
-                let first = found.first().copied();
+                let first = found.first().copied().filter(|_| hash >> HASH_BITS == 0);
                 history.remote.lock().errands.keep((volume.label.name.id, hash), (range, found));
                 first
             }
