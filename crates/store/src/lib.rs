@@ -44,8 +44,8 @@ pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
 pub use history::{
     Backlog, Balances, Download, Errand, FalseRound, Filled, HistoryError, MOST_UNCERTIFIED,
-    Objects, Offer, PartName, Share, Thinning, Trust, VolumeConfig, VolumeName, check_excerpts,
-    check_rounds, decode_part, encode_part,
+    OFFER_BYTES, Objects, Offer, PartName, Share, Thinning, Trust, VolumeConfig, VolumeName,
+    check_excerpts, check_rounds, decode_part, encode_part,
 };
 pub use lens::Lens;
 pub use links::{Bookmark, LinkPage};

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use headwater_format::{AppliedRound, Manifest};
+use headwater_format::{AppliedRound, Manifest, encoded_len};
 use headwater_store::{Database, Filled, MOST_UNCERTIFIED, Trust};
 
 use super::compare::{Offers, needs_comparing};
@@ -56,6 +56,8 @@ pub(crate) struct FillProgress {
     pub filled: io::Result<Option<Taking>>,
     /// As in [`FillJob`], if the part was taken.
     pub uncertified: u64,
+    /// The rounds of one source's offer, and their bytes.
+    pub taken: Option<(Range<u64>, u64)>,
     pub wanted: Option<Range<u64>>,
     /// The object store is being asked for the newest of them.
     pub awaits_store: bool,
@@ -76,6 +78,11 @@ fn count_uncertified(before: u64, rounds: &[AppliedRound]) -> Option<u64> {
     (count.max(longest as u64) <= MOST_UNCERTIFIED).then_some(count)
 }
 
+fn extent_of(rounds: &[AppliedRound]) -> Option<(Range<u64>, u64)> {
+    let numbers = rounds.first()?.header.number..rounds.last()?.header.number + 1;
+    Some((numbers, rounds.iter().map(encoded_len).sum::<usize>() as u64))
+}
+
 impl FillJob {
     pub(super) fn run(self, db: &Database) -> FillProgress {
         let Self { step, mut uncertified } = self;
@@ -92,6 +99,7 @@ impl FillJob {
             uncertified = count;
             db.fill_on_word(manifest, rounds, trust).map(|it| Some(Taking::Done(it)))
         };
+        let mut taken = None;
         let filled = match step {
             FillStep::Look => Ok(None),
             FillStep::Take { manifest, part, .. } => {
@@ -99,7 +107,10 @@ impl FillJob {
                     Ok(it) if !is_trusted && needs_comparing(&it) => {
                         Ok(Some(Taking::Uncompared(part)))
                     }
-                    rounds => take(&manifest, rounds.map(|it| (it, trust)).map_err(Taking::Done)),
+                    rounds => {
+                        taken = rounds.as_deref().ok().and_then(extent_of);
+                        take(&manifest, rounds.map(|it| (it, trust)).map_err(Taking::Done))
+                    }
                 })
             }
             FillStep::TakeIfAgreed { manifest, offers } => {
@@ -125,6 +136,7 @@ impl FillJob {
         FillProgress {
             filled,
             uncertified,
+            taken,
             wanted,
             awaits_store,
             history_from,

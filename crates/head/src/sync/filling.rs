@@ -1,6 +1,6 @@
-//! Fills in history behind the running head, one offer at a time.
+//! Fills in history behind the running head. It takes one offer at a time, and asks [`ahead`] for more.
 //!
-//! Invariants: at most one request or job is under way. Peers take turns, so that none decides what
+//! Invariants: at most one job is under way. Peers take turns, so that none decides what
 //! this member keeps. History counts as gone only once every peer, and each of a leader's mates, has
 //! said that it lacks it. A follower asks its mates instead, and gives up only what one of
 //! them has. Once the head has ended, those that are out of reach are not waited for: they may never
@@ -8,6 +8,7 @@
 //! payers count only if all have it. No source gives more rounds without a certificate than an honest one can have. Below a gap, only a
 //! mate's rounds are taken with no header to lead down to them.
 
+mod ahead;
 #[cfg(test)]
 mod certificate_tests;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use headwater_mutants::mutant;
 use headwater_store::{Filled, Offer};
 
+use self::ahead::{Ahead, Request};
 use super::copies::Copies;
 use super::sources::{Asked, Candidates, Chooser, Source};
 use crate::config::{Identity, LinkId};
@@ -32,7 +34,7 @@ use crate::message::{Fetch, Found};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
 use crate::timing::{
-    LONGEST_REST_US, LOOK_GAP_US, OFFER_GAP_US, OFFER_TIMEOUT_US, SHORTEST_REST_US,
+    LONGEST_REST_US, LOOK_GAP_US, OFFER_GAP_US, OFFER_TIMEOUT_US, SHORTEST_REST_US, SLOW_REPLY_US,
 };
 
 /// After nobody had anything.
@@ -95,13 +97,17 @@ pub(crate) struct Filling {
     /// Nobody had more of a hole, so it is time for one try below a gap.
     is_below_gap_due: bool,
     chooser: Chooser,
+    ahead: Ahead,
+    /// When the offer in turn became that, and whether it was asked for ahead.
+    turn: (u64, bool),
+    was_asked_for_all: bool,
     lacks: BTreeMap<Source, Lack>,
     /// How many rounds each has given since the last certificate, in offers that had none.
     uncertified: BTreeMap<Source, u64>,
     /// Since all sources were last given another chance.
     has_progressed: bool,
     job_began_us: u64,
-    /// How long the last offer took to come.
+    /// How long the last offer was waited for.
     reply_us: u64,
     next_ask_us: u64,
     rests: ExponentialBackoff,
@@ -111,6 +117,9 @@ impl Filling {
     pub fn new(identity: Arc<Identity>) -> Self {
         Self {
             chooser: Chooser::new(&identity),
+            ahead: Ahead::default(),
+            turn: (0, false),
+            was_asked_for_all: false,
             identity,
             stage: Stage::Waiting { until_us: 0 },
             wanted: None,
@@ -171,6 +180,7 @@ impl Filling {
     }
 
     fn start_over(&mut self) {
+        self.ahead.stop();
         self.chooser.forgive_all();
         self.lacks.clear();
         (self.next_ask_us, self.rests) = (0, RESTS.build());
@@ -212,6 +222,10 @@ impl Filling {
             Stage::Working => {}
             Stage::Uncompared(_) | Stage::Comparing { .. } => self.compare(candidates, out),
         }
+        if let Some(wanted) = self.wanted.as_ref().filter(|_| !self.awaits_store) {
+            let awaits_one = matches!(self.stage, Stage::Asked(_));
+            self.ahead.ask(wanted.start, awaits_one, &mut self.chooser, candidates, out);
+        }
     }
 
     fn compare(&mut self, candidates: Candidates, out: &mut Outbox) {
@@ -251,6 +265,21 @@ impl Filling {
     fn ask(&mut self, wanted: Range<u64>, candidates: Candidates, out: &mut Outbox) {
         // Or a liar could take just the turns in which an honest source would send a certificate.
         let owing = Some(self.chooser.current()).filter(|it| self.uncertified.contains_key(it));
+        if owing.is_some() {
+            self.ahead.stop();
+        }
+        self.ahead.ask(wanted.start, false, &mut self.chooser, candidates, out);
+        let early = self.ahead.take(wanted);
+        self.turn = (out.now_us(), early.is_ok());
+        let wanted = match early {
+            Err(rounds) => rounds,
+            Ok(Request { asked, reply, .. }) => {
+                self.chooser.give_turn(asked.source);
+                self.stage = Stage::Asked(asked);
+                reply.into_iter().for_each(|(found, reply_us)| self.on_reply(found, reply_us, out));
+                return out.poll_again();
+            }
+        };
         let source = self.chooser.choose(candidates, |it| Some(it) == owing);
         let source = source.or_else(|| self.chooser.choose(candidates, |_| true));
         let Some(asked) = source.and_then(|it| candidates.ask(it, fetch_of(&wanted), out)) else {
@@ -331,13 +360,24 @@ impl Filling {
                 _ => self.try_later(out),
             };
         }
-        let Stage::Asked(asked) = self.stage else { return };
-        if !asked.is_answered_by(link, fetch) {
-            return;
+        match self.stage {
+            Stage::Asked(asked) if asked.is_answered_by(link, fetch) => {
+                self.on_reply(found, out.now_us() - asked.at_us, out)
+            }
+            _ => self.ahead.on_fetched(link, fetch, found, out),
         }
+    }
+
+    fn on_reply(&mut self, found: Found, reply_us: u64, out: &mut Outbox) {
+        let (Stage::Asked(asked), (since_us, was_early)) = (&self.stage, self.turn) else { return };
+        self.was_asked_for_all =
+            self.wanted.as_ref().is_some_and(|it| asked.is_for(asked.source, fetch_of(it)));
         self.lacks.remove(&asked.source);
-        self.reply_us = out.now_us() - asked.at_us;
-        if asked.is_slow(out) {
+        self.reply_us = out.now_us() - since_us;
+        if was_early {
+            self.ahead.note_reply_time(reply_us);
+        }
+        if reply_us > SLOW_REPLY_US {
             self.chooser.pass_over();
         }
         match found {
@@ -356,6 +396,7 @@ impl Filling {
 
     pub fn reseat(&mut self, identity: Arc<Identity>) {
         (self.chooser, self.identity) = (Chooser::new(&identity), identity);
+        self.ahead = Ahead::default();
         self.lacks.clear();
         self.uncertified.clear();
     }
@@ -369,7 +410,10 @@ impl Filling {
             Ok(None) => {}
             Ok(Some(Taking::Uncompared(first))) => {
                 // The others are asked just what the first was, or not at all.
-                if let Some(wanted) = wanted.clone().filter(|_| wanted == self.wanted) {
+                self.ahead.stop();
+                if let Some(wanted) =
+                    wanted.clone().filter(|_| wanted == self.wanted && self.was_asked_for_all)
+                {
                     let (first_member, others) =
                         (self.chooser.current().member(&self.identity), Vec::new());
                     next = Stage::Uncompared(Offers {
@@ -391,6 +435,10 @@ impl Filling {
             Ok(Some(Taking::BelowGap(Filled::Nothing | Filled::Later))) => {}
             Ok(Some(Taking::Done(Filled::Some))) => {
                 (self.has_progressed, self.rests) = (true, RESTS.build());
+                progress
+                    .taken
+                    .into_iter()
+                    .for_each(|(rounds, bytes)| self.ahead.on_taken(rounds, bytes));
                 match uncertified {
                     0 => self.uncertified.clear(),
                     count => _ = self.uncertified.insert(self.chooser.current(), count),

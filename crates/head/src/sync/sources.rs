@@ -62,6 +62,11 @@ impl Candidates<'_> {
         }
     }
 
+    /// A follower has no lasting link to a peer.
+    pub(super) fn is_called(self, source: Source) -> bool {
+        matches!(source, Source::Peer(_)) && self.links.is_none()
+    }
+
     fn rank(self, source: Source) -> u8 {
         match source {
             Source::Peer(_) if self.links.is_some() => 0,
@@ -137,6 +142,10 @@ impl Chooser {
         });
         self.current = willing.min_by_key(|&it| (candidates.rank(it), it <= self.current, it))?;
         Some(self.current)
+    }
+
+    pub fn give_turn(&mut self, source: Source) {
+        self.current = source;
     }
 
     pub fn pass_over(&mut self) {

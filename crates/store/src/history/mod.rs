@@ -45,7 +45,7 @@ pub use check::{FalseRound, check_excerpts, check_rounds};
 pub use fill::{Filled, Trust};
 pub(crate) use holdings::with;
 pub(crate) use keys::{Key, Posting};
-pub use offer::Offer;
+pub use offer::{OFFER_BYTES, Offer};
 pub use part::{PartName, decode_part, encode_part};
 pub use remote::Download;
 pub(crate) use run::{Run, RunWriter, run_id};
