@@ -264,6 +264,7 @@ async fn start(
         ledger,
         shares_fuel_key,
         plain_cursors_until,
+        cores: config.cores,
         cursor_key,
         data_dir: config.data.clone(),
         stages: outlets.stages.totals(),

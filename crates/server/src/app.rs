@@ -54,6 +54,7 @@ impl App {
             admission: Admission::new(backend.tuning, Instant::now()),
             gauge: Gauge::new(backend.db.clone(), backend.data_dir.clone()),
             subscriptions: Subscriptions::start(backend.db.clone(), backend.saved.clone()),
+            pace: Arc::new(Pace::new(Instant::now().into(), backend.cores)),
             backend,
             limits,
             access: server.access().clone(),
@@ -62,7 +63,6 @@ impl App {
             streams: Pool::new(limits.streams.get().into()),
             budgets: Budgets::new(),
             set_keys: SetKeys::default(),
-            pace: Arc::new(Pace::new(Instant::now().into())),
             stopping: watch::Sender::new(false),
         }
     }

@@ -51,6 +51,8 @@ pub struct Backend {
     pub shares_fuel_key: watch::Receiver<bool>,
     /// Only for earlier snapshots was a limited token ever given cursors with positions.
     pub plain_cursors_until: u64,
+    /// That the node may use.
+    pub cores: usize,
     /// Seals limited tokens' cursors. The same at all of a member's nodes, and known to no client.
     pub cursor_key: [u8; 32],
     /// For reporting free disk space.

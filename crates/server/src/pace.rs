@@ -1,4 +1,4 @@
-//! Holds the readers of old history to a share of one core while the head is busy.
+//! Holds the readers of old history to a share of the cores while the head is busy.
 //!
 //! A reader rests after its read, and keeps its turn meanwhile. Reads that memory answers are free.
 
@@ -16,6 +16,9 @@ const BUSY_BYTES_PER_S: f64 = 500e3;
 const LEAST_CORES: f64 = 0.1;
 /// About three times what it costs to read that much, so that a reader who is behind catches up.
 const CORES_PER_BYTE_PER_S: f64 = 6e-9;
+/// Of the cores that the node leaves idle. Its readers count as its work, so they settle at a third.
+const SPARE_SHARE: f64 = 0.5;
+const TICKS_PER_S: f64 = 100.0;
 /// After a pause, readers may use this long a time's share at once.
 const SAVED_UP: Duration = Duration::from_millis(250);
 const SAMPLE_GAP: Duration = Duration::from_millis(250);
@@ -26,45 +29,64 @@ const FAR_RECEIPT: Duration = Duration::from_millis(2);
 pub struct Pace(Mutex<State>);
 
 struct State {
-    /// When it last looked at how much has been logged.
-    sample: (Instant, u64),
+    cores: f64,
+    /// When it last looked, how much had been logged, and the node's seconds of processor time.
+    sample: (Instant, u64, f64),
     bytes_per_s: f64,
+    spare_cores: f64,
     /// All reads so far are paid for by then.
     paid_at: Instant,
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Self {
-        Self(Mutex::new(State { sample: (now, 0), bytes_per_s: 0.0, paid_at: now }))
+    pub fn new(now: Instant, cores: usize) -> Self {
+        let (cores, sample) = (cores as f64, (now, 0, 0.0));
+        Self(Mutex::new(State { cores, sample, bytes_per_s: 0.0, spare_cores: 0.0, paid_at: now }))
     }
 
     /// Returns once a read that took `cost` is paid for.
     pub async fn pay(&self, cost: Duration, db: &Database) {
         if !cost.is_zero() {
             let now = Instant::now();
-            let until = self.charge(cost, db.appended_bytes(), now);
+            let until = self.charge(cost, db.appended_bytes(), worked_s, now);
             if until > now {
                 tokio::time::sleep_until(until).await;
             }
         }
     }
 
-    fn charge(&self, cost: Duration, appended_bytes: u64, now: Instant) -> Instant {
+    fn charge(
+        &self,
+        cost: Duration,
+        appended_bytes: u64,
+        worked_s: impl Fn() -> Option<f64>,
+        now: Instant,
+    ) -> Instant {
         let state = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let (then, before) = state.sample;
+        let (then, before, worked_before_s) = state.sample;
         if now >= then + SAMPLE_GAP {
-            state.bytes_per_s =
-                appended_bytes.saturating_sub(before) as f64 / (now - then).as_secs_f64();
-            state.sample = (now, appended_bytes);
+            let (gap_s, worked_s) = ((now - then).as_secs_f64(), worked_s());
+            state.bytes_per_s = appended_bytes.saturating_sub(before) as f64 / gap_s;
+            state.spare_cores =
+                worked_s.map_or(0.0, |it| state.cores - (it - worked_before_s) / gap_s);
+            state.sample = (now, appended_bytes, worked_s.unwrap_or(0.0));
         }
         if state.bytes_per_s < BUSY_BYTES_PER_S {
             return now;
         }
         let cores = LEAST_CORES + CORES_PER_BYTE_PER_S * state.bytes_per_s;
+        let cores = cores.max(SPARE_SHARE * state.spare_cores);
         let earliest = now.checked_sub(SAVED_UP).unwrap_or(now);
         state.paid_at = state.paid_at.max(earliest) + cost.div_f64(cores);
         state.paid_at
     }
+}
+
+/// This process's time on all cores.
+fn worked_s() -> Option<f64> {
+    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
+    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    user_and_system.map(|ticks| Some(ticks.parse::<f64>().ok()? / TICKS_PER_S)).sum()
 }
 
 /// About what the member spent on old history for this reply.
@@ -82,14 +104,17 @@ pub fn cost_of(reply: &Reply, db: &Database) -> Duration {
 mod tests {
     use super::*;
 
-    /// The share of a core that a reader gets who never stops.
-    fn cores_at(transfers_per_s: f64) -> f64 {
+    /// The share of a core that a reader gets who never stops, while the head takes so many of eight.
+    fn cores_at(transfers_per_s: f64, busy_cores: f64) -> f64 {
         let (start, cost, length) =
             (Instant::now(), Duration::from_millis(1), Duration::from_secs(60));
-        let (pace, mut now, mut reads) = (Pace::new(start), start, 0);
+        let (pace, mut now, mut reads) = (Pace::new(start, 8), start, 0u32);
         while now < start + length {
             let appended_bytes = (now - start).as_secs_f64() * transfers_per_s * 480.0;
-            now = pace.charge(cost, appended_bytes as u64, now + cost).max(now + cost);
+            let worked_s = (now - start).as_secs_f64() * busy_cores + (cost * reads).as_secs_f64();
+            now = pace
+                .charge(cost, appended_bytes as u64, || Some(worked_s), now + cost)
+                .max(now + cost);
             reads += 1;
         }
         (cost * reads).div_duration_f64(length)
@@ -97,8 +122,14 @@ mod tests {
 
     #[test]
     fn readers_are_held_back_only_by_traffic_and_can_outrun_it() {
-        assert_eq!((cores_at(0.0), cores_at(500.0)), (1.0, 1.0));
-        assert!((0.15..0.17).contains(&cores_at(20_000.0)));
-        assert!(cores_at(500_000.0) > 0.99);
+        assert_eq!((cores_at(0.0, 8.0), cores_at(500.0, 8.0)), (1.0, 1.0));
+        assert!((0.15..0.17).contains(&cores_at(20_000.0, 8.0)));
+        assert!(cores_at(500_000.0, 8.0) > 0.99);
+    }
+
+    #[test]
+    fn readers_get_a_third_of_the_cores_that_the_head_leaves() {
+        assert!((0.45..0.55).contains(&cores_at(20_000.0, 6.5)));
+        assert!(cores_at(20_000.0, 1.0) > 0.99 && worked_s().is_some());
     }
 }

@@ -81,6 +81,7 @@ impl Rig {
             // Never asked here.
             ledger: LedgerClient::new(&url, None).unwrap(),
             plain_cursors_until: 0,
+            cores: 1,
             cursor_key: [7; 32],
             data_dir: folder.path().into(),
         };
