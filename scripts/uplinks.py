@@ -32,10 +32,20 @@ def run(command: str) -> str:
     return subprocess.run(command.split(), check=True, capture_output=True, text=True).stdout
 
 
-class Uplinks:
-    """One class of loopback traffic for each node, with all that its sockets send."""
+def enter_namespace() -> None:
+    if INSIDE not in os.environ:
+        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
+        os.execvpe(command[0], command, os.environ | {INSIDE: "1"})
+    run("ip link set lo up")
 
-    def __init__(self, nodes: list[int], mbit: int, spares_mates: bool) -> None:
+
+class Uplinks:
+    """One class of loopback traffic for each node, with all that its sockets send, or receive."""
+
+    def __init__(
+        self, nodes: list[int], mbit: int, spares_mates: bool = False, is_download: bool = False
+    ) -> None:
+        self.ends = ["dport", "sport"] if is_download else ["sport", "dport"]
         self.spared_ports = {group_port(pid) for pid in nodes if spares_mates}
         self.classes = {pid: f"1:{at}" for at, pid in enumerate(nodes, 1)}
         self.known: set[tuple[str, str]] = set()
@@ -52,7 +62,7 @@ class Uplinks:
             is_spared = bool(self.spared_ports & {own, far})
             if int(pid) in self.classes and (own, far) not in self.known and not is_spared:
                 self.known.add((own, far))
-                ports = f"match ip sport {own} 0xffff match ip dport {far} 0xffff"
+                ports = f"match ip {self.ends[0]} {own} 0xffff match ip {self.ends[1]} {far} 0xffff"
                 rule = f"protocol ip prio 1 u32 {ports} flowid {self.classes[int(pid)]}"
                 run(f"tc filter add dev lo parent 1: {rule}")
 
@@ -95,10 +105,7 @@ def main() -> None:
     parser.add_argument("--spare-mates", action="store_true", help="cap no link within a group")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     args = parser.parse_intermixed_args()
-    if INSIDE not in os.environ:
-        command = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
-        os.execvpe(command[0], command, os.environ | {INSIDE: "1"})
-    run("ip link set lo up")
+    enter_namespace()
     notes: list[str] = []
 
     def meanwhile(_: Path, nodes: list[int]) -> None:
