@@ -18,6 +18,7 @@ from history_trial import Member
 from trial import LEAD_S, RAMP_S, bench, workload
 
 READERS = 16
+STATEMENT_S = 3
 SPANS = ["calm", "statements", "calm", "middling", "calm", "busiest", "calm"]
 
 
@@ -36,8 +37,9 @@ def statement(binary: str, config: Path, address: str, period: range) -> str:
     command = f"{binary} statement {address} --from {period.start} --to {period.stop} --json"
     command += f" --url http://{link.host}:{link.port} --token-file {config.parent}/token"
     began = time.monotonic()
-    lines = subprocess.run(command.split(), check=True, capture_output=True).stdout.count(b'"kind"')
-    return f"{lines} lines {time.monotonic() - began:.2f} s"
+    done = subprocess.run(["timeout", str(STATEMENT_S), *command.split()], capture_output=True)
+    lines, ending = done.stdout.count(b'"kind"'), " unfinished" if done.returncode else ""
+    return f"{lines} lines {time.monotonic() - began:.2f} s{ending}"
 
 
 def catch_up(config: Path, address: str, old: range, start: int, until_s: float) -> int:
