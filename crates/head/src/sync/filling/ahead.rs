@@ -122,3 +122,37 @@ impl Ahead {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::tests::two_members;
+    use crate::config::{Identity, Now};
+    use crate::sync::Mate;
+
+    #[test]
+    fn requests_tile_the_hole_and_stay_few_also_if_none_is_answered() {
+        let identity = &Identity::new(&two_members().0);
+        let mates = &[Mate { link: Some(1), rank: 0 }];
+        let candidates = Candidates { identity, links: None, paths: None, mates };
+        let (mut ahead, mut chooser) = (Ahead::default(), Chooser::new(identity));
+        let mut count_sent = |ahead: &mut Ahead| {
+            let mut out = Outbox::new(Now::default());
+            ahead.ask(1, false, &mut chooser, candidates, &mut out);
+            out.take_effects().len()
+        };
+        assert_eq!(count_sent(&mut ahead), 0);
+        ahead.on_taken(900..910, AIMED_BYTES);
+        [100, 110, 120, 300].into_iter().for_each(|reply_us| ahead.note_reply_time(reply_us));
+        assert_eq!(count_sent(&mut ahead), 3);
+        let mut take = |end| ahead.take(1..end).map(|request| request.rounds);
+        assert_eq!([take(900), take(893), take(890)], [Ok(890..900), Err(890..893), Ok(880..890)]);
+        let mut unanswered = 1;
+        for _ in 0..20 {
+            ahead.stop();
+            ahead.on_taken(700..710, AIMED_BYTES);
+            unanswered += count_sent(&mut ahead);
+        }
+        assert_eq!(unanswered, MOST_REQUESTS);
+    }
+}
