@@ -189,6 +189,8 @@ pub enum Found {
     /// Rounds whose certificate is too far on for one reply to have all up to it.
     RoundsBefore(Vec<FetchedRound>, Onward),
     Held(Vec<Range<u64>>),
+    /// Another of these, as a zstd frame.
+    Packed(Vec<u8>),
 }
 
 /// The headers that lead from a round to a later certificate.

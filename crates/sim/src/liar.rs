@@ -483,6 +483,7 @@ impl World {
             Found::Pieces(pieces) => pieces.truncate(1),
             Found::Index(_)
             | Found::EarlierCheckpoint(_)
+            | Found::Packed(_)
             | Found::Skipped { .. }
             | Found::Held(_)
             | Found::Nothing => {}

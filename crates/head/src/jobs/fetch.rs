@@ -3,16 +3,21 @@
 use std::cmp::Ordering;
 use std::{io, sync::Arc};
 
-use headwater_format::{Certificate, Header, HeaderChain, Manifest, all_valid, encoded_len};
+use headwater_format::{
+    Certificate, Header, HeaderChain, Manifest, all_valid, decode, encode, encoded_len,
+};
 use headwater_mutants::mutant;
 use headwater_state::{Checked, recall_checks};
 use headwater_store::Database;
 
 use super::load::anchor;
-use crate::message::{Fetch, FetchedRound, Found, Onward};
+use crate::message::{Fetch, FetchedRound, Found, MAX_MESSAGE_BYTES, Onward};
 use crate::unwritten::Unwritten;
 
 pub(crate) const REPLY_BYTES: usize = 4 * 1024 * 1024;
+const LEAST_PACKED_BYTES: usize = 256 << 10;
+/// Only addresses repeat, and a quick level finds them.
+const PACKING_LEVEL: i32 = -3;
 
 /// The certified rounds of the log, with those that it has yet to write.
 struct Rounds<'a> {
@@ -43,7 +48,7 @@ impl Rounds<'_> {
 
 pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Result<Found> {
     match asked {
-        Fetch::Rounds { from } => find_rounds(&Rounds { db, unwritten }, from, false),
+        Fetch::Rounds { from } => find_rounds(&Rounds { db, unwritten }, from, false).map(packed),
         Fetch::History { from, until } => db.offer_history(from..until).map(Found::History),
         Fetch::Held => Ok(Found::Held(db.held_history())),
         Fetch::Skipped { from_file } => Ok(match db.skipped_file(from_file)? {
@@ -65,6 +70,22 @@ pub(crate) fn find(db: &Database, unwritten: Unwritten, asked: Fetch) -> io::Res
             Ok(if pieces.is_empty() { Found::Nothing } else { Found::Pieces(pieces) })
         }
     }
+}
+
+/// The head stands still while a lone member fetches rounds, and this nearly halves them.
+fn packed(found: Found) -> Found {
+    let is_large = encoded_len(&found) >= LEAST_PACKED_BYTES;
+    let packed = is_large.then(|| zstd::bulk::compress(&encode(&found), PACKING_LEVEL).ok());
+    packed.flatten().map_or(found, Found::Packed)
+}
+
+/// A frame that is of no use counts as nothing.
+pub(crate) fn unpacked(found: Found) -> Found {
+    let Found::Packed(frame) = found else { return found };
+    let size = zstd::zstd_safe::get_frame_content_size(&frame).ok().flatten();
+    let size = size.filter(|size| *size <= MAX_MESSAGE_BYTES as u64);
+    let bytes = size.and_then(|size| zstd::bulk::decompress(&frame, size as usize).ok());
+    bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or(Found::Nothing)
 }
 
 /// A member that catches up may pass a checkpoint without writing it. Its log then starts at an
@@ -159,4 +180,14 @@ fn are_certified(manifest: &Manifest, rounds: &[FetchedRound], onward: Option<&O
         && rounds.iter().all(FetchedRound::has_its_inputs)
         && links.all(|(header, it)| chain.push(header, it).map(|more| claims.extend(more)).is_ok())
         && (all_valid(&claims) || mutant("trust-fetched-rounds"))
+}
+
+#[test]
+fn a_packed_reply_unpacks_to_no_more_than_a_message_may_have() {
+    let [fitting, huge] =
+        [REPLY_BYTES, MAX_MESSAGE_BYTES].map(|it| Found::Pieces(vec![vec![7; it]]));
+    assert!(encoded_len(&packed(fitting.clone())) < LEAST_PACKED_BYTES);
+    assert!(unpacked(packed(fitting.clone())) == fitting);
+    assert!(unpacked(packed(huge)) == Found::Nothing);
+    assert_eq!(unpacked(Found::Packed(vec![1; 9])), Found::Nothing);
 }

@@ -18,7 +18,7 @@ use crate::config::{Identity, LinkId};
 use crate::executor::Executor;
 use crate::jobs::Task;
 use crate::jobs::checkpoint::Downloaded;
-use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound};
+use crate::jobs::fetch::{REPLY_BYTES, VerifiedRound, unpacked};
 use crate::message::{Fetch, Found, MAX_LISTED_CERTIFICATES};
 use crate::notice::{Notice, ReplyKind};
 use crate::outbox::Outbox;
@@ -313,6 +313,7 @@ impl CatchUp {
     pub fn on_fetched(&mut self, link: LinkId, fetch: Fetch, found: Found, out: &Outbox) {
         self.unanswered.retain(|(it, _)| !it.is_answered_by(link, fetch));
         let Some(asked) = self.asked.take_if(|it| it.is_answered_by(link, fetch)) else { return };
+        let found = unpacked(found);
         let is_full = match (fetch, &found) {
             (Fetch::Rounds { from }, Found::Rounds(rounds) | Found::RoundsBefore(rounds, _)) => {
                 let new = rounds.iter().filter(|round| round.header.number >= from);
