@@ -143,6 +143,8 @@ def main() -> None:
     # A member that leaves, or replaces its key, takes no transfers meanwhile.
     weights = [1] * (args.members - 1) + [int(args.kind not in ("leave", "key"))]
     shares = [f"weights={weights}", f"owners={[args.entries // 40] * args.members}"]
+    if not weights[-1]:
+        shares += [f"{it}_share=0" for it in ("away", "double_spend", "duplicate")]
     text = workload([args.seconds], rate=args.rate, settings=sizes + shares + args.set)
     with ExitStack() as processes:
 
