@@ -141,7 +141,8 @@ async fn all_go_over_once_the_last_node_and_watchtower_have_staged() {
     nodes[4].stage_as(&nodes[1]);
     run(&nodes[1].folder, &format!("upgrade stage {}/next tower", net.root().display()));
     nodes[1].waits_for(&[0], "").await;
-    assert!(at(&net, 1, "status").unwrap().to_string().contains("is staged. It waits for"));
+    assert_eq!(at(&net, 1, "status").unwrap()["upgrade"]["release"], *release);
+    nodes[1].until(|it| it.upgrade_in_words().unwrap().contains("is staged. It waits for")).await;
     net.send(0, 1, 1).await;
 
     nodes[0].stage_as(&nodes[1]);

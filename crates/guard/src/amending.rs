@@ -8,6 +8,9 @@ use crate::bidding::{DutyOrder, Waits, Work};
 use crate::funding::{offer_routine, show};
 use crate::offering::{Job, Offering};
 
+/// An amendment cannot be called off, so one whose joiner never catches up must go on all the same.
+const JOINER_BLOCKS: u64 = 45;
+
 /// Rises with each header that the ledger must have. The old manifest's last is one of them, for a
 /// member that has missed it: its peers have turned, and no longer link under that manifest.
 pub(crate) fn stage(header: &Header) -> (u32, bool, bool) {
@@ -21,7 +24,7 @@ pub(crate) fn stage(header: &Header) -> (u32, bool, bool) {
 pub(crate) fn offer(
     context: &Context,
     on_ledger: &HeadOnLedger,
-    duty: DutyOrder,
+    (duty, awaits_joiners): (DutyOrder, bool),
     offering: &mut Offering,
     waits: &mut Waits,
 ) {
@@ -39,7 +42,8 @@ pub(crate) fn offer(
     offering.forget(|other| matches!(other, Job::Amend(_)) && Some(other) != job);
     let Some((job, operation)) = due else { return };
     let wait = waits.of(Work::Amend(stage(theirs)));
-    if duty.is_on_duty(theirs.edition().into(), wait) {
+    let is_early = awaits_joiners && job == Job::Amend(None) && wait.blocks < JOINER_BLOCKS;
+    if !is_early && duty.is_on_duty(theirs.edition().into(), wait) {
         offer_routine(context, offering, job, context.fees.routine_bid(wait), || operation);
     }
 }

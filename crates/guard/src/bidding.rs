@@ -67,7 +67,7 @@ fn power(base: u64, exponent: u64) -> u64 {
 /// How long a piece of work has been left undone.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Wait {
-    blocks: u64,
+    pub blocks: u64,
     /// Those of the blocks that had room for it: whoever was on duty did not offer it.
     blocks_with_room: u64,
     /// Zero until a deadline is near, then one more with each block.

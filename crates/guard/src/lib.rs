@@ -87,6 +87,7 @@ pub struct Guard {
     manifest: Manifest,
     /// One that the owner has approved, and the ledger may not know.
     coming: Option<Manifest>,
+    awaits_joiners: bool,
     head: HeadId,
     /// An earlier process of the owner's may have paid a header from the reserve.
     may_have_borrowed: bool,
@@ -173,6 +174,7 @@ impl Guard {
         Self {
             head: manifest.head_id(),
             coming: None,
+            awaits_joiners: false,
             may_have_borrowed: false,
             manifest,
             offering: Offering::new(fuel, closer),
@@ -192,6 +194,13 @@ impl Guard {
     /// The guard then sets fuel aside for its fee, and announces it once a header names it.
     pub fn expect(&mut self, manifest: Option<Manifest>) {
         (self.coming, self.last_inputs) = (manifest, None);
+    }
+
+    /// Puts the announcement off for a while, as a firm that joins has yet to catch up.
+    pub fn await_joiners(&mut self, awaits: bool) {
+        if std::mem::replace(&mut self.awaits_joiners, awaits) != awaits {
+            self.last_inputs.iter_mut().for_each(|it| it.amending = None);
+        }
     }
 
     /// The member's head key under another manifest.
@@ -240,7 +249,7 @@ impl Guard {
                 None => funding::offer_open(&context, offering, waits),
                 Some(head) if head.phase == Phase::Open => {
                     self.funding.offer_sync(&context, head, duty, offering, waits);
-                    amending::offer(&context, head, duty, offering, waits);
+                    amending::offer(&context, head, (duty, self.awaits_joiners), offering, waits);
                 }
                 Some(_) => {}
             }

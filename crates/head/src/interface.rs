@@ -104,6 +104,8 @@ pub enum Effect {
         known: Arc<Manifest>,
         edition: u32,
     },
+    /// All members have agreed on it, so the firms that it brings in may link.
+    Agreed(Arc<Manifest>),
     /// From now on, links are made under this manifest, and members are numbered by it. No link that
     /// was begun before may be reported. A group's leader keeps its incarnation.
     Reseated {

@@ -98,6 +98,8 @@ pub enum Message {
     RanInVersion1 {
         through: u64,
     },
+    /// The sender is to join, and has caught up with the head.
+    Level,
     /// A ping in a call, with which a group's follower tries what its link can carry.
     Ballast {
         due_us: u64,

@@ -22,6 +22,8 @@ use crate::{GroupConfig, Setup};
 pub struct Membership {
     /// The newest that the head is known to have.
     pub manifest: watch::Sender<Arc<Manifest>>,
+    /// That, or a later one that the ledger has yet to show.
+    pub agreed: watch::Sender<Arc<Manifest>>,
     pub addresses: watch::Sender<Addresses>,
     pub names: watch::Sender<Vec<Option<String>>>,
     /// All that the settings have named since the start.
@@ -32,10 +34,17 @@ pub struct Membership {
 
 impl Membership {
     pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
+        let agreed = watch::Sender::new(Arc::new(manifest.clone()));
         let (manifest, (addresses, names, head_keys)) =
             (watch::Sender::new(Arc::new(manifest)), <_>::default());
-        let this =
-            Self { manifest, addresses, names, head_keys, listing: Mutex::new((seat, directory)) };
+        let this = Self {
+            manifest,
+            agreed,
+            addresses,
+            names,
+            head_keys,
+            listing: Mutex::new((seat, directory)),
+        };
         this.list(|_| {});
         Arc::new(this)
     }
@@ -43,6 +52,13 @@ impl Membership {
     pub fn learn(&self, found: &Manifest) {
         if found.includes(&self.manifest.borrow().clone()) {
             self.manifest.send_replace(Arc::new(found.clone()));
+            self.expect(Arc::new(found.clone()));
+        }
+    }
+
+    pub fn expect(&self, agreed: Arc<Manifest>) {
+        if agreed.edition() >= self.agreed.borrow().edition() {
+            self.agreed.send_replace(agreed);
         }
     }
 

@@ -176,7 +176,7 @@ async fn start(
     let now = clock::now();
     let incarnation = Incarnation::new(head, now.wall_ms, rand::random(), &head_key);
     let identity = Identity::new(Arc::new(seat.clone()), member, head_key.clone(), incarnation)?
-        .following(membership.manifest.subscribe());
+        .following(membership.agreed.subscribe());
     let mut tuning = Tuning::default();
     if config.testing.as_ref().is_some_and(|testing| testing.always_relay) {
         tuning.relay_above_bytes_per_s = 0;

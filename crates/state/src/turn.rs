@@ -32,7 +32,9 @@ impl State {
                 place.inspect(|&place| self.records_made[place] = made);
             }
             self.withdrawal_lanes.reseat(&places);
-            self.image.iter().for_each(|image| image.detach());
+            if self.book.is_changed_by(old, new) {
+                self.image.iter().for_each(|image| image.detach());
+            }
             self.book.reseat(old, new);
         }
     }

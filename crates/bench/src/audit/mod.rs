@@ -143,6 +143,8 @@ impl Case<'_> {
     }
 
     fn survivors(&self) -> Vec<usize> {
-        self.workload.survivors(self.head.head)
+        let (manifest, mut all) = (&self.head.manifest, self.workload.survivors(self.head.head));
+        all.retain(|&member| manifest.member_funded_by(&manifest.founders()[member]).is_some());
+        all
     }
 }

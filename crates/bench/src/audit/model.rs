@@ -1,7 +1,7 @@
 //! Gives the reference model each snapshot's transfers as planned, and compares totals.
 
 use foldhash::HashMap;
-use headwater_format::TransferId;
+use headwater_format::{Asset, Header, HeaderVersion, Manifest, TransferId};
 use headwater_model::{Owner, Totals};
 use rayon::prelude::*;
 
@@ -67,12 +67,7 @@ impl Model {
                     (asset, gain.unsigned_abs() as u64),
                 );
             }
-            // A workload pays no firm that joins during it.
-            let (mut founders, count) = (header.clone(), head.manifest.first().members.len());
-            while founders.member_totals.len() > count
-                && founders.member_totals.pop_if(|total| *total == 0).is_some()
-            {}
-            if !model.totals.are_those_of(&founders) {
+            if !model.totals.are_those_of(&model.among_founders(header, &head.manifest)) {
                 breaches.add(6, format_args!("snapshot {number}'s totals are not the model's"));
             }
             while let Some(read) = reads.next_if(|read| read.snapshot <= number) {
@@ -84,6 +79,34 @@ impl Model {
             }
         }
         model
+    }
+
+    /// The header as it would be had the members never changed. A workload pays no firm that joins.
+    fn among_founders(&self, header: &Header, manifest: &Manifest) -> Header {
+        let (own, mut header) = (manifest.at(header.edition()), header.clone());
+        let (founders, mut leaves) = (manifest.founders(), header.other_owners.count);
+        let mut reseat = |asset, totals: &mut Vec<u64>, others: &mut u64| {
+            let total_of = |(founder, key)| match own.member_funded_by(key) {
+                Some(place) => totals.get(place).copied().unwrap_or(0),
+                None => {
+                    let kept = self.totals.member(founder, asset);
+                    (*others, leaves) =
+                        (others.wrapping_sub(kept), leaves.wrapping_sub(kept.min(1)));
+                    kept
+                }
+            };
+            *totals = founders.iter().enumerate().map(total_of).collect();
+        };
+        if own.edition() > 0 {
+            reseat(Asset::COIN, &mut header.member_totals, &mut header.other_owners.total);
+            if let HeaderVersion::V3 { assets, .. } = &mut header.version {
+                assets
+                    .iter_mut()
+                    .for_each(|it| reseat(it.asset, &mut it.member_totals, &mut it.other_total));
+            }
+        }
+        header.other_owners.count = leaves;
+        header
     }
 
     fn credit(

@@ -86,3 +86,23 @@ fn the_reserve_for_a_higher_fee_is_made_without_touching_the_present_one() {
     manifest.terms.dispute_fee *= 5;
     assert!(!Guard::has_reserve_for(&view, &manifest));
 }
+
+#[test]
+fn the_announcement_waits_for_a_joiner_but_not_for_ever() {
+    for catches_up in [true, false] {
+        let mut world = World::funded(&[3]);
+        let head = &mut world.heads[0];
+        let manifest = head
+            .script
+            .manifest_with(&[&head.script.members[..], &[TestMember::new(3, 9)]].concat());
+        head.members[0].guard.expect(Some(manifest.clone()));
+        head.members[0].guard.await_joiners(true);
+        head.best = head.script.certify_at(Some(Changing::Announcing { next: manifest.hash() }));
+        world.run(30);
+        assert!(on_ledger(&world).announced().is_none());
+        world.heads[0].members[0].guard.await_joiners(!catches_up);
+        world.run_until(if catches_up { 5 } else { 25 }, |world| {
+            on_ledger(world).announced().is_some()
+        });
+    }
+}

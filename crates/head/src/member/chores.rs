@@ -184,9 +184,7 @@ impl Voter {
         self.watch_silence(keeper);
         self.give_word(keeper);
         keeper.links.log_proofs(&mut keeper.out);
-        if let Some(best) = keeper.votes.certificates().best() {
-            keeper.serving.joiners.show(best, &mut keeper.out);
-        }
+        keeper.bring_in_joiners();
         keeper.guard();
         self.lanes.parcels().check_invariants();
     }

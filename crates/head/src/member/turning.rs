@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use headwater_api::Approval;
+use headwater_format::limits::MAX_OPEN_ROUNDS;
 use headwater_format::{Certificate, Changing};
 use headwater_guard::Guard;
 
@@ -125,6 +126,28 @@ impl Keeper {
     /// Whether it has the manifest of its best certificate, and of the round after that.
     pub(super) fn knows_its_manifest(&self) -> bool {
         self.edition == 0 || self.edition <= self.identity.known.get().edition()
+    }
+
+    /// The turn comes a fixed time after the announcement, so that is what waits for joiners.
+    pub(super) fn bring_in_joiners(&mut self) {
+        let Self { amending, duties, executor, identity, links, out, serving, votes, .. } = self;
+        let Some(best) = votes.certificates().best() else { return };
+        let (Some(next), joiners) = (best.header.next(), &mut serving.joiners) else { return };
+        if best.header.edition() < identity.manifest.edition() {
+            if executor.is_loaded() && best.number() < executor.executed() + MAX_OPEN_ROUNDS {
+                joiners.say_level(links, out);
+            }
+            return;
+        }
+        let find = || {
+            let known = identity.known.get();
+            let found =
+                amending.coming().into_iter().chain([&*known]).find(|it| it.hash() == next)?;
+            Some(found.alone().after(&known.through(best.header.edition())))
+        };
+        joiners.expect(next, find, out);
+        joiners.show(best, out);
+        duties.guard_mut().await_joiners(joiners.is_any_behind());
     }
 
     /// A joiner that has yet to sign anything. It lacks rounds, and has lost none.

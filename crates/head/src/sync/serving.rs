@@ -63,6 +63,7 @@ impl Serving {
     pub fn on_joiners_message(&mut self, link: LinkId, message: Message, out: &mut Outbox) {
         match message {
             Message::Fetch(asked) => _ = self.on_fetch(None, link, asked, out),
+            Message::Level => self.joiners.on_level(link),
             Message::Ping(sent_us) => {
                 out.push(Effect::Send { links: vec![link], message: Message::Pong(sent_us) })
             }

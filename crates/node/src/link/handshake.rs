@@ -37,7 +37,7 @@ pub struct Identity {
     key: SecretKey,
     incarnation: Incarnation,
     securer: Securer,
-    /// The newest that the head is known to have, which may bring in others.
+    /// The newest that the head has agreed on, which may bring in others.
     newest: watch::Receiver<Arc<Manifest>>,
 }
 
@@ -80,7 +80,7 @@ impl Identity {
         Self { newest, ..self }
     }
 
-    /// Who this process will be under the announced manifest, if that brings in the caller.
+    /// Who this process will be under the agreed manifest, if that brings in the caller.
     fn for_joiner(&self, Introduction { manifest, from, .. }: &Introduction) -> Option<Self> {
         let next = self.newest.borrow().clone();
         let funds = next.members.get(usize::from(*from))?.keys.funds;

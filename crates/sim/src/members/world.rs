@@ -324,7 +324,11 @@ impl World {
                 (process.seat, process.incarnation) = (manifest, incarnation);
                 process.links.clone().into_keys().for_each(|link| self.close(firm, link));
             }
-            Effect::Manifest { known, .. } => process.known = known,
+            Effect::Manifest { known, .. } | Effect::Agreed(known) => {
+                if known.edition() >= process.known.edition() {
+                    process.known = known;
+                }
+            }
             Effect::Disconnect { link, .. } => self.close(firm, link),
             Effect::Run(job) => self.after(delay_us / 4, firm, Task::Run(job)),
             Effect::Answers(all) => {

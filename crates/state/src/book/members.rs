@@ -12,7 +12,17 @@ impl Book {
         self.members = manifest.funds_keys();
     }
 
-    /// Call at the start of a round, with no image reading the records. A joiner gives up its leaves,
+    /// Whether [`Self::reseat`] changes any record. It does not if firms that own nothing join.
+    pub fn is_changed_by(&self, old: &Manifest, new: &Manifest) -> bool {
+        let owns =
+            |key: &_| new.units().iter().any(|unit| self.find_owner(key, unit.asset).is_some());
+        new.funds_keys()
+            .strip_prefix(&old.funds_keys()[..])
+            .is_none_or(|joiners| joiners.iter().any(owns))
+    }
+
+    /// Call at the start of a round, with no image reading records that change.
+    /// A joiner gives up its leaves,
     /// and a leaver gets its own when the round ends.
     pub fn reseat(&mut self, old: &Manifest, new: &Manifest) {
         self.members = new.funds_keys();
