@@ -54,6 +54,25 @@ so the turn first lists its rest into memory. Putting the turn off until no chec
 - In 21 of the first 200 seeds with amended terms, one of two things went wrong. The ledger refused a close whose certificate a turn had outdated. And a member on an empty disk called its peers' certificates false, until the ledger had shown it their manifest.
 - At first a joiner fetched the state at the turn, while the head waited. The ledger's headers are no target for catching up earlier, as the last is 10 blocks old by then. So members take its link from the announcement on, and show it their best certificate every 50 ms.
 
+## Three ways to lose money that were only documented
+
+Each now has a test that failed first.
+
+| Loss | Rule |
+|---|---|
+| The earlier members put their own key on a joiner's account, and spend what it is paid later. | A joiner seals nothing on a state in which one of its accounts has a key that its address lacks. The others check the same at their approval, so that an honest head does not stall. |
+| A leaver's deposit is credited after the agreement, and those who stay take it. | Its proposal waits for its deposits. A view does not say whose the absorbed ones are, so it waits for all that were absorbed when its own was last seen. |
+| A watchtower goes by the ledger's fee, and vouches for snapshots under a far higher one. A liar then brings that fee in, and closes. | It vouches for a snapshot only with a reserve for that snapshot's manifest. The approval asks it first. |
+
+The turn could instead have cleared a joiner's keys. That needs no check, but it is a new rule of execution for every model and reader, and wallets expect only a `Rekey` to change a key.
+
+A change of the header's hash moved the simulator's seeds, and one then found an older bug. A node on an empty disk called its watchtower's certificate false if the ledger had yet to show it that manifest.
+
+## A group's new key
+
+Mates knew each other by the one head key. They now sign with the present key and the coming one, and either will do, so nodes can turn and restart in any order.
+Peers keep a group's signed retirements and hand them back. One under the old key looked like a forgery, and would have ended every link. It is now ignored, and replaced when the group signs it anew.
+
 ## Under load
 
 `scripts/amend_trial.py` amends a head that saves 20,000 transfers a second. The aim is no refusal, and no wait over 500 ms.
@@ -72,10 +91,7 @@ In the other two, links and recovery took a member 56 and 37 ms. The last had a 
 
 ## What is left
 
-2. A group cannot replace its keys, because its nodes know each other by the head key. Its approval is refused.
-3. A joiner does not check the state for account records of its funds key. Its operator is told to.
-4. Nothing checks a watchtower's fuel for a higher fee in advance, or that a leaver has no deposit under way. A member that joins, leaves or changes its key refuses transfers, but still answers reads.
-5. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
-6. `checker/` reads no amended head, and the audit of `headwater bench` none that a firm has left.
-7. A departure, a new head key and a new asset have not been timed under load.
-8. A joiner starts on an empty disk, so it may warn that it "has lost data", and owe the ledger a header.
+1. A member that joins, leaves or changes its key refuses transfers, but still answers reads. Those are only as good as a member that stays.
+2. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
+3. A joiner that replaces an account's key after the last approval stalls the head at the turn, and it must then close.
+4. If a head settles on the old manifest's last header, a node that had run the next round pays pages only once the settlement is final.

@@ -201,13 +201,38 @@ async fn a_node_that_crashes_all_through_an_upgrade_comes_back_and_contests() {
     nodes[1].restart(|| write_program(&programs_in(&nodes[1].data())[0], "damaged"));
     nodes[1].runs(&headwater_node::release().to_string()).await;
     nodes[1].waits_for(&[0, 1], "damaged").await;
+    close_with_stale_kit(&net, 7).await;
+}
+
+/// Member 0 does, and must get none of what it has `paid` since.
+async fn close_with_stale_kit(net: &Net, paid: u64) {
+    let (kit, ledger) = (net.root().join("stale.json"), net.plan().ledger_url());
     let exit = format!(
-        "exit ../stale.json --key head.key --fuel-key fuel.key --ledger {} --yes",
-        net.plan().ledger_url()
+        "exit {} --key head.key --fuel-key fuel.key --ledger {ledger} --yes",
+        kit.display()
     );
-    let exit = exit.replace("..", &net.root().display().to_string());
-    assert_eq!(text(&run(&nodes[0].folder, &exit)["amount"]), (DEPOSIT - 7).to_string());
+    assert_eq!(text(&run(&net.folder(member(0)), &exit)["amount"]), (DEPOSIT - paid).to_string());
     let owner = Address::owner_only(net.address(member(1)).owner);
-    let paid = net.ledger_client().all_entries(&owner, Default::default()).await.unwrap();
-    assert!(paid.iter().any(|it| it.entry.amount == DEPOSIT + 7), "{paid:?}");
+    let got = net.ledger_client().all_entries(&owner, Default::default()).await.unwrap();
+    assert!(got.iter().any(|it| it.entry.amount == DEPOSIT + paid), "{got:?}");
+}
+
+#[tokio::test]
+async fn the_old_release_contests_if_the_new_one_passes_its_check_and_never_starts() {
+    let net = Net::funded(spec(2)).await;
+    let nodes = nodes(&net);
+    nodes[0].client.exit_kit().await.unwrap().write(&net.root().join("stale.json")).unwrap();
+    net.send(0, 1, 5).await;
+    let script = "#!/bin/sh\ncase \"$*\" in upgrade*|*--help) echo release 99.0.0+9 is good;; *) exit 1;; esac";
+    write_program(&net.root().join("next"), script);
+    nodes.iter().for_each(|node| node.stage(&net));
+    let process = nodes[1].process;
+    let supervise = || async {
+        process.exit_status().map(|_| process.start()).transpose()?;
+        anyhow::ensure!(process.log_tail().contains("keeps failing to start"));
+        Ok(())
+    };
+    wait_for(None, supervise).await.unwrap();
+    nodes[0].process.kill();
+    close_with_stale_kit(&net, 5).await;
 }

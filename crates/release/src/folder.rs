@@ -7,6 +7,7 @@ use std::fs::{File, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, pretty_json, read_json, remove, replace};
@@ -17,6 +18,11 @@ use crate::words::Agreement;
 use crate::{Program, Release};
 
 const AGREEMENT_FILE: &str = "headwater-release.json";
+/// It has a byte for each start of the new program that has not got as far as guarding.
+const TRIES_FILE: &str = "headwater-release.tries";
+const MOST_TRIES: usize = 3;
+/// A block's time, which is ample for a contest.
+const GUARDING: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Folder(pub PathBuf);
@@ -82,7 +88,8 @@ impl Folder {
         spare.map(|program| remove(&program.path).map(|()| program)).collect()
     }
 
-    /// The program that a process of the release `own` must give way to as it starts.
+    /// The program that a process of the release `own` must give way to as it starts. The caller must
+    /// guard meanwhile: if that program keeps failing to start, this leaves it time to.
     pub async fn successor(&self, own: &Release) -> Option<Program> {
         let folder = self.clone();
         let find = move || {
@@ -94,6 +101,26 @@ impl Folder {
         let complain = |why: &anyhow::Error| {
             tracing::error!("the head has gone over to release {}, but {why:#}", program.release);
         };
-        program.require_sound().await.inspect_err(complain).ok().map(|()| program)
+        program.require_sound().await.inspect_err(complain).ok()?;
+        let folder = self.clone();
+        if spawn_blocking(move || folder.count_try()).await.ok()? > MOST_TRIES {
+            tracing::error!(
+                "release {} keeps failing to start, so this one guards before the next try",
+                program.release
+            );
+            tokio::time::sleep(GUARDING).await;
+        }
+        Some(program)
+    }
+
+    fn count_try(&self) -> usize {
+        let path = self.0.join(TRIES_FILE);
+        let tries = path.metadata().map_or(0, |it| it.len() as usize) + 1;
+        let _ = std::fs::write(path, vec![b'.'; if tries > MOST_TRIES { 0 } else { tries }]);
+        tries
+    }
+
+    pub(crate) fn forget_tries(&self) {
+        let _ = std::fs::remove_file(self.0.join(TRIES_FILE));
     }
 }

@@ -46,6 +46,7 @@ impl Staging {
         let this = self.clone();
         let tidy = move || {
             this.agreement.send_replace(this.folder.agreement());
+            this.folder.forget_tries();
             let _ = this.folder.remove_if(|it| it.release < this.own);
         };
         spawn_blocking(tidy).await?;
