@@ -33,6 +33,8 @@ With `exec` the gap is that of any restart. The case that matters is a program w
 
 ## What failed
 
+The first version ran any program in the folder whose name had its hash. A model reader saw that a backup which others can write would then give the keys away. The hash is now keyed.
+
 The running node's check failed with no message in every test. The child had inherited the variable by which a test network's processes die with their parent.
 
 ## Testing

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use headwater_files::{ExitKit, KIT_FILE};
+use headwater_files::{ExitKit, KIT_FILE, read_key};
 use headwater_node::{Setup, release};
 use headwater_release::{Folder, Program};
 use serde_json::json;
@@ -23,6 +23,9 @@ enum Step {
         binary: PathBuf,
         #[command(flatten)]
         target: Target,
+        /// For a watchtower: its fuel key, which marks the program as yours.
+        #[arg(long, value_name = "FILE")]
+        fuel_key: Option<PathBuf>,
     },
     /// Remove the staged program, unless every member has staged it.
     TakeBack(Target),
@@ -60,8 +63,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (release, text) = match args.step {
         // Earlier releases read the first two words.
         Step::Check(target) => target.check().map(|()| (release(), "can run with these files"))?,
-        Step::Stage { binary, target } => {
-            let staged = super::block_on(target.folder()?.stage(&binary, &target.path, &release()));
+        Step::Stage { binary, target, fuel_key } => {
+            let fuel = match target.path.is_dir() {
+                true => read_key(&fuel_key.context("give the watchtower's --fuel-key")?)?,
+                false => Setup::load(&target.path)?.fuel_key,
+            };
+            let staged =
+                super::block_on(target.folder()?.stage(&binary, &target.path, &release(), &fuel));
             let text = "is staged; `headwater status` shows whom it waits for";
             (staged.context("nothing was staged")?.release, text)
         }

@@ -56,7 +56,9 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     let (head, ledger) = (manifest.head_id(), args.ledger.client()?);
     let early_guard = guard_early(&args.data, &manifest, &fuel_key, &ledger);
     let release = headwater_node::release();
-    if let Some(program) = runtime.block_on(Folder(args.data.clone()).successor(&release)) {
+    if let Some(program) =
+        runtime.block_on(Folder(args.data.clone()).successor(&release, &fuel_key))
+    {
         return give_way(Some(program));
     }
     let default =

@@ -58,8 +58,7 @@ impl Node<'_> {
         run(&self.folder, &format!("upgrade stage {}/next", net.root().display()));
     }
 
-    /// As `stage` would, and with no second copy of a large file.
-    fn stage_as(&self, other: &Self) {
+    fn copy_program_of(&self, other: &Self) {
         let program = programs_in(&other.data()).remove(0);
         std::fs::hard_link(&program, self.data().join(program.file_name().unwrap())).unwrap();
     }
@@ -133,19 +132,25 @@ async fn all_go_over_once_the_last_node_and_watchtower_have_staged() {
 
     nodes[0].stage(&net);
     nodes[0].waits_for(&[1, 2], "").await;
-    nodes[1..4].iter().for_each(|it| it.stage_as(&nodes[0]));
+    nodes[1].copy_program_of(&nodes[0]);
+    nodes[1].waits_for(&[1, 2], "another fuel key").await;
+    nodes[1..3].iter().for_each(|it| it.stage(&net));
+    nodes[3].copy_program_of(&nodes[2]);
     nodes[1].waits_for(&[1, 2], "watchtower").await;
     nodes[3].waits_for(&[1, 2], "it is not staged at node").await;
     run(&nodes[0].folder, "upgrade take-back");
     nodes[0].until(|it| it.upgrade.is_none()).await;
-    nodes[4].stage_as(&nodes[1]);
-    run(&nodes[1].folder, &format!("upgrade stage {}/next tower", net.root().display()));
+    nodes[4].copy_program_of(&nodes[2]);
+    run(
+        &nodes[1].folder,
+        &format!("upgrade stage {}/next tower --fuel-key tower.key", net.root().display()),
+    );
     nodes[1].waits_for(&[0], "").await;
     assert_eq!(at(&net, 1, "status").unwrap()["upgrade"]["release"], *release);
     nodes[1].until(|it| it.upgrade_in_words().unwrap().contains("is staged. It waits for")).await;
     net.send(0, 1, 1).await;
 
-    nodes[0].stage_as(&nodes[1]);
+    nodes[0].stage(&net);
     wait_for_log(nodes[0].process, "goes over to it").await;
     let began = Instant::now();
     for node in &nodes {
@@ -181,7 +186,7 @@ async fn a_node_that_crashes_all_through_an_upgrade_comes_back_and_contests() {
     nodes[0].client.exit_kit().await.unwrap().write(&net.root().join("stale.json")).unwrap();
     net.send(0, 1, 5).await;
     nodes[0].stage(&net);
-    nodes[1].stage_as(&nodes[0]);
+    nodes[1].stage(&net);
     // It lives a little longer each time, so the kills fall on every step until it is through.
     let mut life = Duration::from_millis(20);
     while !nodes[1].client.status().await.is_ok_and(|it| it.release == release) {

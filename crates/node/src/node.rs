@@ -126,7 +126,7 @@ async fn start(
     let folder = Folder { data: config.data.clone(), manifest: Arc::new(manifest.clone()) };
     let mut _early_guard = early_guard::start(folder.clone(), &fuel_key, &ledger);
     let programs = headwater_release::Folder(config.data.clone());
-    if let Some(program) = programs.successor(&release()).await {
+    if let Some(program) = programs.successor(&release(), &fuel_key).await {
         return Ok(Either::Left(async { Ok(Some(program)) }));
     }
     let tower = checked_tower(&config)?;
@@ -184,7 +184,7 @@ async fn start(
     let core_config = headwater_head::Config {
         manifest: headwater_format::Manifest::clone(&membership.manifest.borrow()),
         head_key: head_key.clone(),
-        fuel_key,
+        fuel_key: fuel_key.clone(),
         incarnation,
         has_tower: tower.is_some(),
         tuning,
@@ -218,7 +218,7 @@ async fn start(
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
-    let staging = Staging::start(release(), programs, path.clone());
+    let staging = Staging::start(release(), programs, path.clone(), fuel_key);
     let upgrader = Upgrader::new(staging, config.clone(), membership.clone(), nodes, calls.clone());
     let outlets = Outlets {
         release_calls: upgrader.start(),

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{Readers, pretty_json, read_json, remove, replace};
+use headwater_format::SecretKey;
 use tokio::task::spawn_blocking;
 
 use crate::program::{check, hash_of};
@@ -53,7 +54,13 @@ impl Folder {
     }
 
     /// Copies `binary` in, in place of any staged before, if it passes its check of `target`.
-    pub async fn stage(&self, binary: &Path, target: &Path, own: &Release) -> Result<Program> {
+    pub async fn stage(
+        &self,
+        binary: &Path,
+        target: &Path,
+        own: &Release,
+        fuel: &SecretKey,
+    ) -> Result<Program> {
         let mut source =
             File::open(binary).with_context(|| format!("cannot read {}", binary.display()))?;
         let unwritable = || format!("cannot write to {}", self.0.display());
@@ -69,7 +76,8 @@ impl Folder {
             "it is release {release}, which is not later than the one in use. Run this command with the \
              program that is installed now"
         );
-        let program = Program::new(&self.0, release, hash_of(draft.to_path_buf()).await?);
+        let hash = hash_of(draft.to_path_buf(), &release, fuel).await?;
+        let program = Program::new(&self.0, release, hash);
         draft.persist(&program.path).with_context(unwritable)?;
         File::open(&self.0)?.sync_all().with_context(unwritable)?;
         let agreed = self.agreed();
@@ -90,7 +98,7 @@ impl Folder {
 
     /// The program that a process of the release `own` must give way to as it starts. The caller must
     /// guard meanwhile: if that program keeps failing to start, this leaves it time to.
-    pub async fn successor(&self, own: &Release) -> Option<Program> {
+    pub async fn successor(&self, own: &Release, fuel: &SecretKey) -> Option<Program> {
         let folder = self.clone();
         let find = move || {
             let agreed = folder.agreed()?;
@@ -101,7 +109,7 @@ impl Folder {
         let complain = |why: &anyhow::Error| {
             tracing::error!("the head has gone over to release {}, but {why:#}", program.release);
         };
-        program.require_sound().await.inspect_err(complain).ok()?;
+        program.require_sound(fuel).await.inspect_err(complain).ok()?;
         let folder = self.clone();
         if spawn_blocking(move || folder.count_try()).await.ok()? > MOST_TRIES {
             tracing::error!(

@@ -1,4 +1,6 @@
 //! A release's program in a data folder. Its name says which release it is, and its hash.
+//!
+//! The hash is keyed with the fuel key, so that a backup or a copied folder cannot bring code in.
 
 use std::fs::File;
 use std::os::unix::process::CommandExt;
@@ -7,6 +9,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use headwater_format::SecretKey;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -35,8 +38,11 @@ impl Program {
     }
 
     /// Fails unless it is undamaged, and could take this process's place.
-    pub(crate) async fn require_sound(&self) -> Result<()> {
-        ensure!(hash_of(self.path.clone()).await? == self.hash, "it is damaged: stage it again");
+    pub(crate) async fn require_sound(&self, fuel: &SecretKey) -> Result<()> {
+        ensure!(
+            hash_of(self.path.clone(), &self.release, fuel).await? == self.hash,
+            "it is damaged, or was staged with another fuel key: stage it again"
+        );
         let mut command = Command::new(&self.path);
         output_of(command.args(std::env::args_os().skip(1)).arg("--help")).await.map(drop)
     }
@@ -76,9 +82,11 @@ async fn output_of(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
-pub(crate) async fn hash_of(path: PathBuf) -> Result<String> {
+pub(crate) async fn hash_of(path: PathBuf, release: &Release, fuel: &SecretKey) -> Result<String> {
+    let key = headwater_format::hash_of("staged program", &(fuel.seed(), release.to_string()));
     let hash = move || {
-        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_hex()[..32]
+        Ok(blake3::Hasher::new_keyed(&key.0).update_reader(File::open(path)?)?.finalize().to_hex()
+            [..32]
             .to_owned())
     };
     spawn_blocking(hash).await?

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use headwater_format::SecretKey;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
 
@@ -35,14 +36,14 @@ pub struct Staging {
 
 impl Staging {
     /// `target` is what a program must pass its check of.
-    pub fn start(own: Release, folder: Folder, target: PathBuf) -> Arc<Self> {
+    pub fn start(own: Release, folder: Folder, target: PathBuf, fuel: SecretKey) -> Arc<Self> {
         let (staged, agreement, successor, switching) = Default::default();
         let this = Arc::new(Self { own, folder, staged, agreement, successor, switching });
-        tokio::spawn(this.clone().keep_looking(target));
+        tokio::spawn(this.clone().keep_looking(target, fuel));
         this
     }
 
-    async fn keep_looking(self: Arc<Self>, target: PathBuf) -> Result<()> {
+    async fn keep_looking(self: Arc<Self>, target: PathBuf, fuel: SecretKey) -> Result<()> {
         let this = self.clone();
         let tidy = move || {
             this.agreement.send_replace(this.folder.agreement());
@@ -65,7 +66,7 @@ impl Staging {
             }
             if let Some((_, program)) = found.filter(|_| Instant::now() >= next_check) {
                 let checking = async {
-                    program.require_sound().await?;
+                    program.require_sound(&fuel).await?;
                     check(&program.path, &target).await
                 };
                 let flaw = checking.await.err().map(|why| format!("{why:#}"));

@@ -73,10 +73,15 @@ impl Tower {
             listener: Listener::bind(listen, tls.as_ref()).await?.without_grace(),
             token,
             views: views.with_lease_file(lease_file),
-            guard: Guard::new(manifest, fuel_key, None),
+            guard: Guard::new(manifest, fuel_key.clone(), None),
             kit_path: data.join(KIT_FILE),
             sentry,
-            staging: Staging::start(release, headwater_release::Folder(data.clone()), data),
+            staging: Staging::start(
+                release,
+                headwater_release::Folder(data.clone()),
+                data,
+                fuel_key,
+            ),
         })
     }
 

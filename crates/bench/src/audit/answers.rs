@@ -113,7 +113,9 @@ fn expected(case: Case, findings: &mut Findings) {
         is_owed && plan.steps[step].due_us < micros(until_s)
     });
     report("of the last transfers through each member were not saved", &|step| {
-        plan.steps[step].kind == Kind::Farewell
+        let firm = head.manifest.founders()[plan.member(step)];
+        head.manifest.member_funded_by(&firm).is_some()
+            && plan.steps[step].kind == Kind::Farewell
             && case.workload.vanishes_us(head.head, plan.member(step)).is_none()
     });
     let survivors = case.survivors();

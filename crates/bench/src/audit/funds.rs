@@ -146,9 +146,17 @@ fn owners(case: Case, model: &Model, paid: &mut Unexplained, breaches: &mut Brea
     let Some(snapshot) = head.snapshots[..last].last() else { return };
     let all = &snapshot.certificate.header.other_owners;
     let others = model.totals.others().iter();
-    let due: BTreeMap<(PublicKey, Asset), u128> = others
+    let mut due: BTreeMap<(PublicKey, Asset), u128> = others
         .map(|(&(key, asset), &total)| ((head.addresses[key as usize].owner, asset), total.into()))
         .collect();
+    let manifest = head.manifest.at(snapshot.certificate.header.edition());
+    for (founder, key) in manifest.founders().into_iter().enumerate() {
+        let kept = manifest
+            .units()
+            .into_iter()
+            .map(|it| ((key, it.asset), model.totals.member(founder, it.asset).into()));
+        due.extend(kept.filter(|it| it.1 > 0 && manifest.member_funded_by(&key).is_none()));
+    }
     let mut shown = Vec::new();
     for page in &head.pages {
         if !page.belongs_to(all) {

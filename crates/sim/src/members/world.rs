@@ -325,9 +325,8 @@ impl World {
                 process.links.clone().into_keys().for_each(|link| self.close(firm, link));
             }
             Effect::Manifest { known, .. } | Effect::Agreed(known) => {
-                if known.edition() >= process.known.edition() {
-                    process.known = known;
-                }
+                process.known =
+                    std::cmp::max_by_key(process.known.clone(), known, |it| it.edition());
             }
             Effect::Disconnect { link, .. } => self.close(firm, link),
             Effect::Run(job) => self.after(delay_us / 4, firm, Task::Run(job)),
