@@ -10,6 +10,8 @@
 //! that is where it lags, or there is no third node, the follower sends its bytes to the peers.
 //! `journal/a-slow-leader.md` has the measurements.
 
+use std::collections::VecDeque;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_head::Member;
 use headwater_mutants::mutant;
@@ -23,6 +25,9 @@ use crate::timing::{AUDITION_AGAIN_US, AUDITION_US, LAG_PERIOD_US, LAG_PING_US, 
 
 /// One hiccup spoils two periods at most.
 const LAGGING_PERIODS: u32 = 3;
+/// Sockets take megabytes at once, and then nothing while a full link sends those. So what a leader
+/// sends is measured over this many.
+const SENDING_PERIODS: u64 = 10;
 /// A follower must manage this many times the leader's work, with this fraction of its wait.
 const WORK_FACTOR: u64 = 2;
 const WAIT_FRACTION: u64 = 4;
@@ -91,6 +96,8 @@ pub(crate) struct Lag {
     pings: u64,
     waited_us: u64,
     streak: Option<Streak>,
+    /// What it had sent at the end of each of the last periods, and when that was.
+    sent: VecDeque<(u64, u64)>,
     /// The last audition, when it began, and the wait that it has to beat.
     asked: Option<(Work, u64, u64)>,
 }
@@ -128,6 +135,7 @@ impl Lag {
         let so_far_us = self.due_us.map_or(0, |due_us| out.now_us().saturating_sub(due_us));
         let wait_us = self.waited_us.checked_div(self.pings).unwrap_or(so_far_us);
         (self.pings, self.waited_us, self.period_ends_us) = (0, 0, out.now_us() + LAG_PERIOD_US);
+        out.push(Effect::Measure);
         let is_toward_peers = wait_us < self.least_us.unwrap_or(0) + LAGGING_US;
         if is_toward_peers && (queued_us < LAGGING_US || mutant("lag-only-toward-mates")) {
             return self.streak = None;
@@ -137,20 +145,24 @@ impl Lag {
             self.streak.get_or_insert(Streak { periods: 0, wait_us, is_toward_peers, used: None });
         streak.is_toward_peers |= is_toward_peers;
         (streak.periods, streak.wait_us) = (streak.periods + 1, streak.wait_us.min(wait_us));
-        out.push(Effect::Measure);
         out.wake_by(0);
     }
 
     /// Returns what a follower should now try to do.
     pub fn on_used(&mut self, now: Usage, now_us: u64) -> Option<Work> {
+        self.sent.push_back((now.sent_bytes, now_us));
+        self.sent.retain(|(_, at_us)| now_us <= at_us + SENDING_PERIODS * LAG_PERIOD_US);
         let (then, then_us) = *self.streak.as_mut()?.used.get_or_insert((now, now_us));
         let streak = self.streak.take_if(|it| it.periods >= LAGGING_PERIODS && then_us < now_us)?;
         let scaled = |of: fn(&Usage) -> u64| {
             of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US / (now_us - then_us)
         };
+        let (sent_bytes, since_us) = self.sent[0];
+        let lately = now.sent_bytes.saturating_sub(sent_bytes) * WORK_FACTOR * AUDITION_US
+            / (now_us - since_us).max(1);
         let work = Work {
             processor_us: scaled(|it| it.processor_us),
-            bytes: scaled(|it| it.sent_bytes),
+            bytes: scaled(|it| it.sent_bytes).max(lately),
             is_toward_peers: streak.is_toward_peers,
         };
         let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
@@ -233,5 +245,24 @@ impl Audition {
             mates.send(self.leader, Body::Probe(Probe::Managed { wait_us }), out);
         }
         is_managed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_follower_must_match_a_leader_whose_sockets_take_their_bytes_in_bursts() {
+        let (mut lag, out) = (Lag::default(), &mut Dispatch::default());
+        let mut asked = Vec::new();
+        for period in 0..100_u64 {
+            out.set_time(period * LAG_PERIOD_US);
+            lag.end_period(period.min(1) * 1_000_000, out);
+            // 5 MB/s.
+            let usage = Usage { sent_bytes: period.div_ceil(4) * 6_000_000, ..Usage::default() };
+            asked.extend(lag.on_used(usage, out.now_us()).map(|work| work.bytes));
+        }
+        assert!(asked.len() > 1 && asked.iter().all(|&it| it > 5 * AUDITION_US), "{asked:?}");
     }
 }

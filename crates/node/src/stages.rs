@@ -103,7 +103,8 @@ impl Stages {
             *marks_us = Default::default();
         }
         marks_us[mark as usize] = mono_us();
-        if mark != Saved {
+        // A follower has no steps.
+        if mark != Saved || marks_us[Sealed as usize] == 0 {
             return;
         }
         // `scripts/trial.py` reads this, to compare the members.
