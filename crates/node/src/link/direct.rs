@@ -16,6 +16,7 @@ use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::oneshot;
 
 use super::frame::EMPTY_FRAME;
+use super::packing::PACKED;
 use super::pump::{HEAVY_BYTES, MAX_QUEUED_BYTES};
 use super::secure::Stream;
 use super::wire::{STEP_BYTES, Wire};
@@ -24,7 +25,7 @@ use super::wire::{STEP_BYTES, Wire};
 const FRAMES_PER_TURN: usize = 64;
 
 /// An image for a follower can hold many full rounds, and the nodes of a group do not lie.
-const MAX_GROUP_MESSAGE_BYTES: usize = u32::MAX as usize;
+const MAX_GROUP_MESSAGE_BYTES: usize = PACKED as usize - 1;
 
 /// Tells the driver which of its links to look at.
 #[derive(Default)]

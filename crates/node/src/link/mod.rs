@@ -7,6 +7,7 @@ mod ends_tests;
 mod frame;
 mod handshake;
 mod mesh;
+mod packing;
 mod parties;
 mod peers;
 mod port;

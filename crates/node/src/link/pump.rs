@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use super::frame::{EMPTY_FRAME, frame_pieces};
+use super::packing::pack;
 use super::wire::{Wire, weight};
 use crate::driver::{Input, Inputs};
 
@@ -40,6 +41,7 @@ pub enum Cargo {
 }
 
 pub enum Outgoing {
+    /// For a mate. The task packs it.
     Frame(Bytes),
     /// The task encodes it.
     Bulk(Arc<Message>),
@@ -48,7 +50,7 @@ pub enum Outgoing {
 impl Outgoing {
     fn push_to(self, wire: &mut Wire) {
         match self {
-            Self::Frame(frame) => wire.push(frame),
+            Self::Frame(frame) => wire.push(pack(frame)),
             Self::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
         }
     }

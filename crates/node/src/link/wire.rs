@@ -13,6 +13,7 @@ use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use super::frame::{LENGTH_BYTES, checked_length};
+use super::packing::{PACKED, unpack};
 use super::secure::Stream;
 
 /// How much is encrypted ahead of the socket, and how much of a long frame is read in one step.
@@ -60,6 +61,7 @@ impl Wire {
     pub fn poll_length(&mut self, cx: &mut Context) -> Poll<Result<usize>> {
         loop {
             if let Some(&length) = self.length.first_chunk() {
+                let length = (u32::from_le_bytes(length) & !PACKED).to_le_bytes();
                 return Poll::Ready(checked_length(length, self.max_frame_bytes));
             }
             ready!(read_up_to(&mut self.stream, &mut self.length, LENGTH_BYTES, cx))?;
@@ -79,8 +81,12 @@ impl Wire {
                 _ => {}
             }
         }
+        let mut body = std::mem::take(&mut self.body);
+        if self.length.as_slice().get_u32_le() & PACKED != 0 {
+            body = unpack(&body, self.max_frame_bytes)?;
+        }
         self.length.clear();
-        Poll::Ready(Ok(Some(std::mem::take(&mut self.body).into())))
+        Poll::Ready(Ok(Some(body.into())))
     }
 
     /// Queues a frame, or a piece of one.
