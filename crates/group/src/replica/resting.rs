@@ -28,7 +28,10 @@ impl Rest {
     }
 
     pub fn begin(&mut self, now_us: u64, wake_at_us: u64) {
-        *self = Self { until_us: wake_at_us.min(now_us + FOLLOWERS_REST_US), ..Self::default() };
+        *self = Self {
+            until_us: wake_at_us.min(now_us + x!("X_REST", FOLLOWERS_REST_US)),
+            ..Self::default()
+        };
     }
 }
 
