@@ -26,6 +26,8 @@ pub(crate) struct Leaderless {
     height: Option<u64>,
     /// About how many blocks came while this node was held up, and have yet to show in a jump.
     missed_blocks: u64,
+    /// The next rise may come from a reply that has waited all that time.
+    has_just_woken: bool,
     /// What its mate has counted. This node may see no blocks, and must still hand those back.
     mates_blocks: u64,
 }
@@ -38,6 +40,7 @@ impl Leaderless {
             counted_us: None,
             height: None,
             missed_blocks: 0,
+            has_just_woken: false,
             mates_blocks: 0,
         }
     }
@@ -71,12 +74,13 @@ impl Leaderless {
         let mut gap_us = now_us - before_us;
         if gap_us >= UNCOUNTED_GAP_US && !mutant("count-leaderless-gaps") {
             self.missed_blocks += tip.map_or(0, |it| gap_us.div_ceil(it.block_us.max(1)));
-            gap_us = 0;
+            (gap_us, self.has_just_woken) = (0, true);
         }
         let highest = self.height.max(tip.map(|it| it.height));
         let before = std::mem::replace(&mut self.height, highest);
         let rise = highest.zip(before).map_or(0, |(now, then)| now - then);
-        let missed = if rise > 1 { rise.min(self.missed_blocks) } else { 0 };
+        let is_first = rise > 0 && std::mem::take(&mut self.has_just_woken);
+        let missed = if rise > 1 || is_first { rise.min(self.missed_blocks) } else { 0 };
         self.missed_blocks -= missed;
         if let Some(waited) = self.waited.as_mut().filter(|_| has_mate) {
             waited.time_us += gap_us;
