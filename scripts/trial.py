@@ -5,6 +5,7 @@ scripts/trial.py target/release/headwater --seconds 30 --stages --perf 20 -- --m
 """
 
 import argparse
+import itertools
 import json
 import math
 import os
@@ -92,12 +93,27 @@ def members_of(driver: int) -> list[int]:
     return [int(pid) for pid in found.stdout.split()]
 
 
+def settings_of(pid: int) -> Path:
+    return Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
+
+
+def log_of(pid: int) -> str:
+    return settings_of(pid).with_name("node.log").read_text()
+
+
+def is_follower(pid: int) -> bool:
+    return re.findall("follows node|leads its group, in", log_of(pid))[-1:] == ["follows node"]
+
+
 def pin(members: list[int]) -> None:
-    """Gives each member's threads their own share of the cores."""
-    cores = sorted(os.sched_getaffinity(0))
-    share = max(1, len(cores) // len(members))
-    for index, pid in enumerate(members):
-        own = ",".join(str(cores[(index * share + at) % len(cores)]) for at in range(share))
+    """Gives each node its own share of the cores. A group's followers share one between them."""
+    siblings = "/sys/devices/system/cpu/cpu{}/topology/thread_siblings_list"
+    cores = sorted(os.sched_getaffinity(0), key=lambda it: text_if_any(Path(siblings.format(it))))
+    halves = {pid: 2 - is_follower(pid) for pid in sorted(members, key=is_follower)}
+    free = itertools.cycle(cores)
+    for pid, count in halves.items():
+        share = max(1, len(cores) * count // sum(halves.values()))
+        own = ",".join(map(str, itertools.islice(free, share)))
         subprocess.run(["taskset", "-acp", own, str(pid)], capture_output=True)
 
 

@@ -20,7 +20,7 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 
-from trial import LEAD_S, RAMP_S, bench, summary, workload
+from trial import LEAD_S, RAMP_S, bench, log_of, settings_of, summary, workload
 
 INSIDE = "HEADWATER_IN_NAMESPACE"
 UNCAPPED_MBIT = 30_000
@@ -67,16 +67,8 @@ class Uplinks:
                 run(f"tc filter add dev lo parent 1: {rule}")
 
 
-def settings_of(pid: int) -> Path:
-    return Path(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[2])
-
-
 def group_port(pid: int) -> str:
     return str(tomllib.loads(settings_of(pid).read_text())["group"]["listen"]).split(":")[-1]
-
-
-def log_of(pid: int) -> str:
-    return settings_of(pid).with_name("node.log").read_text()
 
 
 def term_led(pid: int) -> int:
