@@ -106,11 +106,6 @@ impl Calls {
         self.open.values().filter(|open| matches!(open, Open::Transfer { .. })).count()
     }
 
-    /// Whether a read waits for this node's state to reach its barrier.
-    pub fn awaits_snapshot(&self) -> bool {
-        !self.barriers.is_empty()
-    }
-
     pub fn has_transfers(&self) -> bool {
         self.open.values().any(|open| matches!(open, Open::Transfer { .. }))
     }

@@ -4,16 +4,6 @@
 //! once a majority has it. The others' members only replay certified rounds, and guard.
 //! `docs/groups.md` has the rules.
 
-/// A variant for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}
-
 mod audition;
 mod callers;
 mod calls;

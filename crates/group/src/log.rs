@@ -234,11 +234,7 @@ impl Log {
         let next =
             |leader: &Consensus| leader.position().index + u64::from(self.unproposed.is_some());
         let committed = leader.filter(|_| !mutant("durable-without-majority")).map_or(0, next);
-        let backing = Backing {
-            records: self.member_records,
-            synced: if committed > 0 && x!("X_ANY_TWO", 0) == 1 { 0 } else { out.appended() },
-            committed,
-        };
+        let backing = Backing { records: self.member_records, synced: out.appended(), committed };
         self.backings.push_back(backing);
     }
 

@@ -74,8 +74,6 @@ pub const AUDITION_AGAIN_US: u64 = 10_000_000;
 
 // Mates
 
-/// Under traffic, a follower's state may trail its log by this long, unless a read waits for it.
-pub const FOLLOWERS_REST_US: u64 = 15_000;
 pub const JOIN_AGAIN_US: u64 = 20_000;
 /// A node that is back sooner is never out. While it is, the loss of another stops the group.
 pub const AWAY_US: u64 = 500_000;

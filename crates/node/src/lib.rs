@@ -1,15 +1,5 @@
 //! One member as a process: the sockets, clocks, disks and threads around [`headwater_head::Member`].
 
-/// A variant for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}
-
 mod amending;
 mod certificates;
 mod checks;

@@ -3,16 +3,6 @@
 //! It has no sockets, disks or clocks, and knows nothing of the state, the main ledger, recovery or
 //! stalls. It reaches the member that runs it only through [`Out`] and [`Peers`].
 
-/// A variant for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}
-
 mod checks;
 mod message;
 mod ports;

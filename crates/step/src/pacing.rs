@@ -107,8 +107,7 @@ impl Pacer {
         let is_one_site = round_trip_us <= tick_us;
         // Two peers may be twice as far from each other as either is from this member.
         let in_flight = if is_one_site { 0 } else { round_trip_us / tick_us + STEP_TICKS };
-        let window = in_flight
-            + if demand == Demand::Backlog { BACKLOG_WINDOW_ROUNDS } else { x!("X_WINDOW", 1) };
+        let window = in_flight + if demand == Demand::Backlog { BACKLOG_WINDOW_ROUNDS } else { 1 };
         let is_steady = round <= self.steady_through;
         if round > signed + window || (demand == Demand::Nothing && !is_steady) {
             return None;

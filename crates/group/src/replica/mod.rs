@@ -10,7 +10,6 @@ mod pairing;
 mod probes;
 mod relaying;
 mod report;
-mod resting;
 mod retiring;
 mod roles;
 mod rules;
@@ -61,7 +60,6 @@ pub struct Replica {
     pairing: pairing::Pairing,
     probes: probes::Probes,
     reports: report::Reports,
-    rest: resting::Rest,
     retiring: Vec<retiring::Order>,
     /// The leader's newest, and whose it is.
     leader_status: Option<(Seat, Box<Status>)>,
@@ -114,7 +112,6 @@ impl Replica {
             callers: Callers::default(),
             copying: Default::default(),
             pairing: Default::default(),
-            rest: Default::default(),
             retiring: Vec::new(),
             leader_status: None,
             sure_partner: None,
@@ -125,7 +122,6 @@ impl Replica {
 
     pub fn handle(&mut self, now: Now, event: Event) {
         self.set_time(now);
-        self.rest.on_event(&event);
         match event {
             Event::Member(event) => self.on_member_event(event),
             Event::LinkUp { link, node } => {
@@ -155,8 +151,9 @@ impl Replica {
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.set_time(now);
         self.out.begin_poll();
-        if self.rests() {
+        if self.copying.take_hurry() {
             self.write_and_send();
+            self.out.wake_by(0);
             return self.out.take();
         }
         self.start_if_heard();
@@ -184,7 +181,6 @@ impl Replica {
         self.probe_peers();
         self.report();
         self.note_lost_links();
-        self.rest.begin(now.mono_us, self.out.wake_at_us());
         self.out.take()
     }
 

@@ -50,8 +50,6 @@ pub enum Outgoing {
 impl Outgoing {
     fn push_to(self, wire: &mut Wire) {
         match self {
-            Self::Frame(frame) if x!("X_PACK", 1) == 0 => wire.push(frame),
-            Self::Bulk(message) if x!("X_PACK", 1) == 2 => wire.push(pack(super::frame(&*message))),
             Self::Frame(frame) => wire.push(pack(frame)),
             Self::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
         }

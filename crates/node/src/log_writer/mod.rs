@@ -55,7 +55,6 @@ pub struct LogWriter {
     /// How many records the log has been given.
     records: u64,
     has_failed: bool,
-    not_before_us: u64,
     /// What to do, and when, if no records come. After a failure, even if some do.
     next: Option<(Chore, u64)>,
     /// None once the kernel has refused.
@@ -74,7 +73,6 @@ impl LogWriter {
             place: Place::Here(Box::new(log)),
             waiting: VecDeque::new(),
             records: 0,
-            not_before_us: 0,
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
             tray: Some(tray),
@@ -91,9 +89,6 @@ impl LogWriter {
 
     /// When to call [`Self::advance`], if nothing else happens.
     pub fn wake_at_us(&self) -> u64 {
-        if self.not_before_us > 0 {
-            return self.not_before_us;
-        }
         self.next.map_or(u64::MAX, |(_, at_us)| at_us)
     }
 
@@ -105,9 +100,6 @@ impl LogWriter {
             _ => return,
         };
         self.next = None;
-        if x!("X_SYNC_US", 0) > 0 && chore == Chore::Append && now_us < u64::MAX {
-            self.not_before_us = now_us + x!("X_SYNC_US", 0);
-        }
         let (mut log, mut records) = (self.take_log(chore), self.next_group());
         self.records += records.len() as u64;
         if chore == Chore::Append
@@ -161,10 +153,6 @@ impl LogWriter {
 
     /// Ready when what was begun has ended, with whatever the member must hear of that.
     pub fn poll_end(&mut self, cx: &mut Context) -> Poll<Vec<Event>> {
-        if self.not_before_us > 0 && mono_us() < self.not_before_us {
-            return Poll::Pending;
-        }
-        self.not_before_us = 0;
         let (chore, (log, result)) = match (&self.place, &self.tray) {
             (&Place::Lent(chore), _) => {
                 (chore, ready!(self.returns.poll_recv(cx)).expect("a panic aborts the process"))
