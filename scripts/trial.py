@@ -101,19 +101,11 @@ def log_of(pid: int) -> str:
     return settings_of(pid).with_name("node.log").read_text()
 
 
-def is_follower(pid: int) -> bool:
-    return re.findall("follows node|leads its group, in", log_of(pid))[-1:] == ["follows node"]
-
-
-def pin(members: list[int]) -> None:
-    """Gives each node its own share of the cores. A group's followers share one between them."""
-    siblings = "/sys/devices/system/cpu/cpu{}/topology/thread_siblings_list"
-    cores = sorted(os.sched_getaffinity(0), key=lambda it: text_if_any(Path(siblings.format(it))))
-    halves = {pid: 2 - is_follower(pid) for pid in sorted(members, key=is_follower)}
-    free = itertools.cycle(cores)
-    for pid, count in halves.items():
-        share = max(1, len(cores) * count // sum(halves.values()))
-        own = ",".join(map(str, itertools.islice(free, share)))
+def pin(nodes: list[int], share: int) -> None:
+    """Gives each node's threads so many cores of their own, unless that is none."""
+    cores = itertools.cycle(sorted(os.sched_getaffinity(0)))
+    for pid in nodes if share else []:
+        own = ",".join(map(str, itertools.islice(cores, share)))
         subprocess.run(["taskset", "-acp", own, str(pid)], capture_output=True)
 
 
@@ -237,7 +229,7 @@ def main() -> None:
     def watch(folder: Path, members: list[int]) -> None:
         nonlocal start_us, machine
         if args.pin:
-            pin(members)
+            pin(members, max(1, len(os.sched_getaffinity(0)) // len(members)))
         time.sleep(LEAD_S + RAMP_S)
         start_us = time.clock_gettime(time.CLOCK_BOOTTIME) * 1e6
         machine = observe([] if args.kill else members, args.seconds - 2)

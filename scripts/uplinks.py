@@ -20,7 +20,7 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 
-from trial import LEAD_S, RAMP_S, bench, log_of, settings_of, summary, workload
+from trial import LEAD_S, RAMP_S, bench, log_of, pin, settings_of, summary, workload
 
 INSIDE = "HEADWATER_IN_NAMESPACE"
 UNCAPPED_MBIT = 30_000
@@ -94,6 +94,7 @@ def main() -> None:
     parser.add_argument("--mbit", type=int, default=UNCAPPED_MBIT, help="each node's upload")
     parser.add_argument("--leader-mbit", type=int, help="one leader's upload")
     parser.add_argument("--leader-share", type=float, help="of the time in which one leader runs")
+    parser.add_argument("--node-cores", type=int, default=0, help="that each node has to itself")
     parser.add_argument("--spare-mates", action="store_true", help="cap no link within a group")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     args = parser.parse_intermixed_args()
@@ -103,6 +104,7 @@ def main() -> None:
     def meanwhile(_: Path, nodes: list[int]) -> None:
         slow_at_s = time.monotonic() + LEAD_S + RAMP_S + CALM_S
         until_s = slow_at_s - CALM_S + args.seconds
+        pin(nodes, args.node_cores)
         uplinks = Uplinks(nodes, args.mbit, args.spare_mates)
         while time.monotonic() < slow_at_s:
             uplinks.sort_sockets()

@@ -113,9 +113,13 @@ impl Link {
         }
     }
 
-    pub fn stage_bulk(&mut self, message: Arc<Message>) {
+    pub fn stage_bulk(&mut self, message: Arc<Message>, is_packed: bool) {
         self.direct.iter_mut().for_each(|direct| direct.want_bulk());
-        self.feed.stage(Outgoing::Bulk(message));
+        self.feed.stage(if is_packed {
+            Outgoing::PackedBulk(message)
+        } else {
+            Outgoing::Bulk(message)
+        });
     }
 
     /// Sends all that is staged in one write. After an error the link is to be dropped.

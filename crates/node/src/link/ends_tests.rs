@@ -174,7 +174,7 @@ async fn a_peer_that_does_not_read_overflows_its_queue_and_is_let_go() {
         let (End { mut link, mut queue }, _peer) = bare(second).await;
         let mut sends = (0..10_000).map(|_| {
             match is_bulk {
-                true => link.stage_bulk(slice.clone()),
+                true => link.stage_bulk(slice.clone(), false),
                 false => link.stage(mebibyte.clone()),
             }
             link.flush()
@@ -192,7 +192,7 @@ async fn either_side_gets_a_connection_for_bulk_data_and_votes_pass_it_while_it_
         ends.rotate_left(usize::from(!is_from_dialler));
         let [mut from, mut to] = ends;
         to.link.pause_bulk(true);
-        (0..1_000).for_each(|first| from.link.stage_bulk(Arc::new(slice(first))));
+        (0..1_000).for_each(|first| from.link.stage_bulk(Arc::new(slice(first)), false));
         let receive = async {
             for turn in 0..50 {
                 to.link.stage(frame(&Message::Ping(turn)));
@@ -230,6 +230,23 @@ async fn both_connections_fail_together() {
 }
 
 #[tokio::test]
+async fn a_leaders_packed_slices_arrive_as_they_were() {
+    let ([mut from, mut to], _meshes) = pair().await;
+    let transfers: Vec<_> =
+        (0..200).map(|_| [rand::random::<[u8; 100]>(), [7; 100]].concat()).collect();
+    let chunks = Chunk::pack_up_to(1 << 14, transfers.iter().map(Vec::as_slice));
+    let message = Message::Slice(Slice { author: 0, is_to_pass_on: false, first: 1, chunks });
+    assert!(super::packing::pack(frame(&message)).len() < 25_000);
+    for is_packed in [true, false, true] {
+        from.link.stage_bulk(Arc::new(message.clone()), is_packed);
+        tokio::select! {
+            heard = to.bulk() => assert!(heard == message),
+            (_, why) = from.failure() => panic!("{why}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_vote_among_bulk_data_ends_the_link() {
     let (mut end, _votes, mut bulk) = bare_with_bulk().await;
     bulk.write_all(&frame(&Message::Ping(1))).await.unwrap();
@@ -241,7 +258,7 @@ async fn a_vote_among_bulk_data_ends_the_link() {
 async fn a_link_ends_if_its_bulk_data_has_no_connection_or_a_silent_one() {
     let (mut silent, _votes, _bulk) = bare_with_bulk().await;
     let (mut unopened, _peer) = bare(never()).await;
-    unopened.link.stage_bulk(Arc::new(slice(1)));
+    unopened.link.stage_bulk(Arc::new(slice(1)), false);
     tokio::time::pause();
     assert!(unopened.failure().await.1.contains("no connection for bulk data"));
     assert!(silent.failure().await.1.contains("gone silent"));

@@ -14,7 +14,7 @@ use headwater_head::{Event, LinkId, MAX_MESSAGE_BYTES, Message};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
-use super::frame::{EMPTY_FRAME, frame_pieces};
+use super::frame::{EMPTY_FRAME, frame, frame_pieces};
 use super::packing::pack;
 use super::wire::{Wire, weight};
 use crate::driver::{Input, Inputs};
@@ -45,6 +45,8 @@ pub enum Outgoing {
     Frame(Bytes),
     /// The task encodes it.
     Bulk(Arc<Message>),
+    /// The same from a group's leader, whose upload is scarcer than its processor time.
+    PackedBulk(Arc<Message>),
 }
 
 impl Outgoing {
@@ -52,13 +54,14 @@ impl Outgoing {
         match self {
             Self::Frame(frame) => wire.push(pack(frame)),
             Self::Bulk(message) => frame_pieces(&message).for_each(|it| wire.push(it)),
+            Self::PackedBulk(message) => wire.push(pack(frame(&*message))),
         }
     }
 
     fn weight(&self) -> usize {
         weight(match self {
             Self::Frame(frame) => frame.len(),
-            Self::Bulk(message) => encoded_len(&**message),
+            Self::Bulk(message) | Self::PackedBulk(message) => encoded_len(&**message),
         })
     }
 }
