@@ -141,6 +141,26 @@ pub struct Entries {
     pub next: Option<u128>,
 }
 
+pub const MAX_NAMED_SUBS: usize = 250;
+/// A sub-account with more entries than this has no list among [`SubEntries`].
+pub const MAX_SUB_ENTRIES: usize = 16;
+
+#[serde_as]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubEntriesQuery {
+    #[serde_as(as = "StringWithSeparator<CommaSeparator, u32>")]
+    #[serde(default)]
+    pub subs: Vec<u32>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubEntries {
+    pub snapshot: u64,
+    /// One for each that was asked about.
+    pub lists: Vec<Option<Vec<Unspent>>>,
+}
+
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Accounts {

@@ -253,7 +253,8 @@ impl Unsigned {
     }
 }
 
-/// `tasks` must be durable before anything else here, or any [`Reply`], leaves.
+/// `tasks` must be durable before anything else here, or any [`Reply`], leaves. Only `decided` need
+/// not wait, as it rests on the book and the cache.
 #[derive(Default)]
 pub struct Effects {
     pub tasks: Vec<Task>,

@@ -185,6 +185,16 @@ impl Client {
         self.json(self.get_in_asset(&format!("/v1/addresses/{address}/entries")).query(&page)).await
     }
 
+    /// The entries of many sub-accounts at once.
+    pub async fn sub_entries(
+        &self,
+        account: &Address,
+        subs: &[u32],
+    ) -> Result<headwater_api::SubEntries, Error> {
+        let request = self.get_in_asset(&format!("/v1/addresses/{account}/sub-accounts/entries"));
+        self.json(request.query(&headwater_api::SubEntriesQuery { subs: subs.into() })).await
+    }
+
     /// The open offers that the address has made or can take, in every asset.
     pub async fn offers(&self, address: &Address, page: OffersQuery) -> Result<OpenOffers, Error> {
         self.json(self.get(&format!("/v1/addresses/{address}/offers")).query(&page)).await

@@ -126,6 +126,12 @@ pub enum Request {
         after: Option<u64>,
         limit: usize,
     },
+    /// All the entries of each of these sub-accounts, if it has few.
+    SubEntries {
+        account: Address,
+        asset: Asset,
+        subs: Vec<u32>,
+    },
 }
 
 impl Request {
@@ -203,6 +209,7 @@ pub enum ReadValue {
         amount: u64,
         header: Hash,
     },
+    SubEntries(Vec<Option<Vec<(EntryId, u64)>>>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -132,6 +132,8 @@ impl Budget {
             | Question::OwnerTotal { .. } => take(&self.questions, 1).await,
             Question::Accounts { .. }
             | Question::Entries { .. }
+            | Question::SubEntries { .. }
+            | Question::OffersMadeBy { .. }
             | Question::Offers { .. }
             | Question::NamedOffers { .. }
             | Question::Records { .. }

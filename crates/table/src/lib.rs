@@ -168,10 +168,10 @@ impl Table {
     }
 
     /// A crash may undo the newest writes, but none from a durable one back.
-    pub fn write(&self, rows: BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()> {
+    pub fn write(&self, rows: &BTreeMap<Vec<u8>, Vec<u8>>, is_durable: bool) -> io::Result<()> {
         let mode = if is_durable { PersistMode::SyncData } else { PersistMode::Buffer };
         let mut batch = self.database.batch().durability(Some(mode));
-        rows.into_iter().for_each(|(key, value)| batch.insert(&self.table, key, value));
+        rows.iter().for_each(|(key, value)| batch.insert(&self.table, &key[..], &value[..]));
         batch.commit().map_err(classified)
     }
 }

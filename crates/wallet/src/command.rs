@@ -95,13 +95,13 @@ impl Command {
             .collect();
         let has_signed = Arc::new(AtomicBool::new(false));
         let (signs, say) = (has_signed.clone(), self.say.clone());
-        let keeper = Box::new(move |_: &mut _, effects: &Effects| {
+        let keeper = Box::new(move |_: Option<&_>, effects: &Effects| {
             for payment in effects.transfers.iter().filter(|it| it.is_payment()) {
                 signs.store(true, Relaxed);
                 signed(payment);
             }
             say_corrections(&say, effects);
-            Ok(())
+            Ok(false)
         });
         let core = Core::new(config(self.signer), contents, keeper)?;
         let progress = Progress::new(patience, &self.say);

@@ -89,6 +89,12 @@ struct WebhookFiles {
     all_assets: bool,
     #[serde(default)]
     offers: bool,
+    /// Puts up to 1,000 payments in a post, so a receiver that takes 10 ms keeps up with tens of
+    /// thousands a second, and not 80. It is off because an older receiver would answer 2xx to a
+    /// `type` that it does not know, and lose them. Turn it on once the receiver reads `batch`.
+    /// See `journal/a-faster-wallet.md`.
+    #[serde(default)]
+    batches: bool,
 }
 
 #[derive(Deserialize)]
@@ -251,13 +257,21 @@ impl Remotes {
             partner.map(|it| it.in_head(head)).context("`partner`")
         });
         let webhook = file.webhook.as_ref().map(
-            |WebhookFiles { url, secret_file, ca_file, sub_accounts, all_assets, offers }| {
+            |WebhookFiles {
+                 url,
+                 secret_file,
+                 ca_file,
+                 sub_accounts,
+                 all_assets,
+                 offers,
+                 batches,
+             }| {
                 let lens = Lens { asset: (!all_assets).then_some(Asset::COIN), offers: *offers };
                 Webhook::new(
                     url,
                     &folder.join(secret_file),
                     within(ca_file).as_deref(),
-                    (*sub_accounts, lens),
+                    (*sub_accounts, lens, *batches),
                 )
                 .context("`webhook`")
             },

@@ -1,10 +1,15 @@
 //! The thread that runs the engine, and the handle by which everything else reaches it.
 
-use std::collections::{HashMap, VecDeque};
+mod writers;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use headwater_book::*;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -13,29 +18,34 @@ use tracing::{error, info, warn};
 
 use crate::archives::Archived;
 use crate::config::Remotes;
-use crate::journal::{Contents, Store};
+use crate::journal::{Contents, Seal, Store};
 use crate::link::{self, LinkState};
 use crate::questions::{Caught, Members};
 use crate::report::{LONG_READ, explain_bar, explain_correction};
 use crate::verifier::lie;
 use crate::{Time, Verifier};
+use writers::{ForCache, ForOrders, Word};
 
 const QUEUED_MESSAGES: usize = 4096;
 const BATCH_MESSAGES: usize = 1024;
+/// Every look-up goes through the rows of each batch that waits for the cache, so those are few.
+const BATCHES_BEFORE_CACHE: usize = 4;
+const BATCHES_BEFORE_ORDERS: usize = 256;
 const TICK: Duration = Duration::from_millis(50);
 /// Stopping is safe at any moment, so a tidy close is not worth a long wait.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub type Wallet = Engine<Store>;
 
-/// Where the orders or the signed transfers of one batch go, before anything of it leaves.
-pub type Keeper = Box<dyn FnMut(&mut Wallet, &Effects) -> Result<()> + Send>;
+/// Where the orders or the signed transfers of one batch go, before anything of it leaves. Once it
+/// returns true, a later call has the only earlier tasks that it still needs to keep.
+pub type Keeper = Box<dyn FnMut(Option<&[Task]>, &Effects) -> Result<bool> + Send>;
 
 enum Message {
-    Event(Box<Event>),
+    Events(Vec<Event>),
     Requests(Vec<Request>, oneshot::Sender<Vec<Ticket>>),
     Whole(Vec<Request>, oneshot::Sender<Result<(), Refusal>>),
-    Inspect(Box<dyn FnOnce(&mut Wallet) + Send>),
+    Inspect(Box<dyn FnOnce(&mut Wallet) -> Word + Send>),
     Read(oneshot::Sender<()>),
     Tick,
     Stop,
@@ -56,7 +66,11 @@ pub struct Handle {
 
 impl Handle {
     pub async fn tell(&self, event: Event) {
-        let _ = self.messages.send(Message::Event(event.into())).await;
+        self.tell_all(vec![event]).await
+    }
+
+    pub async fn tell_all(&self, events: Vec<Event>) {
+        let _ = self.messages.send(Message::Events(events)).await;
     }
 
     pub async fn request(&self, requests: Vec<Request>) -> Option<Vec<Ticket>> {
@@ -84,16 +98,26 @@ impl Handle {
         look: impl FnOnce(&mut Wallet) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, replied) = oneshot::channel();
-        let look = Box::new(|wallet: &mut Wallet| _ = reply.send(look(wallet)));
+        let look = Box::new(|wallet: &mut Wallet| word(reply, look(wallet)));
         self.messages.send(Message::Inspect(look)).await.ok()?;
         replied.await.ok()
     }
 }
 
+fn word<T: Send + 'static>(caller: oneshot::Sender<T>, value: T) -> Word {
+    Box::new(|| _ = caller.send(value))
+}
+
 pub struct Core {
-    wallet: Wallet,
+    engine: Running,
     archives: Vec<Archived>,
+    seal: Option<Seal>,
     keeper: Keeper,
+}
+
+/// What the engine's thread owns.
+struct Running {
+    wallet: Wallet,
     waiting: HashMap<IdHash, Vec<oneshot::Sender<Reply>>>,
     /// The callers of whole batches, by ticket, and how many there have been.
     batches: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
@@ -110,10 +134,15 @@ struct Outlets {
 
 impl Core {
     pub fn new(config: Config, contents: Contents, keeper: Keeper) -> Result<Self> {
-        let Contents { cache, tasks, archives, .. } = contents;
+        let Contents { cache, seal, tasks, archives, .. } = contents;
         let (wallet, (waiting, batches, tickets, readers)) =
             (Engine::new(config, cache, tasks)?, Default::default());
-        Ok(Self { wallet, archives, keeper, waiting, batches, tickets, readers })
+        Ok(Self {
+            engine: Running { wallet, waiting, batches, tickets, readers },
+            archives,
+            seal,
+            keeper,
+        })
     }
 
     /// Until `work` ends, or the journal fails.
@@ -154,17 +183,48 @@ impl Core {
         outcome.context("the wallet stopped")?
     }
 
-    fn work(mut self, mut inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
+    fn work(self, inbox: mpsc::Receiver<Message>, outlets: Outlets) -> Result<()> {
+        let (Self { engine, seal, keeper, .. }, is_full) = (self, &AtomicBool::new(false));
+        let store = engine.wallet.cache().rows().clone();
+        store.defer();
+        let (to_cache, for_cache) = sync_channel(BATCHES_BEFORE_CACHE);
+        let (to_orders, for_orders) = sync_channel(BATCHES_BEFORE_ORDERS);
+        let named = |name: &str| std::thread::Builder::new().name(name.into());
+        std::thread::scope(|scope| {
+            let threads = [
+                named("engine").spawn_scoped(scope, || engine.run(inbox, to_cache, is_full))?,
+                named("cache").spawn_scoped(scope, || {
+                    writers::write_cache(store, seal, for_cache, to_orders)
+                })?,
+                named("orders").spawn_scoped(scope, || {
+                    writers::write_orders(keeper, for_orders, is_full, outlets)
+                })?,
+            ];
+            threads.into_iter().try_for_each(|it| it.join().expect("a panic ends the process"))
+        })
+    }
+}
+
+impl Running {
+    /// It also ends if a writer has failed, which then has the error.
+    fn run(
+        mut self,
+        mut inbox: mpsc::Receiver<Message>,
+        writers: SyncSender<ForCache>,
+        is_full: &AtomicBool,
+    ) -> Result<()> {
         let (began, mut batch) = (Instant::now(), Vec::new());
         while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
             let now_ms = began.elapsed().as_millis() as u64;
-            let (mut replies, mut looks) = (Vec::new(), Vec::new());
+            let (mut words, mut looks) = (Vec::new(), Vec::new());
             for message in batch.drain(..) {
                 match message {
-                    Message::Event(event) => self.wallet.handle(now_ms, *event)?,
+                    Message::Events(events) => {
+                        events.into_iter().try_for_each(|it| self.wallet.handle(now_ms, it))?
+                    }
                     Message::Requests(requests, caller) => {
                         let tickets = requests.into_iter().map(|request| self.take(request));
-                        replies.push((caller, tickets.collect::<Result<_>>()?));
+                        words.push(word(caller, tickets.collect::<Result<_>>()?));
                     }
                     Message::Whole(requests, caller) => {
                         self.tickets += 1;
@@ -178,15 +238,18 @@ impl Core {
                     Message::Tick => {}
                     Message::Stop => {
                         self.wallet.save()?;
-                        return (self.keeper)(&mut self.wallet, &Effects::default());
+                        let _ = writers.send(self.for_writers(ForOrders::default()));
+                        return Ok(());
                     }
                 }
             }
             let effects = self.wallet.poll(now_ms)?;
-            (self.keeper)(&mut self.wallet, &effects)?;
-            self.release(effects, &outlets);
-            replies.into_iter().for_each(|(caller, tickets)| _ = caller.send(tickets));
-            looks.into_iter().for_each(|look| look(&mut self.wallet));
+            let kept = is_full.swap(false, Relaxed).then(|| self.wallet.save()).transpose()?;
+            let mut done = self.for_writers(ForOrders { kept, effects, words });
+            done.rest.words.extend(looks.into_iter().map(|look| look(&mut self.wallet)));
+            if writers.send(done).is_err() {
+                break;
+            }
         }
         Ok(())
     }
@@ -204,24 +267,23 @@ impl Core {
         Ok(Ticket { reply, decided })
     }
 
-    fn release(&mut self, effects: Effects, outlets: &Outlets) {
-        if !effects.transfers.is_empty() {
-            let _ = outlets.transfers.send(effects.transfers);
+    fn for_writers(&mut self, mut rest: ForOrders) -> ForCache {
+        let mut endings = Vec::new();
+        for (key, reply) in rest.effects.decided.drain(..) {
+            let waiters = self.waiting.remove(&key).unwrap_or_default();
+            let replies = std::iter::repeat_n(reply, waiters.len());
+            endings.extend(waiters.into_iter().zip(replies));
         }
-        effects.questions.into_iter().for_each(|question| _ = outlets.questions.send(question));
-        for (key, reply) in effects.decided {
-            let waiters = self.waiting.remove(&key).into_iter().flatten();
-            waiters.for_each(|waiter| _ = waiter.send(reply.clone()));
-        }
-        for (ticket, outcome) in effects.batches {
-            self.batches.remove(&ticket).map(|caller| caller.send(outcome.map(drop)));
+        for (ticket, outcome) in rest.effects.batches.drain(..) {
+            rest.words.extend(self.batches.remove(&ticket).map(|it| word(it, outcome.map(drop))));
         }
         while let Some((_, caller)) =
             self.readers.pop_front_if(|it| self.wallet.has_read_all(it.0) || it.1.is_closed())
         {
-            let _ = caller.send(());
+            rest.words.push(word(caller, ()));
         }
-        effects.notices.into_iter().for_each(|notice| report(notice, outlets));
+        let (writes, sum) = (self.wallet.cache().rows().writes(), self.wallet.whole_sum());
+        ForCache { writes, sum, endings, rest }
     }
 }
 
@@ -264,9 +326,9 @@ mod tests {
         for is_written in [true, false] {
             let (folder, key) = (tempfile::tempdir().unwrap(), SecretKey::generate());
             let address = Address::owner_only(key.public());
-            let keeper = Box::new(move |_: &mut Wallet, effects: &Effects| {
+            let keeper = Box::new(move |_: Option<&_>, effects: &Effects| {
                 assert_eq!(effects.tasks.len(), 1);
-                is_written.then_some(()).context("the disk is full")
+                is_written.then_some(false).context("the disk is full")
             });
             let (signers, disowned) = (vec![Signer::new(key, address)], Vec::new());
             let config = Config {
@@ -288,7 +350,7 @@ mod tests {
                 HeadStatus { links_from: Some(1), is_saving: true, ..HeadStatus::default() };
             let action = Action::Pay(Order::new(address, Output::new(5, address)));
             let request = Request::new("a".into(), action);
-            assert!(messages.try_send(Message::Event(Event::Status(status).into())).is_ok());
+            assert!(messages.try_send(Message::Events(vec![Event::Status(status)])).is_ok());
             assert!(messages.try_send(Message::Requests(vec![request], caller)).is_ok());
             drop(messages);
             let ((transfers, _sent), (questions, mut asked)) =

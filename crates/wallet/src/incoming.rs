@@ -14,7 +14,7 @@ use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
 use headwater_store::{Cursor, Lens, Party};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Node;
 use crate::cursors::of_other_head;
@@ -149,6 +149,8 @@ impl<'a> Feed<'a> {
     pub async fn read(&self, places: &mut Places, limit: usize, wait: Duration) -> Result<Page> {
         let (members, deadline) = (&self.service.core.members, Instant::now() + wait);
         let (present, sources) = (address_of(self.party), &self.sources);
+        // A hint may be of the account's own payments, so the next one is not asked for at once.
+        let mut hinted = None;
         loop {
             let turn = READS.acquire().await?;
             let mut page = members.ask(|node| self.page(node, places)).await?;
@@ -173,10 +175,11 @@ impl<'a> Feed<'a> {
                 return Ok(page);
             }
             if page.caught_up || page.next == places.least(sources) {
-                tokio::join!(
-                    self.await_hint(onward.of(&present), left.min(LONGEST_HINT)),
-                    sleep(SHORTEST_HINT)
-                );
+                if let Some(last) = hinted {
+                    sleep_until(last + SHORTEST_HINT).await;
+                }
+                hinted = Some(Instant::now());
+                self.await_hint(onward.of(&present), left.min(LONGEST_HINT)).await;
             }
             *places = onward;
         }

@@ -1,7 +1,7 @@
 //! The shell around the wallet's engine: its journal, its ways to the members, and its HTTP API.
 //! `docs/wallet.md` is the manual.
 //!
-//! One thread, the core, runs the engine and owns the journal. It works in batches, and nothing
+//! One thread runs the engine, and two write its journal. They work in batches, and nothing
 //! leaves before the batch's orders are on disk.
 
 mod archives;

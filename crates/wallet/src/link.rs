@@ -1,11 +1,12 @@
 //! The connection to one member at a time: transfers out; answers and status in.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use foldhash::HashMap;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, stream};
 use headwater_book::{Event, HeadStatus, Standing, Unsigned};
@@ -31,9 +32,10 @@ const SHORTEST_TURN: Duration = Duration::from_secs(2);
 const LONGEST_IDLE_TURN: Duration = Duration::from_secs(10);
 /// A member may answer `saved` a moment before it can give the proof.
 const PROOF_PATIENCE: Duration = Duration::from_secs(2);
-/// More than this many are signed on other threads, in shares of this size.
-const SIGNED_AT_ONCE: usize = 64;
-const SIGNING_THREADS: usize = 4;
+/// Up to this many take less time to sign than to hand to another thread.
+const SIGNED_IN_PLACE: usize = 8;
+const SIGNED_AT_ONCE: usize = 48;
+const SIGNING_THREADS: usize = 8;
 
 #[derive(Debug, Clone, Default)]
 pub struct LinkState {
@@ -89,13 +91,7 @@ async fn use_member(
         if complaint.is_empty() {
             info!(member = client.url(), "connected");
         }
-        let sending = async {
-            loop {
-                let transfers = outgoing.recv().await.context("stopping")?;
-                sent.note(&transfers);
-                sign_and_send(&transfers, &mut sender).await?;
-            }
-        };
+        let sending = sign_and_send(outgoing, &sent, &mut sender);
         let receiving = async {
             // The engine resends what it hears was refused, so it hears that when the member advises.
             let mut put_off = FuturesUnordered::new();
@@ -114,7 +110,9 @@ async fn use_member(
                         answers
                     }
                 };
-                core.tell(Event::Answers(answers)).await;
+                if !answers.is_empty() {
+                    core.tell(Event::Answers(answers)).await;
+                }
             }
         };
         tokio::select! { ended = sending => ended, ended = receiving => ended }
@@ -171,19 +169,26 @@ async fn use_member(
     }
 }
 
-async fn sign_and_send(transfers: &[Unsigned], sender: &mut StreamSender) -> Result<()> {
-    let sign =
-        |share: &[Unsigned]| Vec::from_iter(share.iter().map(|it| (it.tag, it.signed_bytes())));
-    if transfers.len() <= SIGNED_AT_ONCE {
-        return Ok(sender.submit(&sign(transfers)).await?);
+async fn sign_and_send(
+    outgoing: &mut Outgoing,
+    sent: &Sent,
+    sender: &mut StreamSender,
+) -> Result<Infallible> {
+    let shares = stream::poll_fn(|context| outgoing.poll_recv(context)).flat_map(|transfers| {
+        sent.note(&transfers);
+        stream::iter(Vec::from_iter(transfers.chunks(SIGNED_AT_ONCE).map(<[_]>::to_vec)))
+    });
+    let mut signed = shares.map(sign).buffered(SIGNING_THREADS).ready_chunks(SIGNING_THREADS);
+    while let Some(shares) = signed.next().await {
+        sender.submit(&shares.into_iter().collect::<Result<Vec<_>>>()?.concat()).await?;
     }
-    let shares: Vec<_> = transfers.chunks(SIGNED_AT_ONCE).map(<[_]>::to_vec).collect();
-    let signing = stream::iter(shares).map(|share| spawn_blocking(move || sign(&share)));
-    let mut signed = signing.buffered(SIGNING_THREADS);
-    while let Some(share) = signed.next().await {
-        sender.submit(&share?).await?;
-    }
-    Ok(())
+    bail!("stopping")
+}
+
+async fn sign(share: Vec<Unsigned>) -> Result<Vec<(u64, Bytes)>> {
+    let is_small = share.len() <= SIGNED_IN_PLACE;
+    let sign = move || share.iter().map(|it| (it.tag, it.signed_bytes())).collect();
+    Ok(if is_small { sign() } else { spawn_blocking(sign).await? })
 }
 
 /// An answer of `saved`, which the engine does not hear until it is proven.

@@ -1,5 +1,7 @@
 //! Answers the engine's questions, at whichever member can.
 
+mod listings;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use headwater_book::old::Memo;
-use headwater_book::{Coin, Event, Pocket, Question, Scope, Spend, Spends};
+use headwater_book::{Event, Question, Scope, Spend, Spends};
 use headwater_client::api::*;
 use headwater_client::{Client, Error};
 use headwater_format::{Address, Asset, HeadId, TransferId};
@@ -23,14 +25,12 @@ use crate::archives::{Archived, Reader};
 use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
-use crate::verifier::{Depth, Lie, Verifier, lie};
+use crate::verifier::{Depth, Lie, Verifier};
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 /// With others to turn to.
 const SHORT_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
-/// Bounds the memory that a listing with no end can take.
-const MAX_LISTED: usize = 20_000_000;
 
 #[derive(Clone)]
 pub struct Members {
@@ -168,24 +168,36 @@ pub async fn answer_all(
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
     let (mut asking, archives) = (JoinSet::new(), Arc::<[_]>::from(archives));
-    while let Some(question) = questions.recv().await {
+    let mut some = Vec::new();
+    while questions.recv_many(&mut some, usize::MAX).await > 0 {
         while asking.try_join_next().is_some() {}
-        let (core, archives) = (core.clone(), archives.clone());
-        asking.spawn(async move {
-            if let Question::Links { book: Scope { head, .. }, .. }
-            | Question::Spends { of: Scope { head, .. }, .. } = question
-                && head != core.members.head
-            {
-                let reading = spawn_blocking(move || answer_from(&archives, head, question));
-                return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
-            }
-            let mut retry = Retry::new("history", LONGEST_PAUSE);
-            loop {
-                if let Some(event) = retry.check(answer(&core.members, &question).await).await {
-                    return core.tell(event).await;
-                }
-            }
-        });
+        for group in listings::take_groups(&mut some) {
+            let (core, archives) = (core.clone(), archives.clone());
+            asking.spawn(async move {
+                let (events, left) = group.ask(&core.members).await;
+                core.tell_all(events).await;
+                join_all(left.into_iter().map(|it| insist(core.clone(), archives.clone(), it)))
+                    .await;
+            });
+        }
+        some.drain(..).for_each(|it| _ = asking.spawn(insist(core.clone(), archives.clone(), it)));
+    }
+}
+
+/// Until the engine has its answer.
+async fn insist(core: Handle, archives: Arc<[Archived]>, question: Question) {
+    if let Question::Links { book: Scope { head, .. }, .. }
+    | Question::Spends { of: Scope { head, .. }, .. } = question
+        && head != core.members.head
+    {
+        let reading = spawn_blocking(move || answer_from(&archives, head, question));
+        return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
+    }
+    let mut retry = Retry::new("history", LONGEST_PAUSE);
+    loop {
+        if let Some(event) = retry.check(answer(&core.members, &question).await).await {
+            return core.tell(event).await;
+        }
     }
 }
 
@@ -251,9 +263,7 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
             }))
         }
         Question::Entries { pocket, is_decisive } => {
-            let all = members.opinions(|client| entries(client, pocket), |_| is_decisive).await?;
-            let worth = |coins: &Vec<Coin>| coins.iter().map(|it| it.amount).sum::<u64>();
-            Ok(Event::Entries(pocket, all.into_iter().max_by_key(worth).unwrap_or_default()))
+            listings::one(members, pocket, is_decisive).await
         }
         Question::Offers { ticket, address, ref offers } => {
             let entries = &Vec::from_iter(offers.iter().map(|it| it.entry));
@@ -287,24 +297,6 @@ fn first_kept_after(snapshot: u64, error: anyhow::Error) -> Result<u64> {
         "it lacks no history from snapshot {first} on, yet gives none"
     );
     Ok(first)
-}
-
-/// Entries are listed oldest first, so whatever the last page's snapshot has is on some page.
-async fn entries(client: Client, Pocket { address, asset }: Pocket) -> Result<Vec<Coin>> {
-    let client = client.in_asset(asset);
-    let (mut coins, mut after, mut total) = (Vec::new(), None, 0u64);
-    loop {
-        let page = client.entries(&address, PageQuery { after, limit: Some(MAX_LIMIT) }).await?;
-        coins.extend(page.entries.iter().map(|it| Coin { id: it.id, amount: it.amount }));
-        // The main ledger holds less than that.
-        let sum = page.entries.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
-        total = sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?;
-        ensure!(coins.len() <= MAX_LISTED, "it lists over {MAX_LISTED} entries of {address}");
-        after = page.next;
-        if after.is_none() {
-            return Ok(coins);
-        }
-    }
 }
 
 /// The sweeps that an address got before the first of its spends among these, which must be from

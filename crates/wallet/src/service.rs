@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
-use headwater_book::{Config, Effects, Role};
+use headwater_book::{Config, Effects, Role, Task};
 use headwater_http::{Server, on_hangup};
 use tokio::sync::watch;
 use tracing::error;
 
 use crate::config::Remotes;
-use crate::core::{Core, Wallet};
+use crate::core::Core;
 use crate::incoming::Account;
 use crate::routes::router;
 use crate::state::ServiceState;
@@ -64,12 +64,9 @@ impl Service {
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
         keys::remember(&folder, &by_name)?;
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
-        let keeper = Box::new(move |wallet: &mut Wallet, effects: &Effects| {
-            journal.append(&effects.tasks)?;
-            if journal.is_full() {
-                journal.keep_only(&wallet.save()?)?;
-            }
-            journal.seal.set(wallet.whole_sum())
+        let keeper = Box::new(move |kept: Option<&[Task]>, effects: &Effects| {
+            kept.into_iter().try_for_each(|it| journal.keep_only(it))?;
+            journal.append(&effects.tasks).map(|()| journal.is_full())
         });
         let (signers, may_have_forgotten) =
             (signers.into_values().collect(), contents.may_have_forgotten);

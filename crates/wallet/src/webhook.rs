@@ -2,6 +2,7 @@
 //! signed as the Standard Webhooks specification says.
 
 mod delivered;
+mod post;
 
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,7 +19,6 @@ use headwater_store::{Cursor, Lens};
 use hmac::{Hmac, KeyInit, Mac};
 use reqwest::Method;
 use reqwest::header::CONTENT_TYPE;
-use serde_json::json;
 use sha2::Sha256;
 use tokio::time::sleep;
 use tracing::{error, warn};
@@ -29,6 +29,7 @@ use crate::state::ServiceState;
 use crate::{Node, Time};
 
 pub use delivered::Delivered;
+use post::Post;
 
 const LEAST_SECRET_BYTES: usize = 24;
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -45,6 +46,7 @@ pub struct Webhook {
     signer: Hmac<Sha256>,
     pub has_sub_accounts: bool,
     lens: Lens,
+    has_batches: bool,
 }
 
 /// Ends when the core does.
@@ -91,8 +93,8 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
                 first, "what came in before this snapshot is not posted: that history is gone"
             );
             let account = (name, service.accounts[name].address);
-            post(service, &Incoming::gap(account, from, (first, Time(until_ms)), members.head))
-                .await?;
+            let gap = Incoming::gap(account, from, (first, Time(until_ms)), members.head);
+            post_first(service, &[gap]).await?;
             delivered.advance(&feed.sources, part, kept);
             continue;
         }
@@ -110,21 +112,33 @@ async fn deliver(service: &ServiceState, name: &str, part: Part) -> Option<()> {
         if !is_paying().await? {
             continue;
         }
-        for payment in page.payments {
-            if Some(payment.at) >= delivered.place((payment.address.account(), part)) {
-                post(service, &payment).await?;
-            }
-            delivered.advance(&feed.sources, part, payment.at.after());
+        // The partner may have posted some meanwhile.
+        let known =
+            Vec::from_iter(feed.sources.iter().map(|it| (it.0, delivered.place((it.0, part)))));
+        let mut payments = page.payments;
+        payments.retain(|it| {
+            known.iter().all(|(of, at)| !of.covers(&it.address) || Some(it.at) >= *at)
+        });
+        let mut rest = &payments[..];
+        while !rest.is_empty() {
+            let posted = rest.split_off(..post_first(service, rest).await?)?;
+            delivered.advance(&feed.sources, part, posted.last()?.at.after());
         }
         delivered.advance(&feed.sources, part, page.next);
     }
 }
 
-/// Until the receiver has taken it.
-async fn post(service: &ServiceState, payment: &Incoming) -> Option<()> {
+/// Until the receiver has taken one post. Returns how many of the payments it had.
+async fn post_first(service: &ServiceState, payments: &[Incoming]) -> Option<usize> {
     let mut retry = Retry::new("the webhook", LONGEST_PAUSE);
-    while retry.check(service.webhook()?.post(payment, &service.delivered).await).await.is_none() {}
-    Some(())
+    loop {
+        let webhook = service.webhook()?;
+        let post = if webhook.has_batches { Post::batch(payments) } else { Post::of(&payments[0]) };
+        let count = post.count;
+        if retry.check(webhook.post(post, &service.delivered).await).await.is_some() {
+            return Some(count);
+        }
+    }
 }
 
 impl Webhook {
@@ -132,7 +146,7 @@ impl Webhook {
         url: &ServiceUrl,
         secret_file: &Path,
         ca_file: Option<&Path>,
-        (has_sub_accounts, lens): (bool, Lens),
+        (has_sub_accounts, lens, has_batches): (bool, Lens, bool),
     ) -> Result<Self> {
         let text = read_secret(secret_file)?;
         // `openssl` and `base64` break long lines.
@@ -150,16 +164,20 @@ impl Webhook {
             signer: Hmac::new_from_slice(&secret)?,
             has_sub_accounts,
             lens,
+            has_batches,
         })
     }
 
-    async fn post(&self, payment: &Incoming, delivered: &Delivered) -> Result<()> {
+    async fn post(&self, Post { id, body, count }: Post, delivered: &Delivered) -> Result<()> {
         // One address at a time, so that posts stay in order.
         let endpoint = self.endpoints.current().await;
-        let (id, seconds) = (payment.entry.to_string(), Time::now().0 / 1000);
-        let body = json!({ "type": payment.event(), "data": payment }).to_string();
-        let signature =
-            self.signer.clone().chain_update(format!("{id}.{seconds}.{body}")).finalize();
+        let seconds = Time::now().0 / 1000;
+        let signature = self
+            .signer
+            .clone()
+            .chain_update(format!("{id}.{seconds}."))
+            .chain_update(&body)
+            .finalize();
         let request = (self
             .url
             .request(endpoint.http(), Method::POST)
@@ -182,8 +200,10 @@ impl Webhook {
             Err(error) => Err(error.without_url()),
         };
         let is_taken = status.as_ref().is_ok_and(|status| status.is_success());
-        if is_taken { &delivered.posted } else { &delivered.failures }.fetch_add(1, Relaxed);
-        if !is_taken {
+        if is_taken {
+            delivered.posted.fetch_add(count as u64, Relaxed);
+        } else {
+            delivered.failures.fetch_add(1, Relaxed);
             self.endpoints.prefer(&endpoint);
             self.endpoints.move_on();
         }
@@ -206,7 +226,7 @@ mod tests {
         let [whole, broken, windows] = ["", "\n", "\r\n"].map(|end| {
             let lines = format!("{}{end}{}{end}", &text[..64], &text[64..]);
             replace(&file, lines, Readers::OwnerOnly).unwrap();
-            Webhook::new(&"http://127.0.0.1:1".into(), &file, None, (false, Lens::ALL))
+            Webhook::new(&"http://127.0.0.1:1".into(), &file, None, (false, Lens::ALL, false))
                 .unwrap()
                 .signer
                 .finalize()

@@ -320,6 +320,10 @@ impl<R: Rows> Cache<R> {
         self.put([SOURCE, &encode(&source)].concat(), progress)
     }
 
+    pub fn rows(&self) -> &R {
+        &self.rows
+    }
+
     /// Tells this content from any other, such as what is left when the newest writes are lost.
     pub fn sum(&self) -> u128 {
         self.sum

@@ -9,7 +9,7 @@ use super::Engine;
 use crate::purse::Purse;
 use crate::*;
 
-const MAX_LISTINGS: usize = 256;
+const MAX_LISTINGS: usize = 8192;
 /// Past this many purses, idle ones are forgotten. Each takes about 2 KiB.
 const MAX_PURSES: usize = 110_000;
 

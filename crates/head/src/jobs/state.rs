@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use headwater_api::LaneRoom;
+use headwater_api::MAX_SUB_ENTRIES;
 use headwater_format::{
     Account, CheckpointRef, Chunk, HeadEvent, Header, Parcel, Round, lane_order,
 };
@@ -149,6 +150,7 @@ pub(crate) fn read_cost(request: &Request) -> usize {
         Request::Holders { ref entries } | Request::NamedOffers { ref entries, .. } => {
             entries.len().max(1)
         }
+        Request::SubEntries { ref subs, .. } => 1 + subs.len() * MAX_SUB_ENTRIES / 4,
         Request::Records { ref addresses } => addresses.len().max(1),
         Request::Account { .. } => PROOF_COST,
         Request::Page { .. } => headwater_format::limits::PAGE_OWNERS,
@@ -182,6 +184,14 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         Request::Entries { address, asset, after, limit } => {
             let (entries, next) = state.entries(&address, asset, after, page_size(limit));
             ReadValue::Entries { entries, next }
+        }
+        Request::SubEntries { account, asset, ref subs } => {
+            let list = |sub: &u32| {
+                let (entries, next) =
+                    state.entries(&account.sub_account(*sub), asset, None, MAX_SUB_ENTRIES);
+                next.is_none().then_some(entries)
+            };
+            ReadValue::SubEntries(subs.iter().map(list).collect())
         }
         Request::Offers { address, after, limit, sub_accounts } => {
             let (offers, next) = state.offers(&address, sub_accounts, after, page_size(limit));

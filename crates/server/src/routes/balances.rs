@@ -7,8 +7,8 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, extract::State, routing::get};
 use headwater_api::{
     Accounts, AccountsQuery, Balance, BalanceQuery, Barrier, Entries, FanoutPage, Horizon,
-    HorizonQuery, OffersQuery, OpenOffer, OpenOffers, OwnerBalance, OwnerBalanceQuery, PageQuery,
-    Unspent,
+    HorizonQuery, MAX_NAMED_SUBS, OffersQuery, OpenOffer, OpenOffers, OwnerBalance,
+    OwnerBalanceQuery, PageQuery, SubEntries, SubEntriesQuery, Unspent,
 };
 use headwater_format::PublicKey;
 use headwater_format::limits::MAX_NAMED_OFFERS;
@@ -32,6 +32,7 @@ pub fn routes() -> Routes {
         .route("/v1/horizon", get(horizon))
         .route("/v1/addresses/{address}/balance", get(balance))
         .route("/v1/addresses/{address}/entries", get(entries))
+        .route("/v1/addresses/{address}/sub-accounts/entries", get(sub_entries))
         .route("/v1/addresses/{address}/offers", get(offers))
         .route("/v1/owners/{owner}/balance", get(owner_balance))
         .route("/v1/owners/{owner}/accounts", get(accounts))
@@ -89,6 +90,28 @@ async fn entries(
         let entries = entries.into_iter().map(|(id, amount)| Unspent { id, amount }).collect();
         let next = next.map(|next| seal.map_or(next.into(), |seal| seal.close(next)));
         Some(Json(Entries { snapshot, entries, next }))
+    })
+    .await
+}
+
+async fn sub_entries(
+    State(app): Shared,
+    PathAddress(account): PathAddress,
+    InAsset(unit, SubEntriesQuery { subs }): InAsset<SubEntriesQuery>,
+) -> Result<Json<SubEntries>> {
+    // A token that is limited to one sub-account must not reach the others.
+    if account.is_sub_account() || subs.len() > MAX_NAMED_SUBS {
+        let message = format!("name an account, and at most {MAX_NAMED_SUBS} `subs`");
+        return Err(Problem::bad_request(message));
+    }
+    app.read(Request::SubEntries { account, asset: unit.asset, subs }, |snapshot, value| {
+        let ReadValue::SubEntries(lists) = value else { return None };
+        let shown =
+            |list: Vec<_>| list.into_iter().map(|(id, amount)| Unspent { id, amount }).collect();
+        Some(Json(SubEntries {
+            snapshot,
+            lists: lists.into_iter().map(|it| it.map(shown)).collect(),
+        }))
     })
     .await
 }

@@ -73,9 +73,9 @@ impl Command {
             })
         };
         let say = self.say.clone();
-        let keeper = Box::new(move |_: &mut _, effects: &Effects| {
+        let keeper = Box::new(move |_: Option<&_>, effects: &Effects| {
             say_corrections(&say, effects);
-            Ok(())
+            Ok(false)
         });
         let core = Core::new(config(self.signer), contents, keeper)?;
         let survey = core.run(Remotes::of_command(self.nodes), self.verifier, work).await?;

@@ -31,9 +31,18 @@ impl Log {
 
     /// Replaces the file. After a failed sync, only bytes that are written again are known to be on the disk.
     pub fn write<T: Item>(path: &Path, head: HeadId, items: &[T]) -> Result<Self> {
-        let bytes = order_log::commit(head, 0, items);
         let is_own = Self::read::<T>(path)?.head.is_some();
         make_way(path, || is_own)?;
+        Self::replacing(path, head, items)
+    }
+
+    /// The same for the file that it has open.
+    pub fn renew(&mut self, path: &Path, items: &[impl Item]) -> Result<()> {
+        Self::replacing(path, self.head, items).map(|new| *self = new)
+    }
+
+    fn replacing(path: &Path, head: HeadId, items: &[impl Item]) -> Result<Self> {
+        let bytes = order_log::commit(head, 0, items);
         replace(path, &bytes, Readers::OwnerOnly)?;
         let file = File::options().append(true).open(path)?;
         Ok(Self { file, head, commits: 1, room: GROWTH_BYTES.max(bytes.len()) })

@@ -23,7 +23,7 @@ use headwater_format::{Address, HeadId};
 use crate::archives::{self, Archived};
 pub(crate) use log::Log;
 pub(crate) use released::OLD_TABLE;
-use seal::Seal;
+pub(crate) use seal::Seal;
 pub use store::Store;
 
 const ORDERS_FILE: &str = "orders";
@@ -32,9 +32,7 @@ const TABLE: &str = "book";
 
 pub struct Journal {
     folder: PathBuf,
-    head: HeadId,
     orders: Log,
-    pub(crate) seal: Seal,
     _lock: File,
 }
 
@@ -51,6 +49,8 @@ pub(crate) enum Kind<'a> {
 pub(crate) struct Contents {
     pub head: HeadId,
     pub cache: Cache<Store>,
+    /// Only a running service has one.
+    pub seal: Option<Seal>,
     pub tasks: Vec<Task>,
     pub archives: Vec<Archived>,
     /// Those that an older release's journal had read, if it has just been carried over.
@@ -124,6 +124,7 @@ impl Journal {
         let seal =
             Seal::open(folder, (!contents.may_have_forgotten).then(|| contents.cache.sum()))?;
         contents.may_have_forgotten = seal.is_broken();
+        contents.seal = Some(seal);
         // A later task for an id replaces an earlier one.
         let is_unpaid = |key| contents.tasks.iter().any(|it| it.key == key && it.verdict.is_some());
         for Task { key, id, order, .. } in &contents.tasks {
@@ -139,7 +140,7 @@ impl Journal {
             }
         }
         let orders = Log::write(&folder.join(ORDERS_FILE), head, &contents.tasks)?;
-        Ok((Self { folder: folder.into(), head, orders, seal, _lock }, contents))
+        Ok((Self { folder: folder.into(), orders, _lock }, contents))
     }
 
     /// Durable on return.
@@ -153,8 +154,7 @@ impl Journal {
 
     /// Forgets all other tasks.
     pub(crate) fn keep_only(&mut self, tasks: &[Task]) -> Result<()> {
-        self.orders = Log::write(&self.folder.join(ORDERS_FILE), self.head, tasks)?;
-        Ok(())
+        self.orders.renew(&self.folder.join(ORDERS_FILE), tasks)
     }
 }
 
@@ -201,7 +201,16 @@ impl Contents {
         });
         // A cache that was set aside has lost this.
         archives.iter().try_for_each(|it| cache.note_earlier_settlement(it.settled_ms))?;
-        Ok(Self { head, cache, tasks, archives, old_addresses, may_have_forgotten, damage })
+        Ok(Self {
+            head,
+            cache,
+            seal: None,
+            tasks,
+            archives,
+            old_addresses,
+            may_have_forgotten,
+            damage,
+        })
     }
 }
 

@@ -34,13 +34,13 @@ fn used_journal() -> (tempfile::TempDir, Vec<u128>) {
     create(folder.path()).unwrap();
     let mut sums = vec![open(folder.path()).unwrap().1.cache.sum()];
     for number in 0..3 {
-        let (mut journal, Contents { mut cache, .. }) = open(folder.path()).unwrap();
+        let (_journal, Contents { mut cache, seal, .. }) = open(folder.path()).unwrap();
         cache.list_source(Source::Unknown(TransferId([number; 32]))).unwrap();
-        journal.seal.set(Some(cache.sum())).unwrap();
+        seal.unwrap().set(Some(cache.sum())).unwrap();
         sums.push(cache.sum());
         drop(cache);
         if number == 0 {
-            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().0.flush().unwrap();
+            Store::open(&folder.path().join(CACHE_FOLDER), TABLE).unwrap().table().flush().unwrap();
         }
     }
     open(folder.path()).unwrap().0.append(&[task("pending")]).unwrap();

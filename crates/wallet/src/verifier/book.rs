@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
 use headwater_book::{IdHash, Links, Note, Proven, SavedLink};
@@ -10,8 +9,10 @@ use headwater_client::Client;
 use headwater_client::api::LinksQuery;
 use headwater_format::{Account, Address, AppliedRound, BadReceipt, HeaderLink, TransferId};
 
-use super::feeds::PAGE_TIME;
 use super::{Lie, Round, Verifier, lie, stretches};
+
+const NAMED_LINKS: usize = 1000;
+const UNNAMED_STRETCHES: usize = 15;
 
 impl Verifier {
     /// From behind the read barrier.
@@ -119,21 +120,19 @@ impl Verifier {
         query: &LinksQuery,
         end: Option<&Proven>,
     ) -> Result<Links> {
-        let (began, mut links) = (Instant::now(), Vec::new());
-        let named = client.links(&book, query).await?.links.into_iter().map(|it| it.snapshot);
+        let query = LinksQuery { limit: Some(NAMED_LINKS), ..*query };
+        let page = client.links(&book, &query).await?.links;
+        let named = page.iter().map(|it| it.snapshot);
         let named: BTreeSet<_> =
             named.filter(|it| end.is_none_or(|end| *it <= end.snapshot)).collect();
-        'reading: for stretch in stretches(named.into_iter().collect()) {
-            let (mut next, last) = stretch.into_inner();
-            while next <= last {
-                let rounds = self.rounds(client, next..=last).await?;
-                links.extend(rounds.iter().flat_map(|round| links_in(&round.applied, book)));
-                next += rounds.len() as u64;
-                if began.elapsed() > PAGE_TIME {
-                    break 'reading;
-                }
-            }
+        let mut wanted = stretches(named.into_iter().collect());
+        // A book that is in nearly every round is likely to go on so, and its links are not read twice.
+        if let (Some(end), [only], NAMED_LINKS) = (end, &wanted[..], page.len()) {
+            let (size, next) = (only.end() - only.start() + 1, only.end() + 1);
+            let starts = (next..=end.snapshot).step_by(size as usize).take(UNNAMED_STRETCHES);
+            wanted.extend(starts.map(|first| first..=end.snapshot.min(first + size - 1)));
         }
+        let (links, _) = self.sift(client, wanted, |it| links_in(&it.applied, book)).await?;
         let last = links.last().map(|link| (link.snapshot, link.body.id()));
         if let Some((snapshot, id)) = last {
             self.require_saved(client, snapshot, id).await?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
 use headwater_format::{Address, Asset};
@@ -15,10 +15,14 @@ use headwater_store::{Cursor, Lens, Movement, Party};
 use tokio::time::sleep;
 
 use super::recent::Round;
-use super::{Verifier, lie, stretches};
+use super::{NEAR_ROUNDS, Verifier, lie, stretches};
 use crate::Node;
 use crate::cursors::read_through;
 
+/// A page ends with the round that gives it this many, so that a reader who is behind walks little twice.
+const PAGE_MOVEMENTS: usize = MAX_LIMIT;
+/// While a party is busy, so many rounds are read without asking which of them concern it.
+const UNNAMED_ROUNDS: u64 = 64;
 const PARALLEL_READS: usize = 4;
 /// A page of a feed ends after this long, so that its reader sees progress.
 pub const PAGE_TIME: Duration = Duration::from_secs(1);
@@ -76,7 +80,7 @@ impl Verifier {
     async fn every_round(&self, client: &Client, party: Party, start: u64) -> Result<Feed> {
         let (end, is_all) = end_of(client).await?;
         let (began, mut found, mut next) = (Instant::now(), Vec::new(), start);
-        while next <= end && began.elapsed() <= PAGE_TIME {
+        while next <= end && began.elapsed() <= PAGE_TIME && found.len() < PAGE_MOVEMENTS {
             match self.scans.read(party, next, || self.rounds(client, next..=end)).await {
                 Ok((more, last)) => (_, next) = (found.extend(more), last + 1),
                 // The next page gets that error, and what is read so far is not lost with it.
@@ -93,19 +97,52 @@ impl Verifier {
         Ok(Feed { movements: found, through, end, is_far_behind })
     }
 
+    /// Reads the rounds at hand, and more if the party is in the last few. It is then likely to be in
+    /// most, and a member's list of its movements would cost more than the rounds do.
+    async fn while_busy(
+        &self,
+        client: &Client,
+        (party, lens): (Party, Lens),
+        wanted: RangeInclusive<u64>,
+    ) -> Result<Feed> {
+        let (through, last) = (wanted.start() - 1, *wanted.end());
+        let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
+        let add = |feed: &mut Feed, rounds: Vec<Arc<Round>>| {
+            rounds.iter().all(|round| {
+                feed.movements.extend(lens.movements(&round.applied, party));
+                feed.through += 1;
+                feed.movements.len() < PAGE_MOVEMENTS
+            })
+        };
+        let is_busy = |through: u64| {
+            let near = (through.saturating_sub(NEAR_ROUNDS)..=through).rev();
+            let mut rounds = near.flat_map(|it| self.recent.run(it..=it));
+            rounds.any(|it| lens.movements(&it.applied, party).next().is_some())
+        };
+        if add(&mut feed, self.recent.run(wanted)) && is_busy(feed.through) {
+            let (end, is_all) = end_of(client).await?;
+            let most = end.min(last).min(feed.through + UNNAMED_ROUNDS);
+            while feed.through < most
+                && let rounds = self.rounds(client, feed.through + 1..=most).await?
+                && add(&mut feed, rounds)
+            {}
+            feed.end = (is_all && feed.through >= end).then_some(feed.through);
+        }
+        Ok(feed)
+    }
+
     async fn named_rounds(
         &self,
         client: &Client,
         (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
     ) -> Result<Feed> {
-        let (began, start, last) = (Instant::now(), *wanted.start(), *wanted.end());
-        let of_address = |rounds: &[Arc<Round>]| -> Vec<_> {
-            rounds.iter().flat_map(|it| lens.movements(&it.applied, party)).collect()
-        };
-        // A busy wallet has these already, from proving its answers.
-        let at_hand = self.recent.run(wanted);
-        let (mut found, next) = (of_address(&at_hand), start + at_hand.len() as u64);
+        let last = *wanted.end();
+        let first = self.while_busy(client, (party, lens), wanted).await?;
+        if first.end.is_some() || first.movements.len() >= PAGE_MOVEMENTS {
+            return Ok(first);
+        }
+        let (mut found, next) = (first.movements, first.through + 1);
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
         let query = PaymentsQuery { from, limit, ..feed_query(party, lens) };
         let page = client.payments(&address_of(party), &query).await?;
@@ -113,29 +150,48 @@ impl Verifier {
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
         let named = named.into_iter().filter(|it| (next..=last).contains(it));
+        let pick = |it: &Round| lens.movements(&it.applied, party).collect();
+        let (more, cut_at) = self.sift(client, stretches(named.collect()), pick).await?;
+        found.extend(more);
+        let whole = said.min(last).max(next - 1);
+        let through = cut_at.unwrap_or(whole);
+        let end = (page.caught_up && said == through).then_some(said);
+        Ok(Feed { movements: found, through, end, is_far_behind: false })
+    }
+
+    /// What `pick` finds in these rounds, of which several stretches are read at once. If it stops
+    /// early, it also gives the last that it has read. The next page then meets any error.
+    pub(super) async fn sift<T>(
+        &self,
+        client: &Client,
+        stretches: Vec<RangeInclusive<u64>>,
+        pick: impl Fn(&Round) -> Vec<T>,
+    ) -> Result<(Vec<T>, Option<u64>)> {
+        let (began, pick) = (Instant::now(), &pick);
         let read = |wanted: RangeInclusive<u64>| async move {
             let (mut found, (mut next, last)) = (Vec::new(), wanted.into_inner());
-            while next <= last {
+            loop {
                 let rounds = self.rounds(client, next..=last).await?;
-                found.extend(of_address(&rounds));
+                found.extend(rounds.iter().flat_map(|it| pick(it)));
                 next += rounds.len() as u64;
-                if began.elapsed() > PAGE_TIME {
-                    return Ok((found, Some(next - 1)));
+                if next > last || began.elapsed() > PAGE_TIME {
+                    return anyhow::Ok((found, next - 1));
                 }
             }
-            anyhow::Ok((found, None))
         };
-        let mut reads = stream::iter(stretches(named.collect())).map(read).buffered(PARALLEL_READS);
-        let mut through = said.min(last).max(next - 1);
-        let mut end = (page.caught_up && said == through).then_some(said);
-        while let Some((more, cut_at)) = reads.try_next().await? {
-            found.extend(more);
-            if let Some(cut_at) = cut_at {
-                (through, end) = (cut_at, end.filter(|_| cut_at == through));
-                break;
+        let mut reads = stream::iter(stretches).map(read).buffered(PARALLEL_READS);
+        let (mut found, mut through) = (Vec::new(), None);
+        while let Some(read) = reads.next().await {
+            match read {
+                Ok((more, last)) => (_, through) = (found.extend(more), Some(last)),
+                Err(error) if through.is_none() || error.is::<super::Lie>() => return Err(error),
+                Err(_) => return Ok((found, through)),
+            }
+            if began.elapsed() > PAGE_TIME {
+                return Ok((found, through));
             }
         }
-        Ok(Feed { movements: found, through, end, is_far_behind: false })
+        Ok((found, None))
     }
 }
 

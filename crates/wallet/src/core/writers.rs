@@ -1,0 +1,87 @@
+//! Two threads that write what the engine has done, so that it never waits for the disk.
+//!
+//! Each batch passes both, in the order that the engine's simulator has: the cache, then the orders.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, SyncSender};
+
+use anyhow::Result;
+use headwater_book::{Effects, Reply, Task};
+use tokio::sync::oneshot;
+
+use super::{Keeper, Outlets, report};
+use crate::journal::{Seal, Store};
+
+/// Tells a caller something.
+pub type Word = Box<dyn FnOnce() + Send>;
+
+pub struct ForCache {
+    /// The store's count, and [`headwater_book::Engine::whole_sum`] after those.
+    pub writes: u64,
+    pub sum: Option<u128>,
+    pub endings: Vec<(oneshot::Sender<Reply>, Reply)>,
+    pub rest: ForOrders,
+}
+
+#[derive(Default)]
+pub struct ForOrders {
+    /// These replace the tasks of all earlier batches.
+    pub kept: Option<Vec<Task>>,
+    pub effects: Effects,
+    pub words: Vec<Word>,
+}
+
+pub fn write_cache(
+    store: Store,
+    mut seal: Option<Seal>,
+    batches: Receiver<ForCache>,
+    onward: SyncSender<ForOrders>,
+) -> Result<()> {
+    for ForCache { writes, sum, endings, rest } in batches {
+        store.write_through(writes)?;
+        seal.iter_mut().try_for_each(|it| it.set(sum))?;
+        if onward.send(rest).is_err() {
+            break;
+        }
+        endings.into_iter().for_each(|(waiter, reply)| _ = waiter.send(reply));
+    }
+    Ok(())
+}
+
+/// One sync serves all the batches that came during the last.
+pub fn write_orders(
+    mut keeper: Keeper,
+    batches: Receiver<ForOrders>,
+    is_full: &AtomicBool,
+    outlets: Outlets,
+) -> Result<()> {
+    let mut has_said_full = false;
+    while let Ok(mut all) = batches.recv() {
+        batches.try_iter().for_each(|later| all.add(later));
+        let ForOrders { kept, mut effects, words } = all;
+        has_said_full &= kept.is_none();
+        if keeper(kept.as_deref(), &effects)? && !std::mem::replace(&mut has_said_full, true) {
+            is_full.store(true, Relaxed);
+        }
+        if !effects.transfers.is_empty() {
+            let _ = outlets.transfers.send(std::mem::take(&mut effects.transfers));
+        }
+        effects.questions.drain(..).for_each(|question| _ = outlets.questions.send(question));
+        words.into_iter().for_each(|tell| tell());
+        effects.notices.drain(..).for_each(|notice| report(notice, &outlets));
+    }
+    Ok(())
+}
+
+impl ForOrders {
+    fn add(&mut self, Self { kept, effects, words }: Self) {
+        if kept.is_some() {
+            (self.kept, self.effects.tasks) = (kept, Vec::new());
+        }
+        self.effects.tasks.extend(effects.tasks);
+        self.effects.transfers.extend(effects.transfers);
+        self.effects.questions.extend(effects.questions);
+        self.effects.notices.extend(effects.notices);
+        self.words.extend(words);
+    }
+}
