@@ -127,6 +127,20 @@ paths:
           description: One page
           content: { application/json: { schema: { $ref: "#/components/schemas/Entries" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/sub-accounts/entries:
+    get:
+      operationId: subEntries
+      summary: List the unspent entries of many of an account's sub-accounts
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - { name: subs, in: query, description: "Up to 250 numbers, with commas between them.", schema: { type: string } }
+        - $ref: "#/components/parameters/asset"
+      responses:
+        "200":
+          description: One list for each number
+          content: { application/json: { schema: { $ref: "#/components/schemas/SubEntries" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/offers:
     get:
       operationId: offers
@@ -936,6 +950,15 @@ components:
         snapshot: { $ref: "#/components/schemas/Count" }
         entries: { type: array, items: { $ref: "#/components/schemas/Unspent" } }
         next: { type: [string, "null"] }
+    SubEntries:
+      type: object
+      required: [snapshot, lists]
+      properties:
+        snapshot: { $ref: "#/components/schemas/Count" }
+        lists:
+          description: A sub-account with more than 16 entries has null.
+          type: array
+          items: { type: [array, "null"], items: { $ref: "#/components/schemas/Unspent" } }
     Accounts:
       type: object
       required: [snapshot, accounts, next]

@@ -391,7 +391,10 @@ webhooks:
       description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/wallet.md says.
       security: []
       requestBody:
-        content: { application/json: { schema: { $ref: "#/components/schemas/WebhookBody" } } }
+        content:
+          application/json:
+            schema:
+              oneOf: [{ $ref: "#/components/schemas/WebhookBody" }, { $ref: "#/components/schemas/WebhookBatch" }]
       responses:
         "2XX": { description: It is stored }
 
@@ -684,6 +687,13 @@ components:
         token: { type: string }
         scope: { enum: [read, pay] }
         id_prefix: { type: string }
+    WebhookBatch:
+      description: Every post has this form if the wallet's file says `batches = true`.
+      type: object
+      required: [type, events]
+      properties:
+        type: { enum: [batch] }
+        events: { type: array, items: { $ref: "#/components/schemas/WebhookBody" } }
     WebhookBody:
       type: object
       required: [type, data]

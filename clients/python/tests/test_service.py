@@ -1,10 +1,13 @@
 """Against a real wallet service. HEADWATER_BIN names the binary."""
 
+import base64
+import hmac
 import json
 import os
 import queue
 import subprocess
 import threading
+import time
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -25,6 +28,7 @@ from headwater import (
     Wallet,
     WalletService,
     verify_webhook,
+    verify_webhook_batch,
 )
 from pycamt.parser import Camt053Parser
 
@@ -123,8 +127,16 @@ def test_new_money_comes_by_cursor_and_by_signed_webhook(
         ("QUJE" * 8, headers, body),
         (SECRET, {}, body),
     ]:
-        with pytest.raises(Invalid):
-            verify_webhook(*forged)
+        for verify in (verify_webhook, verify_webhook_batch):
+            with pytest.raises(Invalid):
+                verify(*forged)
+
+    assert verify_webhook_batch(SECRET, headers, body) == [posted]
+    batch, seconds = b'{"type":"batch","events":[%s,%s]}' % (body, body), int(time.time())
+    digest = hmac.digest(b"ABC" * 8, b"a.%d.%s" % (seconds, batch), "sha256")
+    signed = {"webhook-id": "a", "webhook-timestamp": str(seconds)}
+    signed["webhook-signature"] = f"v1,{base64.b64encode(digest).decode()}"
+    assert verify_webhook_batch(SECRET, signed, batch) == [posted, posted]
 
 
 def test_a_customer_has_an_address_a_token_a_feed_and_a_statement(

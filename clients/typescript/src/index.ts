@@ -47,6 +47,7 @@ export type {
 } from "./replies.js";
 export {
   verifyWebhook,
+  verifyWebhookBatch,
   WalletService,
   type Incoming,
   type IncomingPage,

@@ -120,6 +120,10 @@ const Incoming = Unit.partial().extend({
 /** Credit each `entry` once, if its `kind` is `received` or `deposit`. */
 export type Incoming = z.output<typeof Incoming>;
 
+const Post = z.object({ data: Incoming });
+const AnyPost = z.union([Post, z.object({ events: z.array(Post) })]);
+type PostHeaders = Headers | Record<string, string | string[] | undefined>;
+
 const Page = z.object({ next: z.string(), caught_up: z.boolean() });
 const Reports = Page.extend({ payments: z.array(Report) });
 const IncomingPage = Page.extend({
@@ -393,11 +397,21 @@ export class WalletService {
 }
 
 /** Throws `Invalid` unless the wallet signed this very body within the last five minutes. */
-export function verifyWebhook(
+export function verifyWebhook(secret: string, headers: PostHeaders, body: Uint8Array): Incoming {
+  return fromJson(Post, signedText(secret, headers, body)).data;
+}
+
+/** As `verifyWebhook`, for a post with one payment or many. They are in order. */
+export function verifyWebhookBatch(
   secret: string,
-  headers: Headers | Record<string, string | string[] | undefined>,
+  headers: PostHeaders,
   body: Uint8Array,
-): Incoming {
+): Incoming[] {
+  const post = fromJson(AnyPost, signedText(secret, headers, body));
+  return ("events" in post ? post.events : [post]).map(({ data }) => data);
+}
+
+function signedText(secret: string, headers: PostHeaders, body: Uint8Array): string {
   const header = (name: string) =>
     String((headers instanceof Headers ? headers.get(name) : headers[name]) ?? "");
   const [key, seconds] = [
@@ -421,7 +435,7 @@ export function verifyWebhook(
     "Stale",
     "the request is old",
   );
-  return fromJson(z.object({ data: Incoming }), new TextDecoder().decode(body)).data;
+  return new TextDecoder().decode(body);
 }
 
 function flags({ allAssets, offers }: Lens): Call["query"] {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHmac } from "node:crypto";
 import { execFileSync, spawn } from "node:child_process";
 import { on, once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
@@ -100,6 +101,15 @@ test("new money comes by cursor and by signed webhook", async () => {
     assert.throws(() => hw.verifyWebhook(SECRET, headers, inflated), hw.Invalid);
     assert.throws(() => hw.verifyWebhook("QUJE".repeat(8), headers, body), hw.Invalid);
     assert.throws(() => hw.verifyWebhook(SECRET, {}, body), hw.Invalid);
+
+    assert.throws(() => hw.verifyWebhookBatch(SECRET, headers, inflated), hw.Invalid);
+    assert.deepEqual(hw.verifyWebhookBatch(SECRET, headers, body), [payment]);
+    const batch = Buffer.from(`{"type":"batch","events":[${body},${body}]}`);
+    const signature = createHmac("sha256", Buffer.from(SECRET, "base64"))
+      .update(`${headers["webhook-id"]}.${headers["webhook-timestamp"]}.${batch}`)
+      .digest("base64");
+    const signed = { ...headers, "webhook-signature": `v1,${signature}` };
+    assert.deepEqual(hw.verifyWebhookBatch(SECRET, signed, batch), [payment, payment]);
     break;
   }
 });

@@ -174,3 +174,29 @@ async fn a_payer_cannot_pass_its_payment_off_as_a_sweep_or_a_loan() {
     }
     assert_eq!(names(&listed(&firm, &mut "0".into()).await), ["received"; 4]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_have_just_what_the_feed_has_and_in_its_order() {
+    let mut firm = Firm::prepare(FUNDS).await;
+    let shop = Shop::of(&mut firm).await;
+    firm.config["webhook"]["batches"] = json!(true);
+    firm.config["members"][0]["own"] = json!(true);
+    for reference in ["a", "b"] {
+        pay_in(&firm, firm.account, reference).await;
+    }
+    let firm = firm.started().await;
+    for reference in ["c", "d", "e"] {
+        pay_in(&firm, firm.account, reference).await;
+    }
+    let events = || async {
+        let posts = shop.posts().into_iter();
+        let events = Vec::from_iter(posts.flat_map(|it| it["events"].as_array().unwrap().clone()));
+        ensure!(events.len() >= 6, "{events:?}");
+        Ok(events)
+    };
+    let events = wait_for(None, events).await.unwrap();
+    let all = ["received", "a", "b", "c", "d", "e"];
+    assert_eq!(names(events.iter().map(|it| &it["data"])), all);
+    assert_eq!(names(&listed(&firm, &mut "0".into()).await), all);
+    assert!(shop.posts().len() < all.len());
+}

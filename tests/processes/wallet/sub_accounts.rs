@@ -320,3 +320,29 @@ async fn of_two_wallets_that_never_meet_each_replaces_the_others_token_at_once()
     let path = format!("/v1/payments/{}/cancel", text(&listed["payments"][0]["id"]));
     assert_eq!(firm.call(Method::POST, &path, &Value::Null).await["error"]["code"], "bad_request");
 }
+
+#[tokio::test]
+async fn sub_accounts_that_are_listed_together_each_pay_just_what_they_have() {
+    let firm = Firm::start(FUNDS).await;
+    firm.call(Method::POST, "/v1/sub-accounts", &json!({ "subs": Vec::from_iter(1..=300) })).await;
+    let statuses = async |payments: Vec<Value>| {
+        let all = |it: &Value| it["payments"].as_array().cloned().unwrap_or(vec![Value::Null]);
+        let are_final = |it: &Value| all(it).iter().all(|it| it["final"] == true);
+        let body = json!({ "payments": payments });
+        let reply = firm.until(Method::POST, "/v1/batches", &body, are_final).await;
+        Vec::from_iter(all(&reply).iter().map(|it| text(&it["status"]).to_owned()))
+    };
+    // Each gets its own number, and the 40th in too many entries for a shared list.
+    let gifts = (1..=300).filter(|sub| *sub != 40).map(|sub| (sub, sub)).chain([(40, 1); 40]);
+    let gift = |((sub, amount), number): ((u32, u32), u32)| {
+        let to = firm.account.sub_account(sub);
+        json!({ "id": format!("in-{number}"), "to": to, "amount": amount.to_string() })
+    };
+    assert_eq!(statuses(gifts.zip(0..).map(gift).collect()).await, ["saved"; 339]);
+    let order = |sub: u32| {
+        let mut order = firm.order(&format!("out-{sub}"), (sub + sub % 2).into());
+        order["sub"] = json!(sub);
+        order
+    };
+    assert_eq!(statuses((1..=300).map(order).collect()).await, ["failed", "saved"].repeat(150));
+}

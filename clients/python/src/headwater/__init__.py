@@ -11,7 +11,15 @@ from .keys import SecretKey
 from .proofs import Certificate, Manifest
 from .receipt import Receipt
 from .replies import Answer, Balance, OpenOffer, Payment, Payments, SavedLink, Status, Unspent
-from .service import Incoming, Order, Refused, Report, WalletService, verify_webhook
+from .service import (
+    Incoming,
+    Order,
+    Refused,
+    Report,
+    WalletService,
+    verify_webhook,
+    verify_webhook_batch,
+)
 from .trades import Ask, Decision, Sum, Terms
 from .transfer import Body, Link, Offer, Offered, Output, Price, Rekey, Transfer, check_links
 from .units import Unit
@@ -69,4 +77,5 @@ __all__ = [
     "check_links",
     "keep",
     "verify_webhook",
+    "verify_webhook_batch",
 ]

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Literal
 
-from pydantic import AwareDatetime, ConfigDict, Field
+from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
 
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
@@ -142,6 +142,13 @@ class _BatchReport(Model):
 
 class _WebhookBody(Model):
     data: Incoming
+
+
+class _WebhookBatch(Model):
+    events: tuple[_WebhookBody, ...]
+
+
+_ANY_POST: TypeAdapter[_WebhookBody | _WebhookBatch] = TypeAdapter(_WebhookBody | _WebhookBatch)
 
 
 class WalletService(Connected):
@@ -417,6 +424,18 @@ class WalletService(Connected):
 
 def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Incoming:
     """Raises `Invalid` unless the wallet signed this very body within the last five minutes."""
+    _require_signed(secret, headers, body)
+    return _WebhookBody.model_validate_json(body).data
+
+
+def verify_webhook_batch(secret: str, headers: Mapping[str, str], body: bytes) -> list[Incoming]:
+    """As `verify_webhook`, for a post with one payment or many. They are in order."""
+    _require_signed(secret, headers, body)
+    post = _ANY_POST.validate_json(body)
+    return [it.data for it in ([post] if isinstance(post, _WebhookBody) else post.events)]
+
+
+def _require_signed(secret: str, headers: Mapping[str, str], body: bytes) -> None:
     given = {name.lower(): value for name, value in headers.items()}
     post, seconds = given.get("webhook-id", ""), given.get("webhook-timestamp", "")
     key = base64.b64decode(secret.strip().removeprefix("whsec_"), validate=True)
@@ -426,7 +445,6 @@ def verify_webhook(secret: str, headers: Mapping[str, str], body: bytes) -> Inco
     is_signed = any(hmac.compare_digest(expected, it.encode()) for it in signatures.split())
     require(is_signed, "BadSignature", "the wallet did not sign this request")
     require(abs(time.time() - int(seconds)) <= _WEBHOOK_TOLERANCE_S, "Stale", "the request is old")
-    return _WebhookBody.model_validate_json(body).data
 
 
 def _lens(all_assets: bool, offers: bool) -> dict[str, str]:
