@@ -12,6 +12,8 @@ use crate::{Task, old};
 const MAGIC: &[u8] = b"\xffhw-orders";
 /// Releases 0.5.0 to 0.7.0 wrote version 1.
 const VERSION: u8 = 2;
+/// A file may end in this, as room for more commits. It is not zero, which damage often leaves.
+pub const PADDING: u8 = 0xa5;
 
 /// What such a file can hold.
 pub trait Item: BorshSerialize + BorshDeserialize {
@@ -53,7 +55,8 @@ pub fn read<T: Item>(mut rest: &[u8]) -> Contents<T> {
     let mut contents = Contents { head: None, tasks: Vec::new(), damage: None };
     let mut note = |damage| contents.damage = contents.damage.max(Some(damage));
     let (mut next, mut copies, mut skipped) = (0, 2, false);
-    while !rest.is_empty() {
+    let padding = rest.iter().rev().take_while(|it| **it == PADDING).count();
+    while rest.len() > padding {
         let Some(((head, number, tasks), after)) = frame(rest) else {
             (rest, skipped) = (&rest[1..], true);
             continue;
@@ -134,6 +137,15 @@ mod tests {
             assert_eq!(found.tasks, tasks);
             assert!(matches!(found.damage, Some(Damage::Mended | Damage::TornEnd)), "bit {bit}");
         }
+    }
+
+    #[test]
+    fn padding_is_no_damage_and_hides_none() {
+        let (tasks, commits) = three_commits();
+        let mut padded = [commits.concat(), vec![PADDING; 99]].concat();
+        assert_eq!((read(&padded).tasks, read(&padded).damage), (tasks, None));
+        padded[commits[..2].concat().len()..commits.concat().len()].fill(0);
+        assert_eq!(read(&padded).damage, Some(Damage::TornEnd));
     }
 
     #[test]

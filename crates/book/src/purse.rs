@@ -2,8 +2,9 @@
 //!
 //! It rests on a member's word. That is safe, as a false entry only gets a transfer refused.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Body, EntryId, Output, TransferId};
 

@@ -18,6 +18,8 @@ const MEMTABLE_BYTES: u64 = 8 << 20;
 /// The least that the store allows. It bounds what a start must replay.
 const LOG_BYTES: u64 = 64 << 20;
 const SHORT_LOG_BYTES: u64 = 2 << 20;
+/// The first only flushes. With just one more, it spins for as long as that one compacts.
+const WORKERS: usize = 4;
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A note of damage that a start would not come across, as in a filter.
@@ -80,7 +82,7 @@ impl Table {
         check_manifests(&folder.join("keyspaces")).map_err(classified)?;
         let _opening = Opening::of(folder);
         let builder = Database::builder(folder).cache_size(CACHE_BYTES);
-        builder.max_journaling_size(LOG_BYTES).worker_threads(2).open().map_err(classified)
+        builder.max_journaling_size(LOG_BYTES).worker_threads(WORKERS).open().map_err(classified)
     }
 
     /// The same store with an empty log, if that was long. Every open reads all of the log, and the

@@ -1,5 +1,6 @@
 //! Answers the engine's questions, at whichever member can.
 
+mod ahead;
 mod listings;
 
 use std::collections::HashSet;
@@ -26,6 +27,7 @@ use crate::config::Remotes;
 use crate::core::Handle;
 use crate::link::LinkState;
 use crate::verifier::{Depth, Lie, Verifier};
+use ahead::Ahead;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -162,40 +164,48 @@ pub fn api_error(error: &anyhow::Error) -> Option<&ApiError> {
     }
 }
 
+struct Asker {
+    core: Handle,
+    archives: Vec<Archived>,
+    ahead: Ahead,
+}
+
 pub async fn answer_all(
     core: Handle,
     archives: Vec<Archived>,
     mut questions: mpsc::UnboundedReceiver<Question>,
 ) {
-    let (mut asking, archives) = (JoinSet::new(), Arc::<[_]>::from(archives));
+    let (mut asking, asker) =
+        (JoinSet::new(), Arc::new(Asker { core, archives, ahead: Ahead::default() }));
     let mut some = Vec::new();
     while questions.recv_many(&mut some, usize::MAX).await > 0 {
         while asking.try_join_next().is_some() {}
         for group in listings::take_groups(&mut some) {
-            let (core, archives) = (core.clone(), archives.clone());
+            let asker = asker.clone();
             asking.spawn(async move {
-                let (events, left) = group.ask(&core.members).await;
-                core.tell_all(events).await;
-                join_all(left.into_iter().map(|it| insist(core.clone(), archives.clone(), it)))
-                    .await;
+                let (events, left) = group.ask(&asker.core.members).await;
+                asker.core.tell_all(events).await;
+                join_all(left.into_iter().map(|it| insist(asker.clone(), it))).await;
             });
         }
-        some.drain(..).for_each(|it| _ = asking.spawn(insist(core.clone(), archives.clone(), it)));
+        some.drain(..).for_each(|it| _ = asking.spawn(insist(asker.clone(), it)));
     }
 }
 
 /// Until the engine has its answer.
-async fn insist(core: Handle, archives: Arc<[Archived]>, question: Question) {
+async fn insist(asker: Arc<Asker>, question: Question) {
+    let Asker { core, ahead, .. } = &*asker;
     if let Question::Links { book: Scope { head, .. }, .. }
     | Question::Spends { of: Scope { head, .. }, .. } = question
         && head != core.members.head
     {
-        let reading = spawn_blocking(move || answer_from(&archives, head, question));
+        let asker = asker.clone();
+        let reading = spawn_blocking(move || answer_from(&asker.archives, head, question));
         return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
     }
     let mut retry = Retry::new("history", LONGEST_PAUSE);
     loop {
-        if let Some(event) = retry.check(answer(&core.members, &question).await).await {
+        if let Some(event) = retry.check(answer(&core.members, ahead, &question).await).await {
             return core.tell(event).await;
         }
     }
@@ -217,7 +227,7 @@ fn answer_from(archives: &[Archived], head: HeadId, question: Question) -> Event
     })
 }
 
-async fn answer(members: &Members, question: &Question) -> Result<Event> {
+async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result<Event> {
     let verifier = &*members.verifier;
     match *question {
         Question::Record(account) => {
@@ -225,10 +235,7 @@ async fn answer(members: &Members, question: &Question) -> Result<Event> {
             Ok(Event::Record(account, members.ask(ask).await?))
         }
         Question::Links { book: Scope { account: book, .. }, after, snapshot } => {
-            let ask = |it: Node| async move {
-                verifier.links_after(&it.client, book, (after, snapshot)).await
-            };
-            let first = match members.ask(ask).await {
+            let first = match ahead.links_after(members, (book, (after, snapshot))).await {
                 Ok(links) => return Ok(Event::Links(links)),
                 Err(error) => first_kept_after(snapshot, error)?,
             };

@@ -4,6 +4,7 @@
 //! holds the sum of the hashes of all others, and a cache opens only if they add up to it. A command's
 //! cache also keeps that sum by bucket, so that a run reads only the buckets that it needs.
 
+mod filter;
 mod inherit;
 mod sums;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::memory::{Memory, Progress, Sources};
 use crate::{Ending, IdHash, Record, SeriesId, Source, short_hash};
+use filter::Filter;
 use sums::{Bucket, Sums};
 
 const MEMORY_KEY: &[u8] = b"m";
@@ -45,6 +47,9 @@ const ROWS_AT_ONCE: usize = 10_000;
 
 /// A sorted store of bytes.
 pub trait Rows {
+    /// Of the filter in front of it, which works well with up to ten ids for each.
+    const FILTER_WORDS: usize = 8;
+
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
     /// Visits the rows from `first` on, until `visit` returns false.
     fn scan(&self, first: &[u8], visit: impl FnMut(&[u8], &[u8]) -> bool) -> io::Result<()>;
@@ -74,7 +79,7 @@ impl Place {
     }
 
     fn row(self) -> Vec<u8> {
-        encode(&(PLACE, self.snapshot.to_be_bytes(), self.key))
+        [&[PLACE][..], &self.snapshot.to_be_bytes(), &self.key.0].concat()
     }
 
     fn in_row(row: &[u8]) -> Option<Self> {
@@ -89,12 +94,15 @@ pub struct Cache<R> {
     sum: u128,
     /// Only for a command.
     sums: Option<Sums>,
+    /// Of the rows that start with [`RECORD`], if all rows have been read.
+    filter: Option<Filter>,
 }
 
 impl<R: Rows> Cache<R> {
     /// Reads every row. It fails with `InvalidData` if one is lost, changed or out of date.
     pub fn open(rows: R) -> io::Result<Self> {
-        let mut cache = Self::unchecked(rows)?;
+        let filter = Some(Filter::new(R::FILTER_WORDS));
+        let mut cache = Self { filter, ..Self::unchecked(rows)? };
         cache.check_all().map(|()| cache)
     }
 
@@ -125,13 +133,14 @@ impl<R: Rows> Cache<R> {
     fn unchecked(rows: R) -> io::Result<Self> {
         let sum = rows.get(SUM_KEY)?.as_deref().map_or(Ok(0), parse)?;
         let sums = rows.get(COMMAND_KEY)?.map(|_| Sums::read(&rows)).transpose()?;
-        Ok(Self { rows, unwritten: BTreeMap::new(), sum, sums })
+        Ok(Self { rows, unwritten: BTreeMap::new(), sum, sums, filter: None })
     }
 
     fn check_all(&mut self) -> io::Result<()> {
         self.sums.iter_mut().for_each(Sums::clear);
         check_rows(&self.rows, |key, hash| {
             self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(key), hash));
+            self.filter.iter_mut().filter(|_| is_of_id(key)).for_each(|it| it.add(key));
         })
     }
 
@@ -189,7 +198,7 @@ impl<R: Rows> Cache<R> {
     }
 
     pub fn record(&self, key: IdHash) -> io::Result<Option<Record>> {
-        self.get(&encode(&(RECORD, key)))?.as_deref().map(parse).transpose()
+        self.get(&record_row(key))?.as_deref().map(parse).transpose()
     }
 
     /// The last written id of the same series that has ended in this head.
@@ -242,7 +251,7 @@ impl<R: Rows> Cache<R> {
 
     /// Joins it with what is known of the id. Returns the result, and whether the id is new.
     pub(crate) fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
-        let row = encode(&(RECORD, key));
+        let row = record_row(key);
         let old = self.get(&row)?;
         // Only a bucket that was not checked can have a bad row.
         let known = old.as_deref().and_then(|old| parse::<Record>(old).ok());
@@ -255,7 +264,7 @@ impl<R: Rows> Cache<R> {
             if self.sums.is_some() {
                 self.index(key, &record)?;
             }
-            self.replace(row, old, &record);
+            self.replace(row.into(), old, &record);
         }
         Ok((record, known.is_none()))
     }
@@ -341,6 +350,9 @@ impl<R: Rows> Cache<R> {
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        if is_of_id(key) && self.filter.as_ref().is_some_and(|it| !it.may_have(key)) {
+            return Ok(None);
+        }
         self.unwritten.get(key).map_or_else(|| self.rows.get(key), |it| Ok(Some(it.clone())))
     }
 
@@ -351,7 +363,8 @@ impl<R: Rows> Cache<R> {
     }
 
     fn replace(&mut self, key: Vec<u8>, old: Option<Vec<u8>>, value: &impl BorshSerialize) {
-        let value = encode(value);
+        // An encoding has room for a kilobyte, and a batch may have very many.
+        let value = encode(value).as_slice().to_vec();
         if old.as_ref() == Some(&value) && !mutant("wallet-rewrites-its-rows") {
             return;
         }
@@ -360,6 +373,7 @@ impl<R: Rows> Cache<R> {
         let difference = row_hash(&key, &value).wrapping_sub(old);
         self.sum = self.sum.wrapping_add(difference);
         self.sums.iter_mut().for_each(|sums| sums.add(Bucket::of(&key), difference));
+        self.filter.iter_mut().filter(|_| is_of_id(&key)).for_each(|it| it.add(&key));
         self.unwritten.insert(key, value);
     }
 }
@@ -407,6 +421,14 @@ pub(crate) fn for_each_record<T: BorshDeserialize>(
         page = records_after(rows, Some(last), suffix)?;
     }
     Ok(())
+}
+
+fn record_row(IdHash(hash): IdHash) -> [u8; 17] {
+    std::array::from_fn(|at| at.checked_sub(1).map_or(RECORD, |at| hash[at]))
+}
+
+fn is_of_id(key: &[u8]) -> bool {
+    key.starts_with(&[RECORD])
 }
 
 fn output_prefix(output: &Output) -> Vec<u8> {

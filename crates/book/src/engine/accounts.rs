@@ -1,9 +1,10 @@
 //! The wallet's accounts, their former addresses, and the head's records of them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use headwater_format::{Account, Address, SecretKey};
 
 use headwater_mutants::mutant;

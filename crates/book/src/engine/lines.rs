@@ -1,7 +1,8 @@
 //! Where each pending id waits, and the purses of the addresses that they are from.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
+use foldhash::HashMap;
 use headwater_format::Address;
 use headwater_mutants::mutant;
 
@@ -56,7 +57,7 @@ pub struct Lines {
     pub lists_due_ms: u64,
     pub aside: BTreeMap<u64, IdHash>,
     pub offers: BTreeMap<u64, IdHash>,
-    pub purses: HashMap<Pocket, Purse>,
+    pub purses: HashMap<Pocket, Box<Purse>>,
     /// All of them, oldest first.
     ages: VecDeque<Pocket>,
     /// Those that have something to pay.
@@ -72,7 +73,7 @@ impl<R: Rows> Engine<R> {
         let Lines { purses, ages, .. } = &mut self.lines;
         purses.entry(pocket).or_insert_with(|| {
             ages.push_back(pocket);
-            Purse::default()
+            Box::default()
         })
     }
 
@@ -107,14 +108,14 @@ impl<R: Rows> Engine<R> {
         self.lines.arrivals += 1;
         let arrival = self.forget(task.key).map_or(self.lines.arrivals, |open| open.arrival);
         let line = self.line_for(&task, false);
-        self.enter(Open {
+        self.enter(Box::new(Open {
             task,
             arrival,
             line,
             pocket: None,
             is_offer_seen: false,
             first_listing: 0,
-        });
+        }));
     }
 
     fn line_for(&self, task: &Task, is_offer_seen: bool) -> Line {
@@ -143,7 +144,7 @@ impl<R: Rows> Engine<R> {
         }
     }
 
-    fn enter(&mut self, mut open: Open) {
+    fn enter(&mut self, mut open: Box<Open>) {
         let present = |it: &Order| Pocket { address: self.present(it.from), ..it.pocket() };
         open.pocket = open.task.order.as_ref().map(present);
         open.first_listing = self.lines.listings + 1;
@@ -154,7 +155,7 @@ impl<R: Rows> Engine<R> {
         self.open.insert(open.task.key, open);
     }
 
-    pub(super) fn forget(&mut self, key: IdHash) -> Option<Open> {
+    pub(super) fn forget(&mut self, key: IdHash) -> Option<Box<Open>> {
         self.open.remove(&key).inspect(|open| self.count(open, false))
     }
 
@@ -208,12 +209,12 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn forget_purse(&mut self, pocket: Pocket) {
-        self.lines.purses.get_mut(&pocket).into_iter().for_each(Purse::forget);
+        self.lines.purses.get_mut(&pocket).into_iter().for_each(|it| it.forget());
     }
 
     pub(super) fn forget_purses(&mut self) {
         self.drop_flights();
-        self.lines.purses.values_mut().for_each(Purse::forget);
+        self.lines.purses.values_mut().for_each(|it| it.forget());
     }
 
     /// Unless `decisive` is 0, it needs a decisive listing of that number or a later one.

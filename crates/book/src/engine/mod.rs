@@ -19,9 +19,10 @@ mod settlements;
 mod signing;
 mod tasks;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::io;
 
+use foldhash::HashMap;
 use headwater_format::{Address, HeadId, TransferId};
 use headwater_mutants::mutant;
 
@@ -79,7 +80,7 @@ pub struct Engine<R> {
     preparation: preparing::Preparation,
     reader: reading::Reader,
     doubts: doubts::Doubts,
-    open: HashMap<IdHash, Open>,
+    open: HashMap<IdHash, Box<Open>>,
     lines: lines::Lines,
     offers: offers::Checks,
     batches: Vec<batches::Batch>,
@@ -116,7 +117,7 @@ impl<R: Rows> Engine<R> {
             preparation: Default::default(),
             reader: Default::default(),
             doubts: Default::default(),
-            open: HashMap::new(),
+            open: HashMap::default(),
             lines: Default::default(),
             offers: Default::default(),
             batches: Vec::new(),

@@ -36,7 +36,7 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn report_open(&self, key: IdHash) -> Report {
-        let Open { task, line, pocket, .. } = &self.open[&key];
+        let Open { task, line, pocket, .. } = &*self.open[&key];
         let is_ending_unpaid = task.verdict.is_some();
         let bar = pocket.filter(|_| !is_ending_unpaid).and_then(|it| self.bar_of(it.address));
         let delay = match (self.standing(), line) {

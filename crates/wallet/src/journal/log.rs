@@ -1,7 +1,8 @@
 //! A file of commits that are each written twice.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -11,12 +12,18 @@ use headwater_format::HeadId;
 
 /// It is full once it has grown by this much, and has doubled.
 const GROWTH_BYTES: usize = 16 << 20;
+/// A sync is quicker if the file does not grow. So one that gets many small commits grows ahead.
+const PADDING_BYTES: usize = 128 << 10;
+const PADDED_FROM_COMMIT: u64 = 256;
 
 pub struct Log {
     file: File,
     head: HeadId,
     commits: u64,
     room: usize,
+    /// Of the commits, and of the file.
+    end: u64,
+    length: u64,
 }
 
 impl Log {
@@ -44,17 +51,24 @@ impl Log {
     fn replacing(path: &Path, head: HeadId, items: &[impl Item]) -> Result<Self> {
         let bytes = order_log::commit(head, 0, items);
         replace(path, &bytes, Readers::OwnerOnly)?;
-        let file = File::options().append(true).open(path)?;
-        Ok(Self { file, head, commits: 1, room: GROWTH_BYTES.max(bytes.len()) })
+        let file = File::options().write(true).open(path)?;
+        let (room, end) = (GROWTH_BYTES.max(bytes.len()), bytes.len() as u64);
+        Ok(Self { file, head, commits: 1, room, end, length: end })
     }
 
     /// Durable on return.
     pub fn append(&mut self, items: &[impl Item]) -> Result<()> {
         if !items.is_empty() {
-            let bytes = order_log::commit(self.head, self.commits, items);
+            let mut bytes = order_log::commit(self.head, self.commits, items);
             // One that fails may still be read back, so its number is not used again.
             (self.commits, self.room) = (self.commits + 1, self.room.saturating_sub(bytes.len()));
-            self.file.write_all(&bytes)?;
+            let start = self.end;
+            self.end += bytes.len() as u64;
+            if self.end > self.length && self.commits > PADDED_FROM_COMMIT {
+                bytes.resize(bytes.len().max(PADDING_BYTES), order_log::PADDING);
+            }
+            self.length = self.length.max(start + bytes.len() as u64);
+            self.file.write_all_at(&bytes, start)?;
             self.file.sync_data()?;
         }
         Ok(())

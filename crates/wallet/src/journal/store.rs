@@ -79,6 +79,9 @@ impl Store {
 }
 
 impl Rows for Store {
+    /// 32 MiB.
+    const FILTER_WORDS: usize = 4 << 20;
+
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         let queued = self.0.queue.lock().writes.iter().rev().find_map(|it| it.0.get(key).cloned());
         queued.map_or_else(|| self.table().get(key), |it| Ok(Some(it)))
