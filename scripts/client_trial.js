@@ -44,3 +44,19 @@ const bulk = await perS(batch, async () => {
   assert.ok(reports.every((report) => report.status === "saved"));
 });
 console.log(`typescript ${one} ms, ${many}/s; by the service ${served} ms, ${bulk}/s`);
+
+let [subs, { next }] = [[], await service.incoming("now")];
+const unseen = new Set(Array.from({ length: batch }, (_, at) => batch + at + 1));
+const opened = await perS(batch, async () => (subs = await service.openSubAccounts([...unseen])));
+const gift = ({ sub, address }) => ({ id: `ts-${sub}`, to: address, amount: 1n });
+const paid = await perS(batch, async () => {
+  assert.ok((await service.payAll(subs.map(gift))).every((it) => it.status === "saved"));
+});
+const credited = await perS(batch, async () => {
+  while (unseen.size > 0) {
+    const page = await service.incoming(next, { sub: "all" });
+    for (const { sub } of page.payments) unseen.delete(sub);
+    next = page.next;
+  }
+});
+console.log(`typescript customers opened ${opened}/s, paid ${paid}/s, credited ${credited}/s`);

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times payments through the Python and TypeScript clients and the wallet service, on a devnet.
+"""Times the Python and TypeScript clients and the commands, on a devnet.
 
-`scripts/speed-table clients` runs it, with the binary and the wallet's `load` example.
+`scripts/speed-table clients` runs it, with the binary.
 """
 
 import json
@@ -15,13 +15,14 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from headwater import Address, Client, Order, Output, Saved, SecretKey, Wallet, WalletService
 from headwater.service import Report
 
-BINARY, LOAD = sys.argv[1:]
+BINARY = sys.argv[1]
 MEMBERS = 3
 PAYMENTS = 200
 CALLERS = 16
@@ -77,6 +78,49 @@ def time_python(member: Any, payee: Address, service: WalletService) -> str:
     return f"{one} ms, {many:.0f}/s; by the service {served} ms, {batch:.0f}/s"
 
 
+def time_customers(service: WalletService) -> str:
+    """Each has an address of its own, so no cache of parsed addresses helps."""
+    cursor, marks = service.incoming("now").next, [time.perf_counter()]
+    subs = service.open_sub_accounts(range(1, BATCH + 1))
+    marks.append(time.perf_counter())
+    reports = service.pay_all([Order(id=f"py-{it.sub}", to=it.address, amount=1) for it in subs])
+    assert all(isinstance(it, Report) and it.status == "saved" for it in reports)
+    marks.append(time.perf_counter())
+    unseen = {it.sub for it in subs}
+    while unseen:
+        page = service.incoming(cursor, sub="all")
+        unseen -= {it.sub for it in page.payments if it.sub}
+        cursor = page.next
+    marks.append(time.perf_counter())
+    rates = (BATCH / (end - start) for start, end in pairwise(marks))
+    return "customers opened {:.0f}/s, paid {:.0f}/s, credited {:.0f}/s".format(*rates)
+
+
+def time_commands(member: Any, ledger: str, folder: Path) -> str:
+    node = [f"--url={member['url']}", f"--token-file={member['token_file']}"]
+    payer = [f"--key={member['key_file']}", f"--manifest={member['manifest_file']}"]
+    payer += [f"--ledger={ledger}"]
+    payee, own = Address.of(SecretKey.generate().public), member["address"]
+
+    def run(*arguments: str) -> None:
+        subprocess.run([BINARY, *arguments, *node], check=True, capture_output=True, cwd=folder)
+
+    def pay_with_id() -> None:
+        run("pay", payee, "1", f"--id={secrets.token_hex(16)}", *payer)
+
+    rows = (f"wage-{it},{payee.sub_account(it)},{it % 9 + 1}\n" for it in range(1, BATCH + 1))
+    (folder / "wages.csv").write_text("id,to,amount\n" + "".join(rows))
+    waits = {
+        "balance": median_ms(lambda: run("balance", own), 9),
+        "pay": median_ms(lambda: run("pay", payee, "1", *payer), 9),
+        "pay --id": median_ms(pay_with_id, 9),
+        "pay --csv": median_ms(lambda: run("pay", "--csv=wages.csv", *payer), 1),
+        "pay --id after it": median_ms(pay_with_id, 9),
+        "statement": median_ms(lambda: run("statement", own), 3),
+    }
+    return ", ".join(f"{name} {wait} ms" for name, wait in waits.items())
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as name, serving("devnet", f"--members={MEMBERS}") as net:
         payer, desk, _ = net["members"]
@@ -95,6 +139,7 @@ def main() -> None:
             url, token_file = wallet["url"], desk["token_file"]
             service = WalletService(url, Path(token_file).read_text())
             print("python", time_python(payer, payee, service), flush=True)
+            print("python", time_customers(service), flush=True)
 
             sizes = {"payments": PAYMENTS, "callers": CALLERS, "batch": BATCH}
             trial = {"member": payer, "payee": payee, "url": url, "tokenFile": token_file} | sizes
@@ -102,17 +147,7 @@ def main() -> None:
             subprocess.run(
                 ["node", script], env=os.environ | {"TRIAL": json.dumps(trial)}, check=True
             )
-
-            for per_s, connections in [(5000, 512), (20_000, 2048)]:
-                print("wallet", end=" ", flush=True)
-                load = [
-                    f"--url={url}",
-                    f"--token-file={token_file}",
-                    f"--to={payee}",
-                    "--seconds=4",
-                ]
-                load += [f"--per-s={per_s}", f"--connections={connections}"]
-                subprocess.run([LOAD, *load], check=True)
+        print("commands", time_commands(payer, net["ledger_url"], Path(name)))
 
 
 if __name__ == "__main__":
