@@ -91,7 +91,7 @@ In the other two, links and recovery took a member 56 and 37 ms. The last had a 
 
 ## What is left
 
-1. A member that joins, leaves or changes its key refuses transfers, but still answers reads. Those are only as good as a member that stays.
+1. A member that leaves still answers reads, and any member still streams certificates. During an amendment those are only as good as a member that stays.
 2. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
 3. A joiner that replaces an account's key after the last approval stalls the head at the turn, and it must then close.
 4. If a head settles on the old manifest's last header, a node that had run the next round pays pages only once the settlement is final.

@@ -33,6 +33,9 @@ With `exec` the gap is that of any restart. The case that matters is a program w
 
 ## What failed
 
+A fault run killed one of a group's machines within a second of the switch. The other two then waited for it for ever, as nodes that start cannot tell their disks from old ones.
+But an `exec` restores no disk. So the old program now leaves the position of its log in the environment, and a new one that finds its log there needs only one mate.
+
 The first version ran any program in the folder whose name had its hash. A model reader saw that a backup which others can write would then give the keys away. The hash is now keyed.
 
 The running node's check failed with no message in every test. The child had inherited the variable by which a test network's processes die with their parent.

@@ -348,6 +348,8 @@ async fn a_joiner_builds_on_no_state_in_which_a_strange_key_spends_its_money() {
     let amendment = wait_for(Some(&process), has_decided).await.unwrap();
     assert!(amendment.obstacle.is_some_and(|it| it.contains("signs nothing")));
     assert_eq!(client.exit_kit().await.unwrap().certificate.header.edition(), 0);
+    let refusal = joiner.snapshot(0).await.unwrap_err().to_string();
+    assert!(refusal.contains("vouches for no snapshot"), "{refusal}");
 
     // It has held the old manifest's last snapshot, on which the head now settles.
     net.wait_for_status(member(0), |it| Some(it.saved) == it.certified).await;

@@ -31,6 +31,12 @@ fn build_next(net: &Net) -> String {
     headwater_release::with_protocol(LINK_VERSION + 1).to_string()
 }
 
+/// Writes a `next` that passes its check, and cannot start.
+fn build_dud(net: &Net, release: &str) {
+    let cases = format!("upgrade*|*--help) echo release {release} is good;; *) exit 1;;");
+    write_program(&net.root().join("next"), format!("#!/bin/sh\ncase \"$*\" in {cases} esac"));
+}
+
 fn programs_in(data: &Path) -> Vec<PathBuf> {
     let files = data.read_dir().unwrap().map(|it| it.unwrap().path());
     files.filter(|it| it.to_string_lossy().contains("headwater-release_")).collect()
@@ -228,8 +234,7 @@ async fn the_old_release_contests_if_the_new_one_passes_its_check_and_never_star
     let nodes = nodes(&net);
     nodes[0].client.exit_kit().await.unwrap().write(&net.root().join("stale.json")).unwrap();
     net.send(0, 1, 5).await;
-    let script = "#!/bin/sh\ncase \"$*\" in upgrade*|*--help) echo release 99.0.0+9 is good;; *) exit 1;; esac";
-    write_program(&net.root().join("next"), script);
+    build_dud(&net, "99.0.0+9");
     nodes.iter().for_each(|node| node.stage(&net));
     let process = nodes[1].process;
     let supervise = || async {
@@ -240,4 +245,21 @@ async fn the_old_release_contests_if_the_new_one_passes_its_check_and_never_star
     wait_for(None, supervise).await.unwrap();
     nodes[0].process.kill();
     close_with_stale_kit(&net, 5).await;
+}
+
+#[tokio::test]
+async fn a_group_outlasts_a_node_that_dies_in_the_switch() {
+    let mut spec = spec(2);
+    spec.groups.insert(member(1));
+    let net = Net::funded(spec).await;
+    let (release, nodes) = (build_next(&net), nodes(&net));
+    [0, 2].into_iter().for_each(|node| nodes[node].stage(&net));
+    nodes[3].copy_program_of(&nodes[2]);
+    build_dud(&net, &release);
+    nodes[1].stage(&net);
+    for node in [0, 2, 3] {
+        nodes[node].runs(&release).await;
+    }
+    net.send(0, 1, 1).await;
+    assert!(nodes[1].process.exit_status().is_some());
 }

@@ -41,6 +41,11 @@ impl Core {
         }
     }
 
+    /// See [`Replica::legacy`].
+    pub fn legacy(&self) -> Option<(u64, u64)> {
+        if let Self::Grouped(replica) = self { replica.legacy() } else { None }
+    }
+
     /// Whether stopping now would cost its group an election.
     pub fn is_needed(&self) -> bool {
         matches!(self, Self::Grouped(replica) if replica.is_needed())

@@ -14,6 +14,7 @@ use headwater_mutants::mutant;
 use headwater_store::{Record, Summary};
 
 use crate::config::{Known, NodeKeys};
+use crate::interface::Effect;
 use crate::jobs::state::SharedState;
 use crate::outbox::Outbox;
 
@@ -29,6 +30,7 @@ pub(crate) struct Amending {
     has_fuel: bool,
     logged: Option<Vec<u8>>,
     deposits: OwnDeposits,
+    was_exposed: bool,
     /// The newest edition on the ledger when this process first saw that.
     first_seen: Option<u32>,
     /// A joiner's finding in the records with this root.
@@ -63,6 +65,7 @@ impl Amending {
             deposits,
             first_seen,
             rekeyed,
+            was_exposed: false,
             has_news: true,
         };
         this.copy(facts);
@@ -280,6 +283,16 @@ impl Amending {
         let key = |it: &Manifest| Some(it.members[self.place_under(it)?].keys.head);
         let (old, new) = (key(known.at(older)), key(coming.unwrap_or(known.at(older + 1))));
         (old.is_none() || old != new) && !mutant("take-transfers-while-exposed")
+    }
+
+    /// Tells the shell when a member that is to stay becomes exposed, or safe. `header` is that of its
+    /// best certificate, until the head has settled.
+    pub fn watch_exposure(&mut self, header: Option<&Header>, seat: &Manifest, out: &mut Outbox) {
+        let is_exposed =
+            header.is_some_and(|it| self.is_exposed(it, seat) && self.leaving().is_none());
+        if std::mem::replace(&mut self.was_exposed, is_exposed) != is_exposed {
+            out.push(Effect::Exposed(is_exposed));
+        }
     }
 
     /// `proposed` is what each member's newest seal proposes.

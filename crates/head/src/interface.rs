@@ -106,6 +106,8 @@ pub enum Effect {
     },
     /// All members have agreed on it, so the firms that it brings in may link.
     Agreed(Arc<Manifest>),
+    /// Whether others could undo what this member saves, so that it must show clients none of it.
+    Exposed(bool),
     /// From now on, links are made under this manifest, and members are numbered by it. No link that
     /// was begun before may be reported. A group's leader keeps its incarnation.
     Reseated {

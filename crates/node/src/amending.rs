@@ -24,6 +24,7 @@ pub struct Membership {
     pub manifest: watch::Sender<Arc<Manifest>>,
     /// That, or a later one that the ledger has yet to show.
     pub agreed: watch::Sender<Arc<Manifest>>,
+    pub is_exposed: watch::Sender<bool>,
     pub addresses: watch::Sender<Addresses>,
     pub names: watch::Sender<Vec<Option<String>>>,
     /// All that the settings have named since the start.
@@ -35,11 +36,12 @@ pub struct Membership {
 impl Membership {
     pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
         let agreed = watch::Sender::new(Arc::new(manifest.clone()));
-        let (manifest, (addresses, names, head_keys)) =
+        let (manifest, (addresses, names, head_keys, is_exposed)) =
             (watch::Sender::new(Arc::new(manifest)), <_>::default());
         let this = Self {
             manifest,
             agreed,
+            is_exposed,
             addresses,
             names,
             head_keys,

@@ -205,7 +205,8 @@ async fn start(
             let links = link_to_mates(identity, listener, beats, nodes.clone(), inputs.clone());
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
-            let replica = Replica::new(group, core_config, stored.summary, &stored.db, now);
+            let replica = Replica::new(group, core_config, stored.summary, &stored.db, now)
+                .inheriting(Program::inherited());
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
@@ -253,6 +254,7 @@ async fn start(
     let backend = Backend {
         calls,
         names: membership.names.subscribe(),
+        is_exposed: membership.is_exposed.subscribe(),
         release: release().to_string(),
         upgrade: upgrader.status(),
         saved,
@@ -300,10 +302,11 @@ async fn start(
             driver.run_while(timeout(STOP_STEP_PATIENCE, api)).await?;
         }
         // The member holds nothing after this, so the kit has all that it has helped to save.
+        let legacy = driver.legacy();
         let last_parts = async { tokio::join!(driver.finish(last_kit), kit, following) };
-        let _ = timeout(STOP_STEP_PATIENCE, last_parts).await;
+        let legacy = timeout(STOP_STEP_PATIENCE, last_parts).await.ok().and(legacy);
         info!("stopped");
-        Ok(successor)
+        Ok(successor.map(|program| program.leaving(legacy)))
     }))
 }
 

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use crate::Release;
 
 const PREFIX: &str = "headwater-release_";
+const LEGACY_VARIABLE: &str = "HEADWATER_LEGACY";
 const CHECK_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,17 +25,18 @@ pub struct Program {
     pub release: Release,
     hash: String,
     pub path: PathBuf,
+    legacy: Option<(u64, u64)>,
 }
 
 impl Program {
     pub(crate) fn new(folder: &Path, release: Release, hash: String) -> Self {
-        Self { path: folder.join(format!("{PREFIX}{release}_{hash}")), release, hash }
+        Self { path: folder.join(format!("{PREFIX}{release}_{hash}")), release, hash, legacy: None }
     }
 
     pub(crate) fn at(path: PathBuf) -> Option<Self> {
         let (release, hash) = path.file_name()?.to_str()?.strip_prefix(PREFIX)?.split_once('_')?;
         let (release, hash) = (release.parse().ok()?, hash.to_owned());
-        Some(Self { release, hash, path })
+        Some(Self { release, hash, path, legacy: None })
     }
 
     /// Fails unless it is undamaged, and could take this process's place.
@@ -47,9 +49,29 @@ impl Program {
         output_of(command.args(std::env::args_os().skip(1)).arg("--help")).await.map(drop)
     }
 
+    /// Has it told how far a group's node had got, by a way that no backup can have.
+    pub fn leaving(self, legacy: Option<(u64, u64)>) -> Self {
+        Self { legacy, ..self }
+    }
+
+    /// What the program before it in this process has left it.
+    pub fn inherited() -> Option<(u64, u64)> {
+        let text = std::env::var(LEGACY_VARIABLE).ok()?;
+        let (term, index) =
+            text.strip_prefix(&format!("{} ", std::process::id()))?.split_once(' ')?;
+        term.parse().ok().zip(index.parse().ok())
+    }
+
     /// Takes this process's place, with its id and arguments. Returns only if that fails.
     pub fn take_over(&self) -> anyhow::Error {
-        let error = std::process::Command::new(&self.path).args(std::env::args_os().skip(1)).exec();
+        let legacy = self.legacy.map(|(term, index)| {
+            (LEGACY_VARIABLE, format!("{} {term} {index}", std::process::id()))
+        });
+        let error = std::process::Command::new(&self.path)
+            .args(std::env::args_os().skip(1))
+            .env_remove(LEGACY_VARIABLE)
+            .envs(legacy)
+            .exec();
         anyhow::Error::new(error).context(format!("cannot run {}", self.path.display()))
     }
 }

@@ -44,6 +44,8 @@ pub struct Backend {
     pub names: watch::Receiver<Vec<Option<String>>>,
     /// Has the node get ready for a manifest, or say why it cannot.
     pub preparations: mpsc::Sender<Preparation>,
+    /// See [`headwater_head::Effect::Exposed`].
+    pub is_exposed: watch::Receiver<bool>,
     pub release: String,
     pub upgrade: watch::Receiver<Option<headwater_api::UpgradeStatus>>,
     /// For following deposits and withdrawals.

@@ -97,7 +97,10 @@ impl World {
                     self.agenda.after(delay_us, Action::Offer(transfer));
                 }
             }
-            Effect::Manifest { .. } | Effect::Agreed(_) | Effect::Reseated { .. } => {}
+            Effect::Manifest { .. }
+            | Effect::Agreed(_)
+            | Effect::Exposed(_)
+            | Effect::Reseated { .. } => {}
             Effect::Follow(query) => {
                 process.poll = Some((query, now));
                 self.serve_follower(node);

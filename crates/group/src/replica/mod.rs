@@ -47,6 +47,8 @@ pub struct Replica {
     consensus: Option<Consensus>,
     /// The partner on whose word alone it started, while they are a pair.
     voucher: Option<NodeId>,
+    /// See [`Self::legacy`].
+    inherited: Option<(u64, u64)>,
     stage: Stage,
     handover: Handover,
     audition: Option<Audition>,
@@ -106,6 +108,7 @@ impl Replica {
             out,
             consensus: None,
             voucher: None,
+            inherited: None,
             audition: None,
             stage: Stage::Following,
             beating: Default::default(),

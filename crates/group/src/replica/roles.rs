@@ -47,6 +47,19 @@ impl Replica {
         has_followers && self.consensus.is_some() && self.mates.leader().is_none()
     }
 
+    /// The term and index that its log has reached, if it has forgotten nothing. A program that takes
+    /// over this very process, once all is synced, then knows that its disk is no old one.
+    pub fn legacy(&self) -> Option<(u64, u64)> {
+        let is_sure = self.consensus.as_ref().is_some_and(|it| it.floor().is_none());
+        let position = self.standing().position;
+        (is_sure && self.voucher.is_none() && !self.has_log_failed)
+            .then_some((position.term, position.index))
+    }
+
+    pub fn inheriting(self, inherited: Option<(u64, u64)>) -> Self {
+        Self { inherited, ..self }
+    }
+
     pub(super) fn start_if_heard(&mut self) {
         let is_leader = self.consensus.as_ref().is_some_and(Consensus::is_leader);
         if self.mates.is_retired() || (self.has_log_failed && !is_leader) {
@@ -54,7 +67,12 @@ impl Replica {
             return;
         }
         self.doubt_retired_voucher();
-        let (own, others) = (self.standing(), self.mates.standings());
+        let (own, mut others) = (self.standing(), self.mates.standings());
+        let is_current =
+            self.inherited.is_some_and(|it| it <= (own.position.term, own.position.index));
+        if is_current && others.iter().any(|it| it.1.is_some()) {
+            others.retain(|it| it.1.is_some());
+        }
         let Some((term, floor)) = terms_of_entry((self.mates.my_id(), own), &others) else {
             return;
         };
@@ -64,6 +82,7 @@ impl Replica {
                 let is_on_one_word = others.iter().any(|(_, standing)| standing.is_none());
                 let heard = others.iter().find(|(_, standing)| standing.is_some());
                 self.voucher = heard.map(|(node, _)| *node).filter(|_| is_on_one_word);
+                self.inherited = None;
                 self.out.notify(Notice::Started { term });
                 self.consensus = Some(Consensus::new(term, own.position, floor, self.now.mono_us));
             }

@@ -24,10 +24,16 @@ use crate::request::{Failure, Reply, Ticket};
 use crate::stall::OwedProposals;
 
 impl Member {
-    /// With no amendment, this costs a poll two comparisons.
+    /// With no amendment, this costs a poll a few comparisons.
     pub(super) fn follow_amendments(&mut self) {
         let keeper = &mut self.keeper;
         let edition = keeper.votes.certificates().best().map_or(0, |it| it.header.edition_after());
+        let best = keeper.votes.certificates().best().filter(|_| !keeper.life.is_settled());
+        keeper.amending.watch_exposure(
+            best.map(|it| &it.header),
+            &keeper.identity.manifest,
+            &mut keeper.out,
+        );
         if !std::mem::take(&mut keeper.amending.has_news) && edition == keeper.edition {
             return;
         }

@@ -17,6 +17,10 @@ impl Driver {
         !self.core.is_needed()
     }
 
+    pub fn legacy(&self) -> Option<(u64, u64)> {
+        self.core.legacy()
+    }
+
     pub(super) fn apply_in_group(&mut self, effect: group::Effect) {
         let (peers, inputs) = (&mut self.outlets.peers, &self.outlets.inputs);
         match effect {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use axum::extract::{MatchedPath, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
-use headwater_api::{ApiError, HEAD_HEADER};
+use headwater_api::{ApiError, ErrorCode, HEAD_HEADER};
 use headwater_format::HeadId;
 
 use crate::app::{App, Routes};
@@ -58,9 +58,7 @@ pub fn router(app: Arc<App>) -> axum::Router {
         let routes = routes.route_layer(charge.clone()).route_layer(from_fn(keep_to_accounts));
         app.access.guard_by_account(scope, routes)
     };
-    let reads = status::routes()
-        .merge(prometheus::routes())
-        .merge(transfers::read_routes())
+    let saved = transfers::read_routes()
         .merge(accounts::routes())
         .merge(balances::routes())
         .merge(links::routes())
@@ -69,13 +67,35 @@ pub fn router(app: Arc<App>) -> axum::Router {
         .merge(excerpts::routes())
         .merge(payments::routes())
         .merge(funding::routes())
-        .merge(websocket::routes());
+        .route_layer(from_fn_with_state(app.clone(), refuse_while_exposed));
+    let reads =
+        saved.merge(status::routes()).merge(prometheus::routes()).merge(websocket::routes());
     let all = health::routes()
         .merge(page::routes())
         .merge(guard(Scope::Read, reads))
         .merge(guard(Scope::Pay, transfers::pay_routes()))
         .merge(guard(Scope::Admin, control::routes()));
     problem::with_fallbacks(all).with_state(app)
+}
+
+async fn refuse_while_exposed(
+    State(app): State<Arc<App>>,
+    request: Request,
+    next: Next,
+) -> problem::Result<Response> {
+    let require_safe = || {
+        let message = "this member is joining or replacing its key, and vouches for no snapshot until \
+                       the amendment is done: ask another member";
+        if *app.backend.is_exposed.borrow() {
+            Err(Problem::new(ErrorCode::NotReady, message))
+        } else {
+            Ok(())
+        }
+    };
+    require_safe()?;
+    // It may have waited for news.
+    let response = next.run(request).await;
+    require_safe().map(|()| response)
 }
 
 async fn refuse_stray_query(

@@ -66,6 +66,7 @@ impl Rig {
         let server = Server::bind(&config).await.unwrap();
         let (url, (send, calls), saved) = (server.url(), mpsc::channel(16), watch::Sender::new(0));
         let mut backend = Backend {
+            is_exposed: watch::channel(false).1,
             release: String::new(),
             upgrade: watch::channel(None).1,
             shares_fuel_key: watch::channel(false).1,
