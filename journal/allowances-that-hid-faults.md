@@ -43,10 +43,14 @@ The first 5,919 seeds had 60 failures. About half were a look at a thief's payme
 | A command said `head_settled` to an order from after the settlement, which a service sends on. | One rule for both. |
 | `stopped` in a settled head stayed after history had turned up. | It is kept as `head_settled` with a doubt, like any other ending. |
 | A take-over during the start made a wallet skip asking for its gaps. | A gap stays on the list until it has been asked for. |
-| A disowned link still set the time of a doubt, if another link adopted the same thing. | The first link that counts sets it. |
+| A disowned link still set the time of a doubt, if another link adopted the same thing. | The earliest link that counts sets it. |
+| **A thief was first to adopt the firm's own memos, and the operator disowned that link.** A gap in those memos then counted no more, so an id that they had paid could be paid again. One seed in 190,000 found it (5,062,487), and two stories guard it. | A wallet adopts again what only disowned links adopt, and a gap in its own accounts' memos always counts. |
 
 I tried three ways to let a cancellation that turns up later replace a thief's payment that was read behind a gap: by turn, by a mark on the payment, and by reading the memos again.
 Each would also hide a real payment of an order that was sent again with a newer date, or of two books that are joined. So the payment stays, and that is a stated limit.
+
+Four of my own checks asked too much, in 14 of some 400,000 seeds. An older wallet's payment names no id once its earmark is gone. A thief's payment may give way to the firm's own.
+A thief's payment can be read just before the gap is asked for again. And the payment that a link was to stop can overtake it.
 
 ## Stories that are told again
 

@@ -108,7 +108,7 @@ impl World {
     pub fn may_read_forged(&self, wallet: usize, id: &str) -> bool {
         let (it, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.borrow());
         let is_denied = |time_ms| time_ms >= disk.whole_ms && self.lacks(wallet, Some(time_ms));
-        let mut proofs = it.ended_ms.into_iter().chain(it.forged_after_ms);
+        let mut proofs = it.ended_ms.into_iter().chain(it.earmarked_ms).chain(it.forged_after_ms);
         !it.loot.is_empty()
             && (it.forged == Some(true) || disk.misled.contains(id) || proofs.any(is_denied))
     }

@@ -34,6 +34,8 @@ pub struct Invoice {
     is_promised: bool,
     /// The time of the header in which a link or a memo first ended it.
     pub ended_ms: Option<u64>,
+    /// The same for the memo without which an older wallet's payment names no id.
+    pub earmarked_ms: Option<u64>,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
     /// The thief's payments under this id.
@@ -230,14 +232,18 @@ impl World {
         Ok(())
     }
 
-    /// Only `stopped` can give way, once history turns up.
+    /// Once history turns up, `stopped` can give way, and a thief's payment to the firm's own.
     fn check_stays(&mut self, wallet: usize, id: &str, ending: Ending) -> Verdict {
         let disk = &mut *self.wallets[wallet].disk.0.borrow_mut();
         let invoice = &self.invoices.all[id];
         let is_thiefs = invoice.shows_loot_after_failing(ending)
             || (invoice.is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled));
         if !is_thiefs && let Some(told) = disk.told.insert(id.into(), ending) {
-            let stays = told == ending || told == Ending::Unpaid(Unpaid::Stopped);
+            let is_loot = matches!(told, Ending::Saved(it) if invoice.loot.contains(&it));
+            let is_true =
+                invoice.paid.as_ref().is_some_and(|it| ending == Ending::Saved(it.transfer));
+            let stays =
+                told == ending || told == Ending::Unpaid(Unpaid::Stopped) || (is_loot && is_true);
             require!(W2, stays, "{id} was {told:?} by this journal, and is {ending:?}");
         }
         Ok(())
