@@ -32,7 +32,9 @@ def _is_true(truth: Truth, kind: str, subject: str, asset: int, reply: Json) -> 
     snapshot = reply["snapshot"]
     if kind == "balance":
         return (int(reply["amount"]), reply["entries"]) == truth.holding(subject, snapshot, asset)
-    if kind == "owner_balance":
+    if kind == "past_balance":
+        return int(reply["amount"]) == truth.holding(subject, snapshot, asset)[0]
+    if kind.endswith("owner_balance"):
         offered = truth.holding(subject, snapshot, asset)[0]
         return int(reply["amount"]) == sum(truth.accounts(subject, snapshot, asset).values()) + offered
     if kind == "accounts":
@@ -55,7 +57,8 @@ def _is_true(truth: Truth, kind: str, subject: str, asset: int, reply: Json) -> 
 
 
 def reads_are_true(truth: Truth) -> Iterator[str]:
-    for event, reply in _replies(truth, "balance", "entries", "owner_balance", "accounts"):
+    kinds = ("balance", "entries", "owner_balance", "accounts", "past_balance", "past_owner_balance")
+    for event, reply in _replies(truth, *kinds):
         if reply["snapshot"] <= truth.last and not _is_true(
             truth, event["kind"], event["subject"], asset_of(event), reply
         ):

@@ -127,6 +127,7 @@ class Readers:
         while True:
             await asyncio.sleep(3)
             node, address, end = self._any_node(), self.rng.choice(addresses), self.header["number"]
+            end = self.rng.choice([end, self.rng.randint(0, end)])
             subject = ["--owner", owner_of(address)] if of_owners and self.rng.random() < 0.5 else [address]
             asset = self.rng.choice(self.cluster.assets)
             subject = [f"--asset={asset}"] * (asset != COIN) + subject
@@ -178,7 +179,10 @@ class Readers:
         """Status comes first, so that each read can be held against what the member had signed."""
         address = self.rng.choice(addresses)
         owner, asset, limit = owner_of(address), self.rng.choice(self.cluster.assets), self.rng.choice([3, 1000])
+        past = self.rng.choice(["last_saved=true", f"kept_from={self.rng.randint(0, self.header['number'])}"])
         reads = [
+            ("past_balance", address, f"/v1/addresses/{address}/balance?{past}", asset),
+            ("past_owner_balance", owner, f"/v1/owners/{owner}/balance?{past}", asset),
             ("balance", address, f"/v1/addresses/{address}/balance", asset),
             ("balance", address, f"/v1/addresses/{address}/balance", asset),
             ("entries", address, f"/v1/addresses/{address}/entries?limit={limit}", asset),

@@ -24,10 +24,11 @@ async def stage_next_release(cluster: Cluster, rng: random.Random) -> tuple[Path
     program = cluster.folder / "headwater-next"
     program.touch(0o755)
     await asyncio.to_thread(lambda: program.write_bytes(Path(cluster.binary).read_bytes().replace(old, new)))
-    targets = [node.folder / "node.toml" for node in cluster.machines]
-    targets += [cluster.tower.folder / "data"] * cluster.plan.tower
+    targets: list[list[object]] = [[node.folder / "node.toml"] for node in cluster.machines]
+    if cluster.plan.tower:
+        targets.append([cluster.tower.folder / "data", "--fuel-key", cluster.tower.folder / "fuel.key"])
     for target in rng.sample(targets, len(targets)):
-        await cluster.cli(cluster.folder, "upgrade", "stage", program, target)
+        await cluster.cli(cluster.folder, "upgrade", "stage", program, *target)
     return program, f"{version}+{int(protocol) + 1}"
 
 

@@ -166,6 +166,7 @@ def sample() -> Record:
     )
     add("owner_balance", 5, subject=KEYS[2].public, reply={"snapshot": 2, "amount": "200"})
     add("accounts", 5, subject=KEYS[2].public, reply={"snapshot": 2, "accounts": [{"address": ACME, "amount": "200"}]})
+    add("past_balance", 5, subject=ACME, reply={"snapshot": 1, "amount": "300"})
     add("barrier", 5, reply={"snapshot": 2})
     add("exit_kit", 5, reply={"certificate": second})
     receipt = receipt_of_payment(second)

@@ -126,6 +126,7 @@ LIES: list[tuple[str, str, dict[str, Any]]] = [
     ("reads_are_fresh", "behind another client", {"barrier/0/reply/snapshot": 1}),
     ("reads_are_fresh", "behind what was signed", {"status/0/reply/signed": 3}),
     ("reads_are_true", "a balance", {"balance/0/reply/amount": "100"}),
+    ("reads_are_true", "a kept balance", {"past_balance/0/reply/snapshot": 2}),
     ("reads_are_true", "a spent entry", {"entries/0/reply/entries/0/id": COINS[0]}),
     ("reads_are_true", "an entry left out", {"entries/0/reply/entries/0": REMOVE}),
     ("reads_are_true", "an owner's total", {"owner_balance/0/reply/amount": "300"}),
