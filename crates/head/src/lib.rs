@@ -6,16 +6,6 @@
 //!
 //! Each module keeps its state private, and uses none from a lower group of this list.
 
-/// A variant for trials, from the environment.
-macro_rules! x {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($usual)
-        });
-        *VALUE
-    }};
-}
-
 mod config;
 mod incarnation;
 mod request;

@@ -106,8 +106,6 @@ impl Member {
         if self.keeper.are_chores_due() {
             self.do_chores();
         }
-        let linger_us = self.role.voter().map_or(0, |voter| voter.linger_us(&self.keeper));
-        self.keeper.out.release_due(linger_us);
         self.keeper.out.watch_disk(self.role.voter().is_none_or(|voter| voter.term.is_none()));
         self.keeper.check_invariants();
         self.keeper.out.take_effects()

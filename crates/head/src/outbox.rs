@@ -24,11 +24,8 @@ pub(crate) struct Outbox {
     wake_at_us: u64,
     appended: LogPosition,
     durable: LogPosition,
-    /// The last records, while they wait for another to share a sync with.
-    held: Vec<Record>,
-    held_since_us: u64,
-    /// Since when something has waited for one of them.
-    awaited_since_us: Option<u64>,
+    /// The last record, if it waits for another to share a sync with, and until when.
+    held: Option<(Record, u64)>,
     unwritten: Unwritten,
     has_log_failed: bool,
     /// While records wait for this node's disk: the looks that found none synced, and the last one.
@@ -49,9 +46,7 @@ impl Outbox {
             wake_at_us: now.mono_us,
             appended,
             durable,
-            held: Vec::new(),
-            held_since_us: 0,
-            awaited_since_us: None,
+            held: None,
             unwritten: Unwritten::default(),
             has_log_failed: false,
             unsynced_looks: None,
@@ -112,33 +107,21 @@ impl Outbox {
 
     pub fn append(&mut self, record: Record) -> LogPosition {
         self.append_with_next(record);
-        self.awaited_since_us.get_or_insert(self.now.mono_us);
+        self.release_held();
         self.appended
     }
 
     /// For a record that nothing waits for. Each write is synced, and would hold up the next.
     pub fn append_with_next(&mut self, record: Record) {
-        if self.held.is_empty() {
-            self.held_since_us = self.now_us();
-        }
+        self.release_held();
         self.appended.0 += 1;
         self.rules.on_append(self.appended, &record);
         self.unwritten.on_append(self.appended, &record);
-        self.held.push(record);
+        self.held = Some((record, self.now_us() + HELD_US));
     }
 
     pub fn release_held(&mut self) {
-        self.effects.extend(self.held.drain(..).map(Effect::Append));
-        self.awaited_since_us = None;
-    }
-
-    /// Ends a poll. Records that are awaited may still `linger_us`, for one that is about to follow.
-    pub fn release_due(&mut self, linger_us: u64) {
-        let due_us =
-            self.awaited_since_us.map_or(self.held_since_us + HELD_US, |it| it + linger_us);
-        if !self.held.is_empty() && self.reached_or_wake(due_us) {
-            self.release_held();
-        }
+        self.effects.extend(self.held.take().map(|(record, _)| Effect::Append(record)));
     }
 
     pub fn on_durable(&mut self, records: u64) {
@@ -180,6 +163,9 @@ impl Outbox {
 
     /// A leader's records wait for a majority too, which says nothing about its own disk.
     pub fn watch_disk(&mut self, is_own_disk: bool) {
+        if self.held.as_ref().map(|it| it.1).is_some_and(|at_us| self.reached_or_wake(at_us)) {
+            self.release_held();
+        }
         if self.is_done_writing() || !is_own_disk {
             return self.unsynced_looks = None;
         }

@@ -44,7 +44,6 @@ pub struct Stages {
     /// By the round's number, modulo [`ROUNDS`]: that number, and when it passed each mark.
     rounds: Vec<(u64, [u64; Saved as usize + 1])>,
     appended: u64,
-    syncs: u64,
     /// Chosen rounds, each after its place in the log.
     unsynced: VecDeque<(u64, u64)>,
     totals: watch::Sender<Vec<StageTime>>,
@@ -56,7 +55,7 @@ impl Stages {
             STAGES.map(|(name, ..)| StageTime { stage: name.into(), rounds: 0, total_us: 0 });
         let (rounds, totals) =
             (vec![<_>::default(); ROUNDS as usize], watch::Sender::new(none.into()));
-        Self { rounds, appended: 0, syncs: 0, unsynced: VecDeque::new(), totals }
+        Self { rounds, appended: 0, unsynced: VecDeque::new(), totals }
     }
 
     pub fn totals(&self) -> watch::Receiver<Vec<StageTime>> {
@@ -69,7 +68,6 @@ impl Stages {
                 beat.seal.iter().for_each(|seal| self.mark(seal.round, Heard));
             }
             Event::Durable { records } => {
-                self.syncs += 1;
                 while let Some((_, round)) = self.unsynced.pop_front_if(|it| it.0 <= *records) {
                     self.mark(round, Synced);
                 }
@@ -116,12 +114,7 @@ impl Stages {
                 let (from_us, to_us) = (marks_us[from as usize], marks_us[to as usize]);
                 if 0 < from_us && from_us <= to_us {
                     total.rounds += 1;
-                    // In these trials, `save` counts the syncs of a round.
-                    total.total_us += if to == Saved {
-                        1000 * std::mem::take(&mut self.syncs)
-                    } else {
-                        to_us - from_us
-                    };
+                    total.total_us += to_us - from_us;
                 }
             }
         });

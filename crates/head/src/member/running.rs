@@ -32,7 +32,7 @@ impl Voter {
             NextRound::Sealed { since_us } => since_us,
             NextRound::Open => now_us,
         };
-        if keeper.votes.tally.is_checking() && now_us < since_us + x!("X_VOTES", VOTES_WAIT_US) {
+        if keeper.votes.tally.is_checking() && now_us < since_us + VOTES_WAIT_US {
             return self.next_round = NextRound::Sealed { since_us };
         }
         self.next_round = NextRound::Chosen;
@@ -49,15 +49,6 @@ impl Voter {
         keeper.executor.log_chosen(chosen, &mut keeper.out);
         // The write must be on its way before the round runs.
         keeper.out.poll_again();
-    }
-
-    /// A write that began just before the next round is chosen would make that wait for two syncs.
-    pub fn linger_us(&self, keeper: &Keeper) -> u64 {
-        match self.next_round {
-            NextRound::Sealed { .. } => x!("X_SEALED", VOTES_WAIT_US),
-            NextRound::Open if self.lanes.sealed() > keeper.executor.executed() => x!("X_OPEN", 0),
-            _ => 0,
-        }
     }
 
     /// The newest header and the ledger events of the round after it, once that may run, its seals
