@@ -36,15 +36,16 @@ pub(super) struct Copying {
     backlogs: [Option<Backlog>; 2],
     /// While this node joins. They outlast an election, as any leader's image may name them.
     pieces: Option<Pieces>,
-    has_new_entry: bool,
+    /// An entry has come, or the disk has one that is yet to be acknowledged.
+    pub is_awaited: bool,
     was_hurried: bool,
 }
 
 impl Copying {
-    /// Whether this poll should only write, as the leader waits for that. The member then works
-    /// while the disk does. It is never put off twice in a row.
+    /// Whether this poll should only write or acknowledge, as the leader waits for that. The member
+    /// works afterwards. It is never put off twice in a row.
     pub fn take_hurry(&mut self) -> bool {
-        self.was_hurried = std::mem::take(&mut self.has_new_entry) && !self.was_hurried;
+        self.was_hurried = std::mem::take(&mut self.is_awaited) && !self.was_hurried;
         self.was_hurried
     }
 
@@ -215,7 +216,7 @@ impl Replica {
         if self.consensus.is_none() {
             return;
         }
-        self.copying.has_new_entry = true;
+        self.copying.is_awaited = true;
         self.log_batch::<Carried>(
             decode(entry).expect("nodes of one version encode entries alike"),
         );

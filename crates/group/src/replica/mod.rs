@@ -218,7 +218,11 @@ impl Replica {
 
     fn on_member_event(&mut self, event: head::Event) {
         match event {
-            head::Event::Durable { records } => self.out.on_durable(records),
+            head::Event::Durable { records } => {
+                self.out.on_durable(records);
+                self.copying.is_awaited |=
+                    self.consensus.as_ref().is_some_and(Consensus::is_joined);
+            }
             head::Event::Submit { transfers, sender } => {
                 self.calls.submit(transfers, sender, &mut self.out)
             }
