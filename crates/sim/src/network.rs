@@ -78,7 +78,7 @@ impl Network {
 
 impl World {
     /// Dials each peer that has no link, and looks again later if there was one.
-    pub(crate) fn dial(&mut self, node: usize) {
+    pub fn dial(&mut self, node: usize) {
         let (head, member) = (self.nodes[node].head, self.nodes[node].member);
         let Some(process) = &mut self.nodes[node].process else { return };
         process.will_dial = false;

@@ -2,11 +2,12 @@
 //! The leader uploads a heavy round once.
 
 use headwater_format::Answer;
+use headwater_group::LOOK_US;
 use headwater_head::{Request, Tuning};
 use headwater_sim::{Fault, Lie, Setup, Verdict, World};
 
 use crate::groups::{GROUP, cut_off, grouped, roles, setup, wait_us};
-use crate::mutants::{assert_race_catches, assert_script_catches};
+use crate::mutants::assert_script_catches;
 use crate::restarts::bulky_chain;
 use crate::script::Script;
 
@@ -89,11 +90,11 @@ fn a_new_leader_runs_no_committed_round_whose_chunks_are_false() -> Verdict {
 /// It holds a round's verdicts for up to 50 ms, and the next leader's image may come sooner.
 #[test]
 fn a_round_that_a_deposed_leader_held_back_does_not_outlive_the_next_leaders_image() {
-    assert_race_catches("hold-a-round-when-deposed", |seed| {
-        let mut world = World::funded(setup(), seed)?;
-        world.run_blocks(2)?;
-        let (old, followers) = roles(&world);
+    assert_script_catches("hold-a-round-when-deposed", || {
+        let (mut world, old, followers) = grouped(setup())?;
         (0..2).try_for_each(|node| world.inject(Fault::SlowDisk { node }))?;
+        // The next leader's pings go at whole multiples of this, and one must come near the end.
+        world.run_us(LOOK_US - world.now_us() % LOOK_US + 5_000)?;
         let cuts = followers.map(|to| Fault::Cut { from: old, to });
         cuts.into_iter().try_for_each(|cut| world.inject(cut))?;
         let (round, payment) = (world.saved() + 1, world.payment());
@@ -104,6 +105,10 @@ fn a_round_that_a_deposed_leader_held_back_does_not_outlive_the_next_leaders_ima
         (0..2).for_each(|peer| world.crash(peer, true));
         followers.repeat(20).into_iter().for_each(|node| world.reset_links(old, node));
         cuts.into_iter().try_for_each(|cut| world.heal(cut))?;
+        while world.group_of(GROUP).unwrap().led_since_us.len() < 2 {
+            world.run_us(100)?;
+        }
+        world.machines(GROUP).into_iter().for_each(|node| world.dial(node));
         world.run_blocks(1)?;
         let heir = roles(&world).0;
         assert_ne!(heir, old);

@@ -51,8 +51,10 @@ fn a_follower_with_a_slow_disk_joins_while_the_head_trades() {
 
 #[test]
 fn a_follower_that_the_head_waits_for_gets_the_rest_at_once() {
-    assert_script_catches("portions-while-the-head-waits", || {
+    // If it asks to join before it counts again, it fetches the rounds and needs no portions.
+    assert_race_catches("portions-while-the-head-waits", |seed| {
         let (mut world, leader, [back, other]) = returned()?;
+        (1..seed).for_each(|_| _ = world.dice.any());
         world.nodes[back].sync_us = Some(SLOW_SYNC_US);
         world.run_us(6 * SLOW_SYNC_US)?;
         world.inject(Fault::Crash { node: other, loses_power: false })?;
