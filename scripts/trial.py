@@ -220,7 +220,7 @@ def main() -> None:
     args = arguments()
     text = workload([args.seconds], args.workload, args.rate, args.set, args.overload, args.kill)
     if args.print:
-        print(text)
+        print(text, end="")
         return
     if args.stages:
         os.environ["HEADWATER_LOG"] = "debug"
