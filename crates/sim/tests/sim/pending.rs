@@ -193,7 +193,8 @@ fn what_became_pending_on_a_restored_disk_outlasts_restarts_and_a_fetched_checkp
         let mut world = World::funded(Setup { towers, ..Setup::default() }, 1)?;
         world.trade(1)?;
         let (copy, payment) = (world.nodes[2].disk.copy(), side_payment(&mut world, None));
-        outgrow_the_peers_logs(&mut world)?;
+        // A peer's restart takes back a segment that was cut since its newest one began.
+        (0..2).try_for_each(|_| outgrow_the_peers_logs(&mut world))?;
         [0, 1].into_iter().for_each(|peer| world.crash(peer, false));
         world.inject(Fault::LedgerCut { node: 2 })?;
         put_back(&mut world, copy)?;
