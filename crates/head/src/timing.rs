@@ -84,7 +84,7 @@ pub const LOST_REPLY_US: u64 = 120_000_000;
 pub const NEXT_SOURCE_US: u64 = 20_000;
 pub const OFFER_TIMEOUT_US: u64 = 60_000_000;
 /// Leaves the links, the disk and the cores to the head between two offers: at least this long, and
-/// twice as long as it took to take the last in.
+/// as long as it took to take the last in.
 pub const OFFER_GAP_US: u64 = 4_000;
 pub const SHORTEST_REST_US: u64 = 200_000;
 pub const LONGEST_REST_US: u64 = 60_000_000;

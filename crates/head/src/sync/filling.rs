@@ -443,8 +443,8 @@ impl Filling {
                     0 => self.uncertified.clear(),
                     count => _ = self.uncertified.insert(self.chooser.current(), count),
                 }
-                // It works about a third of the time, and waiting for an offer is rest too.
-                let gap_us = (2 * (out.now_us() - self.job_began_us)).saturating_sub(self.reply_us);
+                // It works about half of the time, and waiting for an offer is rest too.
+                let gap_us = (out.now_us() - self.job_began_us).saturating_sub(self.reply_us);
                 self.next_ask_us = out.now_us() + gap_us.clamp(OFFER_GAP_US, SHORTEST_REST_US);
             }
             Ok(Some(Taking::Done(Filled::Later))) => {

@@ -151,6 +151,7 @@ mod tests {
         for _ in 0..20 {
             ahead.stop();
             ahead.on_taken(700..710, AIMED_BYTES);
+            (0..9).for_each(|_| ahead.note_reply_time(100));
             unanswered += count_sent(&mut ahead);
         }
         assert_eq!(unanswered, MOST_REQUESTS);
