@@ -32,7 +32,7 @@ def watch(config: Path, mbit: int, until_s: float) -> str:
     # The time and the bytes received, from when it saves again until its history is whole.
     marks: list[tuple[float, int]] = []
     while time.monotonic() < until_s:
-        if not marks:
+        if len(marks) < 50:
             link.sort_sockets()
         with suppress(OSError, KeyError):
             status = Member(config).get("status")

@@ -6,6 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::TryStreamExt;
 use headwater_client::Client;
 use headwater_client::api::{Horizon, PaymentKind};
 use headwater_format::{HeadId, Header, Manifest, Unit};
@@ -22,7 +23,7 @@ use crate::period::{Cover, Stamp, Timeline};
 use crate::render::Sheet;
 use crate::returns::Returns;
 use crate::source::{Backing, CURRENT_PATIENCE, CURRENT_PAUSE, Source, newest_saved};
-use crate::walk::Feed;
+use crate::walk::pages_of_feed;
 
 /// Summing this many snapshots takes no longer than asking for a balance.
 const FEW_SNAPSHOTS: u64 = 256;
@@ -308,8 +309,8 @@ impl Statement {
         }
         let is_past = read_at.values().chain([&total_at]).all(|at| *at >= opening);
         ensure!(is_past, "the member's balances are from before snapshot {opening}: try again");
-        let mut feed = Feed::new(member, holder.party(), opening, last.max(total_at));
-        while let Some(page) = feed.next_page().await? {
+        let mut pages = pages_of_feed(member, holder.party(), opening, last.max(total_at));
+        while let Some(page) = pages.try_next().await? {
             for payment in page.iter().filter(|it| it.unit == self.unit.unless_coin()) {
                 let (change, number) = (payment.change(), payment.snapshot);
                 let at = holder.own_entry(&payment.address).and_then(|own| read_at.get(own));

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
+use futures_util::stream::{Stream, select_all, try_unfold};
 use headwater_client::Client;
 use headwater_client::api::{HeadMark, MAX_LIMIT, Mentions, MentionsQuery, Payment, PaymentsQuery};
 use headwater_format::{Asset, Header, Manifest};
@@ -15,9 +16,25 @@ use crate::source::{Source, once_here};
 
 const BATCH_ROUNDS: usize = 128;
 const BATCHES_AT_ONCE: usize = 8;
+const FEEDS_AT_ONCE: u64 = 4;
 
-/// A party's feed up to a snapshot. It is the member's word.
-pub(crate) struct Feed<'a> {
+/// A party's feed between two snapshots, in no order. It is the member's word.
+pub(crate) fn pages_of_feed(
+    client: &Client,
+    party: Party,
+    after: u64,
+    last: u64,
+) -> impl Stream<Item = Result<Vec<Payment>>> {
+    let bound = |at| after + (last - after) * at / FEEDS_AT_ONCE;
+    select_all((0..FEEDS_AT_ONCE).map(|at| {
+        let feed = Feed::new(client, party, bound(at), bound(at + 1));
+        Box::pin(try_unfold(feed, |mut feed| async {
+            Ok(feed.next_page().await?.map(|it| (it, feed)))
+        }))
+    }))
+}
+
+struct Feed<'a> {
     client: &'a Client,
     party: Party,
     from: Option<String>,
@@ -25,12 +42,12 @@ pub(crate) struct Feed<'a> {
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(client: &'a Client, party: Party, after: u64, last: u64) -> Self {
+    fn new(client: &'a Client, party: Party, after: u64, last: u64) -> Self {
         Self { client, party, from: (after < last).then(|| (after + 1).to_string()), last }
     }
 
     /// None at the end.
-    pub async fn next_page(&mut self) -> Result<Option<Vec<Payment>>> {
+    async fn next_page(&mut self) -> Result<Option<Vec<Payment>>> {
         let Some(from) = self.from.take() else { return Ok(None) };
         let query = PaymentsQuery {
             from: Some(from),
