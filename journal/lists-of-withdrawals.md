@@ -30,6 +30,11 @@ Three smaller choices kept the rest of the system as it was.
 - `wallet init --after` took every withdrawal of a settled head for paid. It now waits for that head's lists.
 - A member has four working fuel entries, and so could have sent three lists a block. It now splits them as it pays, up to 24.
 
+## Figures
+
+`scripts/bulk_trial.py` withdrew to 20,000 new addresses from one member of five, at 20 s a block, and checked each entry on the ledger. Each of three runs took 1,001 s from the start of the command until all were final, which is 71,900 an hour.
+That is the roofline. The build was the test profile, on four busy cores, as only the blocks set the pace. The wallet service was not timed, but has the same engine.
+
 ## Checks
 
 The model builds lists by itself, and the simulator's audit demands that each place is paid once. Seven mutants are caught: five in the ledger and the guard, and two in the wallet.

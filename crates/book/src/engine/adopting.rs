@@ -122,7 +122,7 @@ impl<R: Rows> Engine<R> {
     }
 
     /// Whether memos show that their ids were also paid from elsewhere.
-    fn bar_in_memos(&self) -> Option<Bar> {
+    pub(super) fn bar_in_memos(&self) -> Option<Bar> {
         let vouched = |source| match self.is_adopted(source) {
             true => self.sources[source].vouched,
             false => Vouches::default(),

@@ -141,6 +141,13 @@ impl<R: Rows> Engine<R> {
             self.preparation.has_news = false;
             self.tell_doubts();
             self.take_up_tasks()?;
+            // Another wallet may have adopted what this one does not list.
+            let bar = self.preparation.bar;
+            let is_of_memos =
+                matches!(bar, Some(Bar::Moved(_) | Bar::UnlistedFormer(..) | Bar::Served(_)));
+            if is_of_memos && self.bar_in_memos() != bar && !mutant("wallet-stays-barred") {
+                self.prepare_again();
+            }
         }
         Ok(())
     }

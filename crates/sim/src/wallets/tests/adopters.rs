@@ -104,3 +104,22 @@ fn an_adopter_that_could_not_see_a_sweep_does_not_vouch_for_its_sender() {
         assert_needs("wallet-trusts-any-adopter", Promise::W1, story, is_barred);
     }
 }
+
+#[test]
+fn a_wallet_that_lacks_a_former_address_goes_on_once_another_has_adopted_it() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        world.pay_as_before("rent", MAIN)?;
+        world.move_account(&mut Past::default(), MAIN)?;
+        world.upgrade()?;
+        let mut signers = world.signers.clone();
+        signers[MAIN].formers.clear();
+        world.start(0, Role::Service, signers);
+        world.wait(2)?;
+        assert!(matches!(world.engine(0).standing(), Standing::Barred(Bar::UnlistedFormer(..))));
+        world.serve(1)?;
+        world.await_final(0..1, vec!["rent".into()])?;
+        world.send(0, "rent", MAIN)
+    };
+    assert_needs("wallet-stays-barred", Promise::W3, story, is_saved);
+}
