@@ -85,10 +85,14 @@ fn sign_again(
     Ok(((introduction, key.sign(Domain::Link, &new)), key))
 }
 
-async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
-    let mut bytes = vec![0; stream.read_u32_le().await? as usize];
-    stream.read_exact(&mut bytes).await?;
-    Ok(bytes)
+/// Returns a frame as it came, and its message. A packed frame is only ever passed on.
+async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> Result<(Vec<u8>, Option<Message>)> {
+    const PACKED: u32 = 1 << 31;
+    let length = stream.read_u32_le().await?;
+    let mut body = vec![0; (length & !PACKED) as usize];
+    stream.read_exact(&mut body).await?;
+    let message = decode(&body).ok().filter(|_| length & PACKED == 0);
+    Ok(([&length.to_le_bytes()[..], &body].concat(), message))
 }
 
 /// A connection begins with the port that it is for, and whether the liar is the one that dials.
@@ -120,12 +124,12 @@ async fn stand_between(
     let (mut from_liar, mut to_liar) = tokio::io::split(liar.stream);
     let (mut from_peer, mut to_peer) = tokio::io::split(peer.stream);
     let (tell, mut told) = mpsc::unbounded_channel::<Vec<u8>>();
-    let tell_all = |all: Vec<Message>| all.iter().try_for_each(|it| tell.send(encode(it)));
+    let tell_all = |all: Vec<Message>| all.iter().try_for_each(|it| tell.send(encode(&encode(it))));
     let twist = async {
-        while let Ok(bytes) = read_frame(&mut from_liar).await {
-            match decode(&bytes) {
-                Ok(message) => tell_all(mouth.twist(message, &mut shared.plot()))?,
-                Err(_) => tell.send(bytes)?,
+        while let Ok((bytes, message)) = read_frame(&mut from_liar).await {
+            match message {
+                Some(message) => tell_all(mouth.twist(message, &mut shared.plot()))?,
+                None => tell.send(bytes)?,
             }
         }
         while shared.plot().has_own_lane() {
@@ -135,18 +139,18 @@ async fn stand_between(
     };
     let listen = async {
         loop {
-            let bytes = read_frame(&mut from_peer).await?;
-            let answers = decode(&bytes).ok().and_then(|it| mouth.answer(it, &mut shared.plot()));
+            let (bytes, message) = read_frame(&mut from_peer).await?;
+            let answers = message.and_then(|it| mouth.answer(it, &mut shared.plot()));
             if let Some(answers) = answers {
                 tell_all(answers)?;
-            } else if to_liar.write_all(&encode(&bytes)).await.is_ok() {
+            } else if to_liar.write_all(&bytes).await.is_ok() {
                 let _ = to_liar.flush().await;
             }
         }
     };
     let speak = async {
         while let Some(bytes) = told.recv().await {
-            to_peer.write_all(&encode(&bytes)).await?;
+            to_peer.write_all(&bytes).await?;
             to_peer.flush().await?;
         }
         Ok(())
