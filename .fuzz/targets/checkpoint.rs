@@ -9,7 +9,7 @@ use headwater_format::{
 };
 use headwater_fuzz::{HEAD, edit};
 use headwater_ledger::testkit;
-use headwater_state::{State, check_transfers};
+use headwater_state::{State, check_transfers, money_in_image};
 
 /// After one round that leaves another asset, a sub-account, a record and an offer.
 static WRITTEN: LazyLock<(Manifest, Vec<Vec<u8>>)> = LazyLock::new(|| {
@@ -47,5 +47,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         edit(&mut pieces[usize::from(edits[0]) % written.len()], &edits[1..]);
     }
     let is_whole = pieces == *written;
+    assert!(money_in_image(pieces.iter().cloned().map(Ok), |_, _| ()).is_ok() || !is_whole);
     assert!(State::restore(manifest, 0, pieces.into_iter().map(Ok)).is_ok() || !is_whole);
 });

@@ -10,7 +10,7 @@ use headwater_format::{
 use headwater_fuzz::{HEAD, edit};
 use headwater_ledger::testkit;
 use headwater_state::{State, check_transfers};
-use headwater_store::{Party, check_rounds, decode_part, encode_part, movements};
+use headwater_store::{Party, check_excerpts, check_rounds, decode_part, encode_part, movements};
 
 /// A deposit, and a payment in each round. There are two rounds of each version.
 static ROUNDS: LazyLock<Vec<AppliedRound>> = LazyLock::new(|| {
@@ -48,6 +48,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut edited = encode(&*ROUNDS);
     edit(&mut edited, bytes);
     let Ok(rounds) = decode::<Vec<AppliedRound>>(&edited) else { return };
+    // No round here has a certificate.
+    assert!(check_excerpts(&HEAD.manifest, &rounds, &[2, 5]).unwrap_or_default().is_empty());
     // A peer can pack rounds with any numbers, which this side's packer does not expect.
     if rounds.first().is_none_or(|first| first.header.number > u64::MAX / 2) {
         return;
