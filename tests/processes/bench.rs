@@ -363,3 +363,12 @@ fn orders_through_wallets_pass_the_audit_through_a_kill_and_a_stale_close() {
     let phase = &report["heads"][0]["wallets"]["phases"][0];
     assert!(["saved_per_s", "posted_per_s"].iter().all(|it| phase[it].as_f64() > Some(0.0)));
 }
+
+#[test]
+fn the_audit_follows_a_head_whose_members_keys_and_release_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let report = report(start(folder.path(), &["bench", &workload("changes")]));
+    assert_eq!(report["violations"], json!([]));
+    // A slow machine may not get to the later changes.
+    assert!(report["notes"].to_string().contains("the leave at 1 s was done"), "{report}");
+}

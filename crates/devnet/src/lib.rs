@@ -7,6 +7,7 @@ mod devnet;
 mod layout;
 mod machine;
 mod money;
+mod next_release;
 mod plan;
 mod ports;
 mod process;
@@ -14,6 +15,7 @@ mod spec;
 
 pub use devnet::{Devnet, wait_for};
 pub use machine::*;
+pub use next_release::write_next_release;
 pub use plan::Plan;
 pub use ports::Ports;
 pub use process::{Process, die_with_parent};

@@ -127,10 +127,14 @@ fn members(
     if case.head.settled_number().is_none() {
         return;
     }
-    for (member, card) in case.head.manifest.first().members.iter().enumerate() {
+    let manifest = case.head.manifest.at(case.head.ledger.head.certificate.header.edition());
+    for (member, card) in manifest.members.iter().enumerate() {
+        let founder = case.head.manifest.first().member_funded_by(&card.keys.funds);
         let got = paid.0.remove(&(PaidFor::Member { member }, Some(asset))).map(|it| it.entry);
-        let (amount, due) =
-            (got.map_or(0, |entry| entry.amount), model.totals.member(member, asset));
+        let (amount, due) = (
+            got.map_or(0, |entry| entry.amount),
+            founder.map_or(0, |it| model.totals.member(it, asset)),
+        );
         if got.is_some_and(|entry| entry.address != Address::owner_only(card.keys.funds)) {
             breaches.add(9, format_args!("member {member}'s funds key cannot spend its payout"));
         } else if amount != due {

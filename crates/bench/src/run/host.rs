@@ -17,6 +17,7 @@ use super::clients::Clients;
 use super::clock::Clock;
 use super::metering::{ask_members, measure};
 use super::milestones::{Milestone, Milestones};
+use super::operators::Operators;
 use super::send_queue::SendQueue;
 use super::{Progress, Stage, ledger, members, setup};
 use crate::history::HeadHistory;
@@ -198,7 +199,7 @@ impl Host<'_> {
         let to_come = self.stage.workload.faults.iter().enumerate();
         for (index, fault) in to_come.filter(|(_, fault)| fault.at_us() >= clock.now_us()) {
             let mut targets = Vec::new();
-            if fault.kind.is_on_ledger() {
+            if fault.kind.is_on_ledger() || fault.kind.is_change() {
                 targets.extend(self.stage.devnet.ledger().map(|_| None));
             } else if !matches!(fault.kind, FaultKind::Close | FaultKind::End) {
                 let ids: BTreeSet<_> = self.stage.devnet.members().map(|(id, _)| id).collect();
@@ -215,6 +216,9 @@ impl Host<'_> {
                     let fault = &stage.workload.faults[index];
                     let outcome = match target {
                         Some(id) => members::inflict(stage.clone(), clock, index, id).await,
+                        None if fault.kind.is_change() => {
+                            Operators::change(&stage, clock, index).await
+                        }
                         None => ledger::inflict(&stage, clock, fault).await,
                     };
                     if let Err(error) = outcome {

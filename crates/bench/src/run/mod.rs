@@ -13,6 +13,7 @@ mod metering;
 mod milestones;
 mod network;
 mod observer;
+mod operators;
 mod placement;
 mod proxy;
 mod purse;
@@ -68,8 +69,9 @@ pub struct Options {
 /// Does this host's part of the run. All its processes have ended when this returns.
 pub fn run(options: &Options, progress: Progress) -> Result<History> {
     let workload = Workload::parse(&options.workload, options.scale)?;
-    if workload.wallets.is_some() && options.cluster.is_some() {
-        bail!("a workload with [wallets] runs on one host");
+    let has_changes = workload.faults.iter().any(|it| it.kind.is_change());
+    if (workload.wallets.is_some() || has_changes) && options.cluster.is_some() {
+        bail!("a workload with [wallets], amendments or an upgrade runs on one host");
     }
     let placement = Placement::new(&workload, options.cluster.as_ref())?;
     let (host, hosts) = options.cluster.as_ref().map_or((0, 1), |c| (c.this_host, c.hosts.len()));
@@ -152,6 +154,7 @@ impl Driver<'_> {
         let milestones =
             Milestones { ledger: ledger.clone(), admin: admin.clone(), this_host: run.host };
         let stage = Arc::new(Stage {
+            operators: operators::Operators::new(&devnet).into(),
             devnet,
             binary: options.binary.clone(),
             punctual: punctual.clone(),

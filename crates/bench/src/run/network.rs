@@ -29,8 +29,8 @@ pub struct Entrances {
 
 pub fn devnet_plan(workload: &Workload, options: &Options, at: &Placement) -> Result<Plan> {
     let mut spec = Spec::new(workload.groups().map(|group| group.members).collect());
-    for (head, group) in workload.groups().enumerate().filter(|(_, group)| group.machines > 1) {
-        spec.groups.extend((0..group.members).map(|member| MemberId { head, member }));
+    for (head, group) in workload.groups().enumerate() {
+        spec.groups.extend(group.grouped().map(|member| MemberId { head, member }));
     }
     spec.terms.window_blocks = workload.ledger.contest_blocks;
     let assets = workload.heads.iter().map(|group| group.assets as u32).max().unwrap_or(1);

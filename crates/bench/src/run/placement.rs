@@ -70,7 +70,9 @@ impl FromStr for Host {
 
 impl Placement {
     pub fn new(workload: &Workload, cluster: Option<&Cluster>) -> Result<Self> {
-        let on_first_host = |group: &HeadGroup| vec![vec![0; group.machines]; group.members];
+        let on_first_host = |group: &HeadGroup| {
+            Vec::from_iter((0..group.members).map(|it| vec![0; group.machines_of(it)]))
+        };
         let mut members: Vec<_> = workload.groups().map(on_first_host).collect();
         let mut homes = vec![LEDGER_HOST; members.len()];
         let has_clients_beside_members = cluster.is_some_and(|it| it.spread == Spread::Clients);
@@ -98,8 +100,10 @@ impl Placement {
             let for_traffic = workload.top_rate() * group.rate_scale * RATE_WEIGHT_ENTRIES;
             group.entries + MEMBER_WEIGHT_ENTRIES + for_traffic as usize
         };
-        let weights =
-            workload.groups().map(|group| group.members * group.machines * member_weight(group));
+        let weights = workload
+            .groups()
+            .zip(&members)
+            .map(|(group, at)| at.iter().flatten().count() * member_weight(group));
         let mut heads: Vec<_> = weights.enumerate().collect();
         heads.sort_by_key(|&(_, weight)| Reverse(weight));
         let mut loads = vec![0; count];

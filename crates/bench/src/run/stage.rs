@@ -11,6 +11,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::members::Afflictions;
+use super::operators::Operators;
 use super::placement::Placement;
 use super::proxy::Cuts;
 use super::relay::{Meeting, Relay};
@@ -35,6 +36,7 @@ pub struct Stage {
     pub afflictions: Mutex<BTreeMap<MachineId, Afflictions>>,
     /// For the machines of groups that a partition may strike.
     pub fences: BTreeMap<MachineId, Cuts>,
+    pub operators: tokio::sync::Mutex<Operators>,
     pub record: Mutex<HostRecord>,
 }
 

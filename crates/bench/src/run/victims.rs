@@ -26,7 +26,7 @@ pub async fn choose(
     let plan = stage.devnet.plan();
     let local = plan.machines(member).filter(|machine| machine.is_local);
     let local: Vec<_> = local.map(|machine| machine.machine_id()).collect();
-    if fault.machine() == Machine::All || !stage.workload.has_groups(member.head) {
+    if fault.machine() == Machine::All || plan.machines(member).count() == 1 {
         return Ok(local);
     }
     let from_us = fault.first_touch_us().saturating_sub(LEAD_US);

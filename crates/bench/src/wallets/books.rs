@@ -43,6 +43,7 @@ pub async fn read(firms: &Firms, member: &Client, last: u64) -> Result<Books> {
         for round in rounds.iter().filter(|it| it.header.number <= last) {
             let is_theirs = |it: &&AppliedTransfer| {
                 let from = it.transfer.body.link().map(|link| &link.from);
+                let from = from.or(it.transfer.body.rekey().map(|it| &it.account));
                 from.or(it.debits.first().map(|it| &it.address)).and_then(member_of).is_some()
             };
             let theirs = round.transfers.par_iter().with_min_len(256).filter(is_theirs);

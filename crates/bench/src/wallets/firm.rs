@@ -19,6 +19,7 @@ use super::SET_UP_PATIENCE;
 use crate::run::Stage;
 use crate::workload::Wallets;
 
+pub const KEY_FILE: &str = "desk.key";
 /// Each open call has a connection of its own.
 const CALLS: usize = 512;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -43,10 +44,9 @@ impl Firm {
     pub async fn start(stage: &Stage, settings: &Wallets, member: MemberId) -> Result<Self> {
         let (net, key) = (&stage.devnet, SecretKey::generate());
         let (plan, members) = (net.plan(), net.folder(member));
-        let (folder, owner) =
-            (net.root().join(format!("wallet-{}", member.member)), net.address(member).owner);
+        let (folder, owner) = (folder_of(stage, member.member), net.address(member).owner);
         std::fs::create_dir(&folder)?;
-        write_key(&folder.join("desk.key"), &key)?;
+        write_key(&folder.join(KEY_FILE), &key)?;
         let urls: Vec<_> = plan.machines(member).map(|it| it.api_url()).collect();
         let token_file = members.join("token");
         let mut config = json!({
@@ -55,7 +55,7 @@ impl Firm {
             "ledger": plan.ledger_url(),
             "api": { "listen": "127.0.0.1:0", "tokens": [{ "file": token_file, "scope": "pay" }] },
             "members": [{ "url": urls.join(","), "token_file": token_file, "own": true }],
-            "accounts": { "desk": { "key": "desk.key", "owner": owner } },
+            "accounts": { "desk": { "key": KEY_FILE, "owner": owner } },
         });
         let mut listener = None;
         if let Some(webhook) = &settings.webhook {
@@ -136,6 +136,10 @@ impl Firm {
     pub fn service(&self) -> Result<WalletService> {
         Ok(WalletService::new(self.url.lock().as_str(), &self.token, None, self.head)?)
     }
+}
+
+pub fn folder_of(stage: &Stage, member: usize) -> PathBuf {
+    stage.devnet.root().join(format!("wallet-{member}"))
 }
 
 fn command(binary: &Path, file: &Path, action: &[&str]) -> Process {

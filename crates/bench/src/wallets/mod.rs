@@ -26,6 +26,7 @@ use crate::workload::{Wallets, micros};
 use callers::Outcome;
 pub use figures::Figures;
 use firm::Firm;
+pub(crate) use firm::{KEY_FILE, folder_of};
 use orders::Orders;
 
 /// What the head's first entries set aside for the wallets, in each asset.

@@ -90,6 +90,7 @@ fn head_group(group: &HeadGroup) -> Result<()> {
     within("count", group.count, 0..=100_000)?;
     within("members", group.members, MIN_MEMBERS..=MAX_MEMBERS)?;
     ensure!([1, MACHINE_NAMES.len()].contains(&group.machines), "machines must be 1 or 3");
+    group.groups.iter().try_for_each(|it| within("groups", *it, 0..=group.members - 1))?;
     ensure!(group.weights.len() == group.members, "weights needs one value for each member");
     ensure!(group.owners.len() == group.members, "owners needs one value for each member");
     weights("weights", group.weights.iter().copied())?;
@@ -173,6 +174,9 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
     if fault.kind.is_on_ledger() {
         return Ok(());
     }
+    if fault.kind.is_change() {
+        change(fault, workload)?;
+    }
     let [first, last, step] = fault.heads;
     let heads = workload.head_count();
     ensure!(
@@ -181,10 +185,26 @@ fn fault(fault: &Fault, workload: &Workload) -> Result<()> {
     );
     for (_, group) in workload.groups().enumerate().filter(|(head, _)| fault.hits_head(*head)) {
         let needs_group = fault.kind == FaultKind::HandOver || fault.machine() == Machine::Follower;
-        ensure!(!needs_group || group.machines > 1, "a hand-over or a follower needs machines = 3");
+        let mut struck = (0..group.members).filter(|it| fault.hits_member(*it));
+        ensure!(
+            !needs_group || struck.all(|it| group.machines_of(it) > 1),
+            "a hand-over or a follower needs machines = 3"
+        );
         for &member in &fault.members {
             within("a member's number", member, 0..=group.members - 1)?;
         }
     }
+    Ok(())
+}
+
+fn change(Fault { kind, heads, members, .. }: &Fault, workload: &Workload) -> Result<()> {
+    ensure!(heads[..2] == [0, 0], "a {kind} is made only in head 0");
+    let count = usize::from(kind.changes_one_member());
+    ensure!(members.len() == count, "members must name {count} for a {kind}");
+    let has_wallet =
+        || workload.wallets.as_ref().is_some_and(|it| it.members.contains(&members[0]));
+    ensure!(*kind != FaultKind::NewAccountKey || has_wallet(), "that member has no wallet");
+    let upgrades = workload.faults.iter().filter(|it| it.kind == FaultKind::Upgrade);
+    ensure!(upgrades.count() <= 1, "a workload has at most one upgrade");
     Ok(())
 }

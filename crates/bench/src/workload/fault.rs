@@ -54,6 +54,13 @@ pub enum FaultKind {
     StaleClose,
     Flood,
     End,
+    Join,
+    Leave,
+    NewHeadKey,
+    NewAccountKey,
+    NewTerm,
+    NewAsset,
+    Upgrade,
 }
 
 impl Fault {
@@ -89,6 +96,16 @@ impl Fault {
 impl FaultKind {
     pub fn is_on_ledger(self) -> bool {
         matches!(self, Self::Rollback | Self::RollbackDrop | Self::Flood)
+    }
+
+    /// Operators make these on purpose.
+    pub fn is_change(self) -> bool {
+        self.changes_one_member()
+            || matches!(self, Self::Join | Self::NewTerm | Self::NewAsset | Self::Upgrade)
+    }
+
+    pub fn changes_one_member(self) -> bool {
+        matches!(self, Self::Leave | Self::NewHeadKey | Self::NewAccountKey)
     }
 
     pub fn is_for_good(self) -> bool {

@@ -7,6 +7,7 @@ mod wallets;
 use std::ops::Range;
 
 use anyhow::Context;
+use headwater_devnet::MACHINE_NAMES;
 use serde::Deserialize;
 
 pub use fault::{Fault, FaultKind, Machine};
@@ -59,7 +60,10 @@ pub struct HeadGroup {
     pub members: usize,
     /// Of each member: one, or a group's three.
     #[serde(default = "one")]
-    pub machines: usize,
+    machines: usize,
+    /// These members have three in any case.
+    #[serde(default)]
+    groups: Vec<usize>,
     pub weights: Vec<f64>,
     pub owners: Vec<usize>,
     #[serde(default)]
@@ -191,17 +195,23 @@ impl Workload {
     }
 
     pub fn has_groups(&self, head: usize) -> bool {
-        self.group(head).machines > 1
+        self.group(head).grouped().next().is_some()
     }
 
     /// Whether it leaves the members that it hits no machine, for good.
     fn removes_member(&self, head: usize, fault: &Fault) -> bool {
-        fault.kind.is_for_good() && (fault.machine() == Machine::All || !self.has_groups(head))
+        let group = self.group(head);
+        let is_lone = |member| fault.hits_member(member) && group.machines_of(member) == 1;
+        fault.kind.is_for_good()
+            && (fault.machine() == Machine::All || (0..group.members).any(is_lone))
     }
 
     /// When the member is gone for good, if ever.
     pub fn vanishes_us(&self, head: usize, member: usize) -> Option<u64> {
-        let fatal = |fault: &&Fault| self.removes_member(head, fault) && fault.hits_member(member);
+        let fatal = |fault: &&Fault| {
+            (self.removes_member(head, fault) || fault.kind == FaultKind::Leave)
+                && fault.hits_member(member)
+        };
         self.faults_of(head).filter(fatal).map(Fault::at_us).min()
     }
 
@@ -214,6 +224,17 @@ impl Workload {
     pub fn survivors(&self, head: usize) -> Vec<usize> {
         let members = 0..self.group(head).members;
         members.filter(|&member| self.vanishes_us(head, member).is_none()).collect()
+    }
+}
+
+impl HeadGroup {
+    pub fn machines_of(&self, member: usize) -> usize {
+        if self.groups.contains(&member) { MACHINE_NAMES.len() } else { self.machines }
+    }
+
+    /// The members that have several machines.
+    pub fn grouped(&self) -> impl Iterator<Item = usize> {
+        (0..self.members).filter(|member| self.machines_of(*member) > 1)
     }
 }
 
