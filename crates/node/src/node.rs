@@ -244,8 +244,9 @@ async fn start(
     ledger_thread().spawn(folder.read_during(window.subscribe(), had_errors, inputs.clone()));
     let following =
         ledger_thread().spawn(ledger::follow(polls, lease_file, saves, window, inputs.clone()));
-    let contact =
-        tower.map(|it| tower::keep_contact(it, outlets.to_tower.subscribe(), inputs.clone()));
+    if let Some(tower) = tower {
+        tokio::spawn(tower::keep_contact(tower, outlets.to_tower.subscribe(), inputs.clone()));
+    }
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
@@ -279,7 +280,7 @@ async fn start(
     let api =
         tokio::spawn(headwater_server::serve(server, backend, async { _ = api_stopped.await }));
 
-    Ok(Either::Right(tower::beside(contact, async move {
+    Ok(Either::Right(async move {
         let _links_in_group = links_in_group;
         let log = LogWriter::new(stored.log, stored.has_log_failed, tray, stored.history)?;
         let mut driver = Driver::new(core, log, input_queue, call_queue, outlets)?;
@@ -306,7 +307,7 @@ async fn start(
         let legacy = timeout(STOP_STEP_PATIENCE, last_parts).await.ok().and(legacy);
         info!("stopped");
         Ok(successor.map(|program| program.leaving(legacy)))
-    })))
+    }))
 }
 
 async fn bind(field: &str, address: SocketAddr) -> Result<TcpListener> {

@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use futures_util::FutureExt;
-use futures_util::future::OptionFuture;
 use headwater_head::{Contact, Event};
 use headwater_http::retry::Retry;
 use headwater_http::{Endpoints, Token};
@@ -42,13 +40,6 @@ fn client(config: &TowerConfig, endpoints: &Endpoints) -> Result<TowerClient> {
     let token = Token::read(&config.token_file).context("`tower.token_file`")?;
     endpoints.read_authorities_again().context("`tower`")?;
     TowerClient::at(endpoints.clone(), token.secret()).context("`tower`")
-}
-
-/// Runs the `driver`, and polls the `contact` whenever that pauses. Each vote waits for a trip to the
-/// watchtower, which so passes through no other thread.
-pub async fn beside<T>(contact: Option<impl Future>, driver: impl Future<Output = T>) -> T {
-    let contact = OptionFuture::from(contact).then(|_| std::future::pending());
-    tokio::select! { biased; ended = driver => ended, never = contact => never }
 }
 
 /// Returns once the driver has stopped.
