@@ -63,12 +63,46 @@ What a follower gains by writing first was not measured apart.
 
 A slower step is also a larger one. The `run` stage reads about one step in a group. We take that to be followers, which run a round only once it is certified.
 
+## What sharing one machine costs, and what the design does
+
+We went through that list of stages, and **nothing that we built lowered the wait by more than the noise**. Pairs are p50 / p99 in ms, for 8 members at 20,000/s.
+
+The benchmark shares a host's cores out among its nodes. So a lone member had `cores = 4`, and a leader `cores = 1`, with no thread to help it check. Its `run` stage took 2.3 ms
+in place of 0.6, which we had put down to followers. They no longer count in the stages, and `scripts/measure-groups` gives every node 4.
+
+| On quiet Zen 3 cores, with that handicap | Three runs in turn | With no shared disk |
+|---|---|---|
+| Lone members | 9.1 / 15.7, 9.5 / 15.3, 8.0 / 13.6 | 8.4 / 13.1 |
+| Groups | 24.7 / 42.1, 30.0 / 71.6, 24.4 / 43.6 | 26.3 / 45.5 |
+| Groups that send before they write, with followers that rest | 25.1 / 42.9, 25.7 / 45.9, 23.6 / 40.3 | 27.5 / 49.1, 21.6 / 35.1 |
+
+The last column kept the data in memory, and made each sync last 0.7 ms. The next table is from single runs of 3 s with equal threads, on Zen 5 cores that other work shared.
+
+| Stage, in ms | 8 lone | 8 groups | 3 lone | 3 groups | Whose cost |
+|---|---|---|---|---|---|
+| The node's own sync | 0.6, 0.9 | 2.0, 1.6 | 0.45 | 1.05 | Sharing. The code and the bytes are a lone member's, but one disk takes three times the logs: 850 MB/s for 8 groups. |
+| From there to the signature | 0.03, 0.04 | 0.44, 0.50 | 0.03 | 0.26 | The design: the trip to a follower. |
+| Gathering beats, and checking votes | 0.6, 0.8 | 1.6, 1.3 | 0.29 | 0.70 | Both. It is the spread of the rows above, and 24 nodes keep 24 of 32 virtual cores busy. |
+| The step | 1.2, 1.7 | 4.0, 3.4 | 0.77 | 2.01 | |
+| The wait | 4.8 / 10.2, 6.7 / 16.4 | 14.8 / 49.0, 12.5 / 30.4 | 3.2 / 42.4 | 8.1 / 13.8 | |
+
+So the trip is about a fifth of what a group adds here. By itself it would make a step 1.3 times as long. That is arithmetic: no run has had a machine for each node.
+
+| Tried | Result | Kept |
+|---|---|---|
+| A follower only writes, and does all else every 15 ms (`1c565991`) | As in the first table; every 50 ms, 23.0 / 36.5. It still took 11 µs a transfer, and its feeds would trail. | No |
+| Two followers commit without the leader's sync (`969a8830`) | 22.2 / 37.0 against 25.7 / 45.9, but with 3 groups 8.3 / 24.6 against 8.1 / 13.8. History and checkpoints would need a second notion of durable. | No |
+| Two open rounds (the same commit) | 143 / 265, with over twice the writes | No |
+| Records wait for the next round's inputs (`058b0f1e`) | A trace on a busy machine had shown two commits in many steps. Counted on a calmer one, a round takes 1.00 syncs with or without this. | No |
+| Pinning each leader to two cores, and each follower to one | 27 / 171 against 15 / 49 | No |
+| A follower acknowledges before its member works | Not timed by itself. It is one line. | Yes |
+| "Talk to the watchtower on the thread that votes" | Medians of 3.7, 3.5 and 3.0 against 3.0, 3.3 and 3.2, for 2 members on busy cores | No |
+
 ## What is left
 
-1. Measure with a disk for each node. The shared one may explain two of those three rows, but that is not shown.
-2. Let two followers' syncs commit an entry without the leader's, so that the slowest disk of three never counts.
-3. Try two open rounds in a head with groups, which [gained before](group-speed.md).
-4. A contact with the watchtower still passes through a network thread in each direction.
+1. Measure with a machine for each node.
+2. Write less. A node wrote 35 MB/s for 6.4 MB/s of transfers in these short runs, and a group pays for that three times.
+3. A watchtower checks a certificate before it starts its sync. Doing both at once needs a vault that can tell an unchecked certificate after a crash.
 
 ## Tests whose mechanism went
 

@@ -42,9 +42,24 @@ A disk with syncs of 20 ms, and processors, disks or distances that all three sh
 Each member notes whose signature of a round reaches it last, and how long after the one before. That gap is what the round would gain if that member were faster.
 It costs one map look-up for each signature, and no message.
 
+## A link that is thin only toward other firms
+
+Pings to mates do not pass that link. A round trip to a peer does, but cannot tell whose upload is full. So each peer times the leader's pings one way, against the least
+difference of the two clocks that it has seen, and says so in the `Hearing` that it already sent every 100 ms. The leader goes by the lowest answer, so one liar among several peers changes nothing.
+The follower then auditions with five calls to the peers, which also gives a pair its audition. A call takes four round trips, so a leader must lag by about 16 of those to lose.
+
+With real processes, 8,000/s and 10 Mbit/s toward peers (`uplinks.py --spare-mates`), a new leader came after 1.3 s. We had expected none from the build before, but it took 1.4 s,
+as the queue had grown until the peers seemed cut off. The new rule is for a link that is slow and never silent, which the simulator's script has.
+A process test now hands over for syncs of 40 ms too.
+
+## The change of leader that nobody had explained
+
+A leader now logs why it stops. We overloaded uploads of 100 Mbit/s with all nine nodes on one core. Of 39 auditions in eight runs, one was won.
+We found one way for that to happen, by reading. The leader's bytes were counted as sockets took them, over 600 ms, and a socket takes megabytes at once and then nothing while it drains.
+A follower easily doubles such a lull, and the rule that repeats an audition when the bytes have halved picked just those lulls. The count now covers 3 s too, and the higher rate applies. A unit test has such bursts.
+
 ## What is left
 
-- A link that is thin only toward other firms shows in `lateness`, but causes no hand-over.
-- A pair holds no audition, so its slow leader stays.
+- A download that is thin only from other firms shows in `lateness`, but causes no hand-over. Nor does a thin upload of a member that has no transfers of its own.
 - A slower processor that gets as much time is not noticed.
 - A slow leader hands over its queue too, so the longest wait is near the time to the hand-over.

@@ -47,8 +47,30 @@ Three members were offered 330,000/s for 5 s on 32 quiet cores, with each node's
 **That is 57 to 61% of what lone members saved, and the goal was 80.** Their true peak may be higher still. This workload's transfers take about 320 bytes, not 232.
 So a leader that uploads each once needs 535 bytes, which allows 233,000/s, or 72%. We reach 79 to 85% of that limit, and no tuning of this design can meet the goal.
 
+## The second design: packing
+
+Most keys in a round are those of a few custodians. So frames of 16 KiB or more that a link's task sends are now packed with LZ4. We took that for its speed, and as
+`lz4_flex` was in the build already. The voting thread packs only what is left over when a link returns to it.
+
+These are single runs of 4 s, as above, with the variants in `969a8830`. Lone members saved 314,000/s of 400,000 offered, with 225 bytes each.
+
+| Groups | Offered 330,000/s | Offered 260,000/s | What 1 Gbit/s allows, by the fewer bytes |
+|---|---|---|---|
+| Relaying alone | 186,000/s, 632 bytes | | 198,000/s |
+| The same with **no cap at all** | 202,000/s, 608 bytes | | |
+| Packed between mates | 192,000/s, 516 bytes | 216,000/s, 452 bytes | 277,000/s |
+| And the leader's slices to peers (kept) | 217,000/s, 390 bytes | 214,000/s, 382 bytes | 327,000/s |
+
+**That is 69% of lone members, so the goal of 80 is still missed, but no longer for the upload**, which is two thirds full. We had never run groups without the cap.
+Nine nodes fill the machine's processors, as each follower runs every round and writes its history. Packing took about 3.5% of a profile of that machine.
+
+Lone members pack nothing, as their processors fill before their links. A receiver refuses a frame that would grow more than fourfold, and a sender leaves such a one as it is.
+Packed lengths tell an eavesdropper roughly how often keys repeat among a hundred or more transfers. Light rounds are not packed.
+
 ## What is left
 
-A follower could send the member's own lane to its peers, which would take 214 bytes off the leader and allow 390,000/s. Followers have no lasting links to peers, so that needs a change of protocol.
+No run has had a machine for each node, which is what would show the 327,000/s.
+
+A follower could send the member's own lane to its peers, which would take another third off the leader. Followers have no lasting links to peers, so that needs a change of protocol.
 
 A transfer that waits long enough to be answered `pending` is sent to the followers for that, and again in its round. Under overload that is the leader's whole lane.

@@ -1,0 +1,27 @@
+# Threads on demand
+
+**The problem.** Linux usually has 32,768 process ids, and each thread takes one. `workloads/mass-close.toml` starts 3,000 nodes, so each may have about ten.
+We ran a tenth of it: 300 nodes in 40 heads on four cores, at `--scale 0.001`. They had 14 to 15 each.
+
+Nine were there for good. We had taken the rest for work in progress, but Tokio wakes a pool's idle threads in turn. One small job for each block so kept three threads
+alive that had been started together, as each waited 10 s for the next.
+
+| Change | Threads fewer in a node |
+|---|---|
+| Idle threads end after 100 ms, not 5 or 10 s | 5 |
+| The log, history, tidying and files that were set aside have a thread only while they work. Each keeps a pool of its own, so a hung one holds up no other. | 4 |
+| During a close, the three files that may hold a better certificate are read in turn, unless one takes 100 ms | Up to 2, at the moment when all nodes need them |
+
+| 300 nodes, one run each, sampled every 5 s | Before | After |
+|---|---|---|
+| Threads while trading | 4,139 to 4,576 | 1,538 to 1,675 |
+| At most | 4,576 | 2,188, at the start |
+| Private memory while trading | 2,120 MiB | 1,870 MiB |
+| Cores in use | 1.27 | 1.55 |
+| The slowest exit, with a limit of 68 blocks | 62 | 63 |
+
+Both audits were clean. Ten times that is 22,000 threads and 21 GB, which fits, but **the whole workload was not run**.
+
+**The cost.** A nearly idle node starts a few threads a second. The runs differ by a thousandth of a core for each node, on a machine whose other load varied.
+
+**What is left.** Five threads stay: the main one, the voter, the network's, the ledger's, and the one that waits for SIGHUP. We did not look into the 6 MiB of a node.
