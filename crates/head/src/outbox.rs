@@ -199,7 +199,11 @@ impl Outbox {
         self.effects.push(effect);
     }
 
-    pub fn run(&mut self, task: Task) {
+    pub fn run(&mut self, mut task: Task) {
+        if let (Task::CheckVotes(claims), 1) = (&mut task, headwater_mutants::lab::knob(3)) {
+            let claims = std::mem::take(claims);
+            self.run(Task::Burn(claims));
+        }
         self.push(Effect::Run(Job(task, self.era)));
     }
 
