@@ -199,11 +199,7 @@ impl Outbox {
         self.effects.push(effect);
     }
 
-    pub fn run(&mut self, mut task: Task) {
-        if let (Task::CheckVotes(claims), 1) = (&mut task, headwater_mutants::lab::knob(3)) {
-            let claims = std::mem::take(claims);
-            self.run(Task::Burn(claims));
-        }
+    pub fn run(&mut self, task: Task) {
         self.push(Effect::Run(Job(task, self.era)));
     }
 

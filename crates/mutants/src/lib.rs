@@ -3,8 +3,6 @@
 //! A rule is named where it is enforced, so its mutant moves with the code. Only tests turn on the
 //! feature `enabled`. Without it [`mutant`] is the constant `false`, and leaves nothing in a build.
 
-pub mod lab;
-
 #[cfg(feature = "enabled")]
 thread_local! {
     static CHOSEN: std::cell::Cell<&'static str> = const { std::cell::Cell::new("") };

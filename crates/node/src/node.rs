@@ -49,7 +49,6 @@ where
 {
     let setup = Setup::load(path)?;
     let threads = Threads::new(setup.config.cores)?;
-    headwater_mutants::lab::start();
     let pools = threads.pools();
     let (path, tray) = (path.to_owned(), Tray::default());
     threads.run(tray.clone(), async move { start(path, setup, pools, tray, stop()?).await })

@@ -44,8 +44,6 @@ pub struct Stages {
     /// By the round's number, modulo [`ROUNDS`]: that number, and when it passed each mark.
     rounds: Vec<(u64, [u64; Saved as usize + 1])>,
     appended: u64,
-    pub is_running: bool,
-    pub marked_us: u64,
     /// Chosen rounds, each after its place in the log.
     unsynced: VecDeque<(u64, u64)>,
     totals: watch::Sender<Vec<StageTime>>,
@@ -57,14 +55,7 @@ impl Stages {
             STAGES.map(|(name, ..)| StageTime { stage: name.into(), rounds: 0, total_us: 0 });
         let (rounds, totals) =
             (vec![<_>::default(); ROUNDS as usize], watch::Sender::new(none.into()));
-        Self {
-            rounds,
-            appended: 0,
-            is_running: false,
-            marked_us: 0,
-            unsynced: VecDeque::new(),
-            totals,
-        }
+        Self { rounds, appended: 0, unsynced: VecDeque::new(), totals }
     }
 
     pub fn totals(&self) -> watch::Receiver<Vec<StageTime>> {
@@ -107,10 +98,6 @@ impl Stages {
     }
 
     fn mark(&mut self, round: u64, mark: Mark) {
-        self.marked_us = mono_us();
-        if matches!(mark, Chosen | Executed) {
-            self.is_running = mark == Chosen;
-        }
         let (number, marks_us) = &mut self.rounds[(round % ROUNDS) as usize];
         if std::mem::replace(number, round) != round {
             *marks_us = Default::default();
@@ -123,10 +110,9 @@ impl Stages {
         // `scripts/trial.py` reads this, to compare the members.
         debug!(round, ?marks_us, "saved");
         self.totals.send_modify(|totals| {
-            for (at, (total, (_, from, to))) in totals.iter_mut().zip(STAGES).enumerate() {
+            for (total, (_, from, to)) in totals.iter_mut().zip(STAGES) {
                 let (from_us, to_us) = (marks_us[from as usize], marks_us[to as usize]);
                 if 0 < from_us && from_us <= to_us {
-                    headwater_mutants::lab::add(12 + at, (to_us - from_us) * 1000);
                     total.rounds += 1;
                     total.total_us += to_us - from_us;
                 }

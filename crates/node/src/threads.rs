@@ -22,7 +22,6 @@ pub struct Threads {
     /// Handshakes, bulk data, links within a group, and the client API.
     network: Runtime,
     compute: Runtime,
-    checks: Runtime,
     /// One thread each, so that neither queues behind signatures, and its data stays in one cache.
     execute: Runtime,
     intake: Runtime,
@@ -36,7 +35,6 @@ pub struct Threads {
 #[derive(Clone)]
 pub struct Pools {
     pub compute: Handle,
-    pub checks: Handle,
     pub execute: Handle,
     pub intake: Handle,
     pub disk: Handle,
@@ -52,7 +50,6 @@ impl Threads {
             voter: voter.enable_all().build()?,
             network: build(network, "network", BLOCKING_THREADS)?,
             compute: build(Builder::new_current_thread(), "compute", cores)?,
-            checks: build(Builder::new_current_thread(), "checks", (cores - 1).max(1))?,
             execute: build(Builder::new_current_thread(), "execute", 1)?,
             intake: build(Builder::new_current_thread(), "intake", 1)?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
@@ -64,7 +61,6 @@ impl Threads {
     pub fn pools(&self) -> Pools {
         Pools {
             compute: self.compute.handle().clone(),
-            checks: self.checks.handle().clone(),
             execute: self.execute.handle().clone(),
             intake: self.intake.handle().clone(),
             disk: self.disk.handle().clone(),
@@ -85,7 +81,6 @@ impl Threads {
         [
             self.network,
             self.compute,
-            self.checks,
             self.execute,
             self.intake,
             self.disk,

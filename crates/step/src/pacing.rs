@@ -126,23 +126,10 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
-    /// Until when votes wait for the seal of `round`. Between sites that comes within a tick, and a
-    /// beat of their own would cost every peer another check and another sync.
-    pub fn votes_due_us(&self, round: u64) -> u64 {
-        let is_ticking = self.longest_round_trip_us() > self.tick_us()
-            && round <= self.steady_through
-            && headwater_mutants::lab::knob(22) > 0;
-        self.sealed_us.filter(|_| is_ticking).map_or(0, |sealed_us| sealed_us + self.tick_us())
-    }
-
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;
-        let least_us = if is_distant {
-            headwater_mutants::lab::knob_or(23, DISTANT_TICK_US as usize) as u64
-        } else {
-            0
-        };
+        let least_us = if is_distant { DISTANT_TICK_US } else { 0 };
         // The open rounds must span the network's delay.
         self.base_tick_us.max(least_us).max(self.save_delay_us() / (MAX_OPEN_ROUNDS * 3 / 4))
     }

@@ -133,12 +133,7 @@ impl Catalog {
     /// log, because filling it all at once holds up the log's syncs.
     fn fill_targets(&self, planned_bytes: u64) -> (u64, u64) {
         let stock = &self.stock;
-        let wanted_bytes =
-            if stock.write_bytes >= LARGE_WRITE_BYTES || headwater_mutants::lab::knob(1) > 0 {
-                0
-            } else {
-                planned_bytes
-            };
+        let wanted_bytes = if stock.write_bytes >= LARGE_WRITE_BYTES { 0 } else { planned_bytes };
         let active = self.logged.spans.last().filter(|span| Some(span.id) == stock.active);
         let logged_bytes = active.map_or(0, |span| u64::from(span.bytes.end));
         // Ready when the active segment is four fifths full.
@@ -192,7 +187,7 @@ impl Database {
             if sweeps { self.prune_checkpoints(checkpoint) } else { Ok(()) },
             self.shared.stand_ins.prune(&*self.shared.disk, checkpoint),
             if sweeps { self.remove_unused() } else { Ok(()) },
-            if headwater_mutants::lab::knob(29) > 0 { Ok(()) } else { self.index_segments() },
+            self.index_segments(),
             self.set_kept_aside(),
             self.index_skipped(),
         ];

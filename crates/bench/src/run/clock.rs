@@ -22,8 +22,6 @@ impl Clock {
     }
 
     pub fn starting_at(start_unix_ms: u64) -> Self {
-        let _ =
-            std::env::var("LAB").map(|it| std::fs::write(it + "/start", start_unix_ms.to_string()));
         let (now, now_ms) = (Instant::now(), unix_ms());
         let gap = Duration::from_millis(start_unix_ms.abs_diff(now_ms));
         let start = if start_unix_ms > now_ms { Some(now + gap) } else { now.checked_sub(gap) };

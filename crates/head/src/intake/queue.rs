@@ -67,10 +67,7 @@ impl CheckQueue {
             let (clients, transfers): (_, Vec<_>) = self.unchecked.drain(..count).unzip();
             let batch = self.first_batch + self.checking.len() as u64;
             self.checking.push_back(Batch { clients, checked: None });
-            let is_light = match headwater_mutants::lab::knob(19) {
-                0 => round_size.is_light(count, transfers.iter().map(Bytes::len).sum()),
-                most => (count as u64) < most,
-            };
+            let is_light = round_size.is_light(count, transfers.iter().map(Bytes::len).sum());
             let is_clean = self.clean_run >= CLEAN_BATCHES * count;
             let forgeries = if is_clean { Forgeries::Unlikely } else { Forgeries::Likely };
             out.run(Task::CheckSubmissions { batch, transfers, forgeries, is_light });

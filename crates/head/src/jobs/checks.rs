@@ -13,14 +13,6 @@ impl Job {
         matches!(self.0, Task::CheckChunks { .. })
     }
 
-    pub fn transfers(&self) -> usize {
-        match &self.0 {
-            Task::CheckChunks { chunks, .. } => chunks.iter().map(|it| it.chunk.count()).sum(),
-            Task::CheckSubmissions { transfers, .. } => transfers.len(),
-            _ => 0,
-        }
-    }
-
     /// Takes over a job that is cheaper together with this one, and gives back any other. One
     /// [`super::Done`] then ends both.
     pub fn absorb(&mut self, mut other: Self) -> Option<Self> {
@@ -48,13 +40,6 @@ pub(super) fn check_chunks(chunks: &[Unchecked]) -> Vec<(ChunkId, Option<Checked
     // A lane that has forged spoils no other's batch.
     let [mut likely, mut unlikely] = [Forgeries::Likely, Forgeries::Unlikely].map(|forgeries| {
         let alike = hashed.iter().filter(|(it, hash)| hash.is_some() && it.forgeries == forgeries);
-        if headwater_mutants::lab::knob(16) > 0 {
-            return alike
-                .flat_map(|it| it.0.chunk.shared_transfers())
-                .map(|it| headwater_state::Checked::recall(&it))
-                .collect::<Vec<_>>()
-                .into_iter();
-        }
         check_shared(alike.flat_map(|it| it.0.chunk.shared_transfers()), forgeries).into_iter()
     });
     let split = |(it, hash): (&Unchecked, Option<Hash>)| {

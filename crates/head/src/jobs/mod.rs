@@ -76,7 +76,6 @@ pub(crate) enum Task {
         is_light: bool,
     },
     CheckVotes(Vec<Claim>),
-    Burn(Vec<Claim>),
     /// Freeing a large round's transfers takes a tenth as long as executing them.
     Free(Vec<Arc<CheckedChunk>>),
     Execute {
@@ -249,14 +248,6 @@ fn are_few<T>(items: &[T], bytes: impl Fn(&T) -> usize) -> bool {
 }
 
 impl Job {
-    pub fn span(&self) -> usize {
-        match self.0 {
-            Task::CheckVotes(_) => 4,
-            Task::CheckChunks { .. } => 5,
-            _ => 6,
-        }
-    }
-
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Task::CheckVotes(_)
@@ -274,7 +265,6 @@ impl Job {
             | Task::Free(_)
             | Task::Read { .. }
             | Task::VerifyRounds { .. } => JobKind::Compute,
-            Task::Burn(_) => JobKind::Check,
             Task::Execute { .. } | Task::Replay { .. } => JobKind::Execute,
             Task::Intake(_) => JobKind::Intake,
             Task::Load { .. }
@@ -298,10 +288,6 @@ impl Job {
             }
             Task::CheckChunks { chunks, .. } => Finished::Chunks(checks::check_chunks(&chunks)),
             Task::CheckVotes(claims) => Finished::Votes(invalid_claims(&claims)),
-            Task::Burn(claims) => {
-                std::hint::black_box(invalid_claims(&claims));
-                Finished::Freed
-            }
             Task::Free(_checked) => Finished::Freed,
             Task::Execute { load, state, round, certified } => {
                 Finished::Executed { load, ran: Box::new(round.run(&mut state.write(), certified)) }

@@ -115,16 +115,14 @@ impl Keeper {
     pub fn write_in_background(&mut self) {
         let is_lull = self.out.is_all_durable() && self.votes.signing().oldest().is_none();
         let turns = DiskTurns::new(&self.identity, is_lull);
-        let is_blocked = headwater_mutants::lab::knob(28) > 0
-            || self.catch_up.is_downloading()
-            || self.life.halted().is_some();
+        let is_blocked = self.catch_up.is_downloading() || self.life.halted().is_some();
         // Waiting for the certificate to be logged means that every checkpoint on disk is true.
         let may_write = |number, out: &Outbox| {
             !is_blocked && self.votes.certificates().is_durably_certified(number, out)
         };
         let is_over_limit = self.upkeep.is_log_over_limit();
         self.executor.write_checkpoint(may_write, is_over_limit, turns, &mut self.out);
-        if self.executor.is_loaded() && headwater_mutants::lab::knob(26) == 0 {
+        if self.executor.is_loaded() {
             self.upkeep.run_if_wanted(self.ledger.final_number(), turns, &mut self.out);
         }
     }

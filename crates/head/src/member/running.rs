@@ -93,9 +93,6 @@ impl Voter {
         let certified = keeper.votes.certificates().certified();
         if let Some(ran) = keeper.executor.start(round, certified, &mut keeper.out) {
             self.on_ran(ran, keeper);
-            if headwater_mutants::lab::knob(31) > 0 {
-                self.lanes.stream(&keeper.links, &mut keeper.out);
-            }
             if self.lanes.parcels().seals(keeper.executor.executed() + 1).is_some() {
                 keeper.out.poll_again();
             }

@@ -95,9 +95,6 @@ fn repeat(
     let (db, pool, bell) = (db.clone(), threads::on_demand(name)?, Arc::new(Notify::new()));
     let mut work_off = move || {
         loop {
-            while headwater_mutants::lab::knob(25) > 0 {
-                thread::sleep(pause)
-            }
             let stepped = step(&db);
             report(&db, name, "history cannot be written", stepped.as_ref().err());
             match stepped? {

@@ -51,7 +51,6 @@ type Returned = (Box<Log>, io::Result<()>);
 /// while the log has failed.
 pub struct LogWriter {
     place: Place,
-    span: Option<headwater_mutants::lab::Span>,
     waiting: VecDeque<Vec<Record>>,
     /// How many records the log has been given.
     records: u64,
@@ -74,7 +73,6 @@ impl LogWriter {
             place: Place::Here(Box::new(log)),
             waiting: VecDeque::new(),
             records: 0,
-            span: None,
             has_failed,
             next: has_failed.then(|| (Chore::Append, mono_us() + RETRY_PAUSE_US)),
             tray: Some(tray),
@@ -111,7 +109,6 @@ impl LogWriter {
         {
             tray.open().write = Some(write);
             self.place = Place::Submitted(log);
-            self.span = Some(headwater_mutants::lab::span(11));
         } else {
             self.lend(log, chore, records);
         }
@@ -162,7 +159,6 @@ impl LogWriter {
             }
             (Place::Submitted(_), Some(tray)) => {
                 let Some(result) = tray.open().result.take() else { return Poll::Pending };
-                self.span = None;
                 let mut log = self.take_log(Chore::Append);
                 if let Err(error) = &result
                     && error.kind() == ring::REFUSED
@@ -194,7 +190,7 @@ impl LogWriter {
             self.next = after(Chore::Append, RETRY_PAUSE_US);
             return Vec::from_iter((!had_failed).then(|| Event::LogFailed(error.to_string())));
         }
-        self.next = after(Chore::Close, CLOSING_PAUSE_US + headwater_mutants::lab::knob(9));
+        self.next = after(Chore::Close, CLOSING_PAUSE_US);
         self.history.notify_one();
         let durable = Event::Durable { records: self.records };
         std::iter::once(durable).chain(had_failed.then_some(Event::LogMended)).collect()

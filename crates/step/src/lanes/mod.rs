@@ -241,8 +241,7 @@ impl Lanes {
     /// Streams what should not wait. A seal or a signature normally takes it along, and if none
     /// comes, peers can use the wait to check it.
     pub fn stream_if_due(&mut self, links: &impl Peers, out: &mut impl Out) {
-        let batch =
-            headwater_mutants::lab::knob_or(7, self.round_size.share(STREAMS_PER_ROUND).max(12));
+        let batch = self.round_size.share(STREAMS_PER_ROUND);
         let waiting = self.parcels.unstreamed_transfers(self.seat.me, batch);
         if waiting > 0 {
             let since_us = *self.unstreamed_since_us.get_or_insert(out.now_us());
@@ -383,7 +382,7 @@ impl Lanes {
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut impl Out) {
         let waiting = self.parcels.chunks.unchecked_transfers();
-        let usual = headwater_mutants::lab::knob_or(5, self.round_size.share(BATCHES_PER_ROUND));
+        let usual = self.round_size.share(BATCHES_PER_ROUND);
         let is_urgent = self.parcels.seals(executed + 1).is_some()
             || self.lanes.iter().any(|it| it.is_reading_paused);
         if waiting == 0 || (waiting < usual && !is_urgent) {
@@ -455,18 +454,13 @@ impl Lanes {
         out: &mut impl Out,
     ) {
         assert_eq!(round, self.sealed + 1, "rounds are sealed once, and in order");
-        let most = if headwater_mutants::lab::knob(30) > 0 && !self.round_size.is_tiny() {
-            self.parcels.streamed_tail(self.seat.me).len()
-        } else {
-            usize::MAX
-        };
         self.stream(links, out);
         let Seat { head, me, key, nonce, .. } = &*self.seat;
         let run = (nonce, *self.run_began_us.get_or_insert(out.now_us()));
         let seal = Seal {
             round,
             version: SealVersion::V3(hash_of("run", &(key.seal_salt(*head, round), run)).into()),
-            chunks: self.parcels.next_parcel_hashes(*me).into_iter().take(most).collect(),
+            chunks: self.parcels.next_parcel_hashes(*me),
             clock_ms,
             final_height: statement.final_height,
             proposals: statement.proposals.clone(),

@@ -27,9 +27,7 @@ impl RoundSize {
 
     /// Whether checking this many transfers is best done without leaving the member's thread.
     pub fn is_light(self, transfers: usize, bytes: usize) -> bool {
-        transfers <= headwater_mutants::lab::knob_or(6, LIGHT_TRANSFERS)
-            && bytes <= LIGHT_BYTES
-            && self.0 <= HEAVY_ROUND_TRANSFERS
+        transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
@@ -39,5 +37,5 @@ impl RoundSize {
 }
 
 pub(super) fn good_batch(transfers: usize) -> usize {
-    transfers.clamp(headwater_mutants::lab::knob_or(5, SMALLEST_BATCH), LARGEST_BATCH)
+    transfers.clamp(SMALLEST_BATCH, LARGEST_BATCH)
 }

@@ -29,10 +29,6 @@ impl Ready {
         self.headers.iter().map(|header| header.number)
     }
 
-    pub fn is_empty(&self) -> bool {
-        !self.signs() && self.hold.is_none()
-    }
-
     /// Whether it has a header's signature.
     pub fn signs(&self) -> bool {
         !self.headers.is_empty()
@@ -109,7 +105,7 @@ impl Tally {
 
     /// Sends the votes that no seal has taken along.
     pub fn send_votes(&mut self, mut ready: Ready, links: &impl Peers, out: &mut impl Out) {
-        while !ready.is_empty() {
+        while ready.signs() || ready.hold.is_some() {
             if headwater_mutants::mutant("votes-wait-for-a-seal") {
                 return;
             }

@@ -265,11 +265,7 @@ impl Tally {
         let own_hash = |number| self.own_hash(number);
         let oldest = self.certificates.oldest_unsaved().unwrap_or(self.holds.saved() + 1);
         let is_due = || self.signing.has_full_set() || self.holds.has_full_set(oldest, own_hash);
-        if !self.is_checking()
-            && ((is_idle && headwater_mutants::lab::knob(2) < 99)
-                || is_due()
-                || self.signing.ballots().count() >= headwater_mutants::lab::knob_or(2, 999))
-        {
+        if !self.is_checking() && (is_idle || is_due()) {
             let holds = self.holds.ballots(oldest, own_hash);
             self.checking = self.signing.ballots().chain(holds).collect();
             if self.is_checking() {

@@ -228,12 +228,6 @@ impl DiskFile for RealFile {
     }
 
     fn write_blocks(&self, offset: u64, blocks: &Aligned) -> io::Result<()> {
-        if headwater_mutants::lab::knob(14) > 0
-            && blocks.as_ref()[..64].iter().any(|it| *it != 0)
-            && blocks.as_ref().len() >= 128 << 10
-        {
-            return self.write_at(offset, blocks.as_ref());
-        }
         let direct = self.direct.get_or_init(|| self.open_direct(0)).as_ref();
         match direct.map(|file| file.write_all_at(blocks.as_ref(), offset)) {
             Some(Ok(())) => Ok(()),
@@ -244,13 +238,6 @@ impl DiskFile for RealFile {
     }
 
     fn durable_handle(&self) -> Option<Arc<File>> {
-        if headwater_mutants::lab::knob(15) > 0 {
-            return self
-                .direct
-                .get_or_init(|| self.open_direct(0))
-                .as_ref()
-                .map(|it| Arc::new(it.try_clone().unwrap()));
-        }
         self.durable.get_or_init(|| self.open_direct(libc::O_DSYNC).map(Arc::new)).clone()
     }
 
@@ -259,9 +246,6 @@ impl DiskFile for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        if headwater_mutants::lab::knob(14) > 0 {
-            return Ok(());
-        }
         self.writable()?.sync_data()
     }
 
