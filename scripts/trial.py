@@ -30,6 +30,7 @@ FORM = (
     "disk {member_disk_bytes_per_transfer:.0f}B up {busiest_upload_bytes_per_transfer:.0f}B "
     "rss {peak_member_rss_mib:.0f} driver {driver_cores:.2f}\n{machine}\n{stages}"
 )
+RECOVERY_FORM = "at {at_s} s: saving again in {saving_again_ms} ms, all saved in {all_saved_ms}"
 
 
 def workload(
@@ -39,6 +40,7 @@ def workload(
     settings: Sequence[str] = (),
     overload: bool = False,
     kills_s: Sequence[int] = (),
+    pauses_s: Sequence[int] = (),
 ) -> str:
     """The file's heads and traffic, with a short ramp and a steady phase for each span."""
     text = (WORKLOADS / f"{name}.toml").read_text()
@@ -56,8 +58,9 @@ def workload(
         text, found = re.subn(rf"(?m)^{field} = .*", f"{field} = {value}", text)
         if not found:
             text = text.replace("[[heads]]", f"[[heads]]\n{field} = {value}")
-    for at_s in kills_s:
-        text += f'[[faults]]\nat_s = {at_s}\nfor_s = 0.1\nkind = "kill"\nvalue = 0\n'
+    faults = [(it, 0.1, "kill") for it in kills_s] + [(it, 2.0, "pause") for it in pauses_s]
+    for at_s, lasts_s, kind in faults:
+        text += f'[[faults]]\nat_s = {at_s}\nfor_s = {lasts_s}\nkind = "{kind}"\nvalue = 0\n'
         text += "heads = [0, 0, 1]\nmembers = [1]\nrecover_ms = 8000\n"
     return text
 
@@ -206,6 +209,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--kill", action="append", type=int, default=[], metavar="SECOND", help="restart a member"
     )
+    parser.add_argument(
+        "--pause", action="append", type=int, default=[], metavar="SECOND", help="pause one for 2 s"
+    )
     parser.add_argument("--pin", action="store_true", help="give each member its own cores")
     parser.add_argument("--series", action="store_true", help="show waits and memory over time")
     parser.add_argument("--stages", action="store_true", help="show where a round's time goes")
@@ -218,7 +224,9 @@ def arguments() -> argparse.Namespace:
 
 def main() -> None:
     args = arguments()
-    text = workload([args.seconds], args.workload, args.rate, args.set, args.overload, args.kill)
+    text = workload(
+        [args.seconds], args.workload, args.rate, args.set, args.overload, args.kill, args.pause
+    )
     if args.print:
         print(text, end="")
         return
@@ -240,7 +248,7 @@ def main() -> None:
     with bench(args.binary, text, watch, *args.options) as (report, folder):
         print(summary(report, machine, args.form, args.series))
         for recovery in report["recoveries"]:
-            print("killed at {at_s} s: saving again in {saving_again_ms} ms".format_map(recovery))
+            print(RECOVERY_FORM.format_map(recovery))
         if args.stages:
             print(stages(folder, start_us))
         if args.perf:

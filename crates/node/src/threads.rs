@@ -22,6 +22,8 @@ pub struct Threads {
     /// Handshakes, bulk data, links within a group, and the client API.
     network: Runtime,
     compute: Runtime,
+    /// The helpers of the thread that votes. Apart, so that each stays warm on one core.
+    checks: Runtime,
     /// One thread each, so that neither queues behind signatures, and its data stays in one cache.
     execute: Runtime,
     intake: Runtime,
@@ -35,6 +37,7 @@ pub struct Threads {
 #[derive(Clone)]
 pub struct Pools {
     pub compute: Handle,
+    pub checks: Handle,
     pub execute: Handle,
     pub intake: Handle,
     pub disk: Handle,
@@ -50,6 +53,7 @@ impl Threads {
             voter: voter.enable_all().build()?,
             network: build(network, "network", BLOCKING_THREADS)?,
             compute: build(Builder::new_current_thread(), "compute", cores)?,
+            checks: build(Builder::new_current_thread(), "checks", (cores - 1).max(1))?,
             execute: build(Builder::new_current_thread(), "execute", 1)?,
             intake: build(Builder::new_current_thread(), "intake", 1)?,
             disk: build(Builder::new_current_thread(), "disk", DISK_THREADS)?,
@@ -61,6 +65,7 @@ impl Threads {
     pub fn pools(&self) -> Pools {
         Pools {
             compute: self.compute.handle().clone(),
+            checks: self.checks.handle().clone(),
             execute: self.execute.handle().clone(),
             intake: self.intake.handle().clone(),
             disk: self.disk.handle().clone(),
@@ -81,6 +86,7 @@ impl Threads {
         [
             self.network,
             self.compute,
+            self.checks,
             self.execute,
             self.intake,
             self.disk,

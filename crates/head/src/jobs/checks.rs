@@ -13,14 +13,22 @@ impl Job {
         matches!(self.0, Task::CheckChunks { .. })
     }
 
+    /// How many it checks.
+    pub fn transfers(&self) -> usize {
+        match &self.0 {
+            Task::CheckChunks { chunks, .. } => chunks.iter().map(|it| it.chunk.count()).sum(),
+            Task::CheckSubmissions { transfers, .. } => transfers.len(),
+            _ => 0,
+        }
+    }
+
     /// Takes over a job that is cheaper together with this one, and gives back any other. One
     /// [`super::Done`] then ends both.
     pub fn absorb(&mut self, mut other: Self) -> Option<Self> {
-        let count = |chunks: &[Unchecked]| chunks.iter().map(|it| it.chunk.count()).sum::<usize>();
+        let together = self.transfers() + other.transfers();
         match (&mut self.0, &mut other.0) {
             (Task::CheckChunks { chunks, .. }, Task::CheckChunks { chunks: more, .. })
-                if self.1 == other.1
-                    && count(chunks) + count(more) <= Verifier::fastest().longest_job() =>
+                if self.1 == other.1 && together <= Verifier::fastest().longest_job() =>
             {
                 chunks.append(more);
                 None

@@ -24,7 +24,7 @@ use self::chunks::MAX_WEIGHT_UNDER_CHECK;
 pub use self::chunks::weight;
 pub use self::parcels::{MAX_OPEN_WEIGHT, Parcels};
 use self::receiving::Receiving;
-use self::round_size::good_batch;
+use self::round_size::LARGEST_BATCH;
 pub use self::round_size::{HEAVY_ROUND_TRANSFERS, RoundSize};
 use self::routes::{Route, Routes};
 pub use self::sending::SLICE_BYTES;
@@ -40,6 +40,8 @@ use crate::votes::{Ready, Tally};
 const BACKLOG_WEIGHT: usize = MAX_PARCEL_BYTES / 4;
 /// A round's signatures are checked in about this many batches, side by side.
 const BATCHES_PER_ROUND: usize = 4;
+/// Any more transfers are checked sooner by two threads than by one.
+const MOST_UNSHARED: usize = 3;
 /// This fraction of a usual round is streamed at once, so that peers check it ahead of the seal.
 pub const STREAMS_PER_ROUND: usize = 8;
 /// A round can last a few ticks, and streaming within it would only add small messages.
@@ -382,7 +384,7 @@ impl Lanes {
     /// Hands out peers' chunks, in batches as large as the round after `executed` can wait for.
     pub fn check_chunks(&mut self, executed: u64, out: &mut impl Out) {
         let waiting = self.parcels.chunks.unchecked_transfers();
-        let usual = self.round_size.share(BATCHES_PER_ROUND);
+        let usual = self.round_size.handout(BATCHES_PER_ROUND);
         let is_urgent = self.parcels.seals(executed + 1).is_some()
             || self.lanes.iter().any(|it| it.is_reading_paused);
         if waiting == 0 || (waiting < usual && !is_urgent) {
@@ -390,9 +392,11 @@ impl Lanes {
         }
         let unchecked = self.parcels.chunks.take_unchecked();
         // A member that was paused has far more waiting than its rounds have had.
-        let enough = usual.max(good_batch(waiting / BATCHES_PER_ROUND));
-        let is_light =
-            self.round_size.is_light(waiting, unchecked.iter().map(|it| it.chunk.byte_len()).sum());
+        let enough = (waiting / BATCHES_PER_ROUND).clamp(usual, LARGEST_BATCH);
+        let is_light = waiting <= MOST_UNSHARED
+            && self
+                .round_size
+                .is_light(waiting, unchecked.iter().map(|it| it.chunk.byte_len()).sum());
         // The round waits for these, so two threads share them.
         let least_jobs = if is_urgent && !is_light { 2 } else { 1 };
         let batch = waiting / ((waiting + enough / 2) / enough).max(least_jobs);

@@ -2,8 +2,11 @@
 
 /// Fewer transfers than this are not worth a batch while more may come.
 const SMALLEST_BATCH: usize = 12;
+/// Up to this, peers' transfers are handed out in handfuls, which the threads that check them join.
+const SMALL_ROUND_TRANSFERS: usize = 128;
+const HANDFUL: usize = 6;
 /// Larger batches are barely cheaper, and keep a round waiting.
-const LARGEST_BATCH: usize = 4096;
+pub(super) const LARGEST_BATCH: usize = 4096;
 /// A longer check on the member's own thread would hold up the votes of other rounds.
 const LIGHT_TRANSFERS: usize = 12;
 /// Bytes bound the signatures, of which one transfer may have over a hundred.
@@ -30,12 +33,13 @@ impl RoundSize {
         transfers <= LIGHT_TRANSFERS && bytes <= LIGHT_BYTES && self.0 <= HEAVY_ROUND_TRANSFERS
     }
 
+    /// As [`Self::share`], for peers' transfers.
+    pub(super) fn handout(self, shares: usize) -> usize {
+        if self.0 <= SMALL_ROUND_TRANSFERS { HANDFUL } else { self.share(shares) }
+    }
+
     /// One of `shares` equal shares of a usual round, within the sizes that make a good batch.
     pub fn share(self, shares: usize) -> usize {
-        good_batch(self.0 / shares)
+        (self.0 / shares).clamp(SMALLEST_BATCH, LARGEST_BATCH)
     }
-}
-
-pub(super) fn good_batch(transfers: usize) -> usize {
-    transfers.clamp(SMALLEST_BATCH, LARGEST_BATCH)
 }

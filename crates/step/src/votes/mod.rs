@@ -26,6 +26,9 @@ use crate::message::{Message, Offence};
 use crate::ports::{Effect, LogPosition, Out, Peers, Record};
 use crate::seat::Seat;
 
+/// The step's sync waits for the check of its last votes, so the others are checked before those come.
+const VOTES_IN_A_BATCH: usize = 4;
+
 /// A certificate has another header for a round than this member's log, which must give way.
 pub struct Outranked {
     pub number: u64,
@@ -259,12 +262,16 @@ impl Tally {
         self.certificates.unsaved_hash(number).or(self.signing.own_hash(number))
     }
 
-    /// A batch has a large fixed cost, so under load nothing is checked until it completes a set,
-    /// and all that is then waiting goes into one batch. An idle member checks each vote at once.
+    /// A batch has a large fixed cost, so under load votes wait until they are several, or complete
+    /// a set. An idle member checks each at once.
     pub fn check_votes(&mut self, is_idle: bool, out: &mut impl Out) {
         let own_hash = |number| self.own_hash(number);
         let oldest = self.certificates.oldest_unsaved().unwrap_or(self.holds.saved() + 1);
-        let is_due = || self.signing.has_full_set() || self.holds.has_full_set(oldest, own_hash);
+        let is_due = || {
+            self.signing.ballots().count() >= VOTES_IN_A_BATCH
+                || self.signing.has_full_set()
+                || self.holds.has_full_set(oldest, own_hash)
+        };
         if !self.is_checking() && (is_idle || is_due()) {
             let holds = self.holds.ballots(oldest, own_hash);
             self.checking = self.signing.ballots().chain(holds).collect();
