@@ -208,7 +208,13 @@ impl Database {
 
     /// A file for background work.
     pub(crate) fn create_stepped(&self, disk: &dyn Disk, name: &str) -> io::Result<SteppedFile> {
-        Ok(SteppedFile::new(disk.create(name)?, self.step_bytes()))
+        let file = SteppedFile::new(disk.create(name)?, self.step_bytes());
+        let is_on = {
+            static X: std::sync::LazyLock<bool> =
+                std::sync::LazyLock::new(|| std::env::var("DIRECT_INDEXES").is_ok());
+            *X
+        };
+        Ok(if is_on && !self.is_traffic_heavy() { file.direct() } else { file })
     }
 
     /// Background writes are in proportion to the log's own, which may wait behind them.
