@@ -126,20 +126,6 @@ impl Pacer {
         predicted.chain([own_us]).min()
     }
 
-    /// Until when votes wait for the seal of `round`. Between sites that comes within a tick, and a
-    /// beat of their own would cost every peer another check and another sync.
-    pub fn votes_due_us(&self, round: u64) -> u64 {
-        let is_on = {
-            static X: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("VOTES_RIDE").is_ok());
-            *X
-        };
-        let is_ticking = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US
-            && round <= self.steady_through
-            && is_on;
-        self.sealed_us.filter(|_| is_ticking).map_or(0, |sealed_us| sealed_us + self.tick_us())
-    }
-
     /// Longer than configured only between distant sites.
     pub fn tick_us(&self) -> u64 {
         let is_distant = self.longest_round_trip_us() >= DISTANT_ROUND_TRIP_US;

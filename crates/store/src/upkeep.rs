@@ -208,13 +208,7 @@ impl Database {
 
     /// A file for background work.
     pub(crate) fn create_stepped(&self, disk: &dyn Disk, name: &str) -> io::Result<SteppedFile> {
-        let file = SteppedFile::new(disk.create(name)?, self.step_bytes());
-        let is_on = {
-            static X: std::sync::LazyLock<bool> =
-                std::sync::LazyLock::new(|| std::env::var("DIRECT_INDEXES").is_ok());
-            *X
-        };
-        Ok(if is_on && !self.is_traffic_heavy() { file.direct() } else { file })
+        Ok(SteppedFile::new(disk.create(name)?, self.step_bytes()))
     }
 
     /// Background writes are in proportion to the log's own, which may wait behind them.

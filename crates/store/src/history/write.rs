@@ -150,15 +150,7 @@ impl Database {
             (part.log_bytes, step_bytes) = (part.log_bytes + log_bytes, step_bytes + log_bytes);
             let is_old = time_ms.saturating_sub(part.first_ms) >= PART_MS
                 && round.header.ledger_height >= part.first_height + PART_BLOCKS;
-            let is_on = {
-                static X: std::sync::LazyLock<bool> =
-                    std::sync::LazyLock::new(|| std::env::var("UNEVEN_PARTS").is_ok());
-                *X
-            };
-            let is_last = is_old
-                || part.log_bytes
-                    >= self.shared.config.largest_segment_bytes() / 64
-                        * (64 - (history.index().secret() % 24) * u64::from(is_on));
+            let is_last = is_old || part.log_bytes >= self.shared.config.largest_segment_bytes();
             part.push(logged, is_last, history.index().secret(), &history.recent)?;
             self.catalog().uncopied = number + 1;
             if is_last {
