@@ -1,0 +1,30 @@
+# A wiped member on a thin link
+
+## The problem
+
+At 100 Mbit/s a wiped lone member of 0.7.0 stopped the head for 28 s, of which 19 went on the rounds after the checkpoint. The aim was 12 s.
+It then filled in its history one offer at a time, so the link was idle while a peer read an offer, while the member checked it, and while it rested. The aim was 80% of the link.
+
+## The roofline of the return
+
+The link gives 12.5 MB/s, so 12 s buy 150 MB. A checkpoint takes 42 bytes an entry, or about 90 MB for the main job's 2 million. It is hashes and keys, and zstd made a sample of 4 MB no smaller.
+That leaves 60 MB for up to a million transfers. Their signatures alone are 64 MB. **So no way that replays whole rounds meets 12 s just before a checkpoint.**
+
+| Option | Verdict |
+|---|---|
+| Take the present state from the peers | 7 s, and [unsafe](a-leaner-executor.md#a-wiped-member-cannot-take-the-present-state). |
+| Take it, sign on, and check it afterwards | As unsafe, as what it signs meanwhile is final. |
+| A root over the entries in each header | Safe, and 7 s. Not built: every transfer would update four paths of a tree over random ids, which is several times the executor's present cost. |
+| Checkpoints four times as often | About 12 s at worst. Not built: each member would write 360 bytes a transfer for them all day, where it writes 90. |
+| Send only bodies, with entries and addresses as numbers | About 30 bytes a transfer, so 10 s, and safe, as `transfers_root` covers the bodies. Not built: the state also depends on each transfer's lane, which only whole parcels prove, and the log could not replay such rounds. |
+| Leave out most certificates | Not built. It would save perhaps a fifth with 16 members. |
+| Compress the rounds | Chosen. A sample of 4 MB of log became 1.93 MB at zstd's level -3, 1.90 at level 1 and 1.80 at level 3. |
+
+## Filling in
+
+An offer's size in rounds is known only once it has come. So the member guesses from the last one how many rounds make two thirds of an offer, and asks for such stretches ahead, from each source in turn.
+Offers are still taken in order, by the same checks. One that falls short leaves a gap, which is asked for next. Version 1 rounds must be compared between peers, and are not asked for ahead.
+
+The head's own messages share the link. So one more request goes ahead while replies take under 1.5 times the quickest, and one fewer once they take twice as long.
+
+Taking a transfer in costs about 4 µs, spread evenly over decoding, hashing and packing. At a third of the time that left no slack at 100 Mbit/s, so the member now works half of the time.
