@@ -24,3 +24,8 @@ Nothing is kept too long. The largest log was 145,833 bytes, of a limit of 262,1
 
 The store's `recycling` test fails too if a segment has 8 bytes less room. The checkpoint's last round then lies in the segment that is being written, which is cut alone a little later.
 The log keeps as many free segments as its last cut freed, so it deletes the others and reuses few. That costs speed, and neither data nor room, so it was left.
+
+## A swollen segment was kept for reuse
+
+Seed 1 did draw such a chain later, and all files then took 216,168 bytes, against a bound of 196,608. So something was kept too long after all. The burst had made one segment 69,632 bytes, where the others have 20,480.
+It stayed that large as a free file, and again as the next spare. A free segment of over twice the usual size is now deleted.

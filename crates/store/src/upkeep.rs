@@ -425,17 +425,22 @@ impl Database {
     }
 
     fn remove_unused(&self) -> io::Result<()> {
-        let disk = &*self.shared.disk;
+        let (disk, config) = (&*self.shared.disk, &self.shared.config);
+        // One append can make a segment any size, and reuse would keep it so.
+        let mut swollen = self.catalog().free_segments();
+        let bytes_of = |id: &SegmentId| disk.open(&id.log_name()).and_then(|file| file.size());
+        swollen.retain(|id| bytes_of(id).is_ok_and(|it| it > 2 * config.largest_segment_bytes()));
         let mut catalog = self.catalog();
         let live: BTreeSet<_> = catalog.logged.spans.iter().map(|span| span.id).collect();
         let dropped: Vec<_> = catalog.segments.extract_if(.., |id, _| !live.contains(id)).collect();
         let last_read = catalog.last_read.take();
         let mut free = catalog.free_segments();
-        let config = &self.shared.config;
         let room = config.history_bytes.saturating_sub(catalog.log_bytes());
         let kept =
             catalog.stock.last_cut.min(room / config.largest_segment_bytes()).max(LEAST_KEPT_FREE);
+        let swollen: Vec<_> = free.extract_if(.., |id| swollen.contains(id)).collect();
         free.truncate(free.len().saturating_sub(kept as usize));
+        free.extend(swollen);
         free.iter().for_each(|id| _ = catalog.stock.used.remove(id));
         drop(catalog);
         drop((dropped, last_read));
