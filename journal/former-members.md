@@ -32,3 +32,8 @@ Landmarks follow from the header before, so nothing else is stored, and any arch
 
 - A reader that has an old manifest and cannot reach the ledger is only as safe as that manifest.
 - Headers of versions 1 and 2 have no landmarks. A wallet walks them one by one, 512 to a request. A receipt cannot carry that, and verifies only with the manifest of its time.
+
+## A statement's lines
+
+A model tester found that only a statement's two ends were tied to the present members. Former members signed a copy of a round under another number, and the statement booked its payment twice, and verified.
+Now each round must be an ancestor of the closing header, unless all who signed that have signed it too. Going by the member's manifest would not do, as it could make up a later one that has only the former members.

@@ -47,6 +47,14 @@ pub async fn cannot_make_up_history(net: &Net, paid: TransferId) {
         assert!(wallet.bears_out(&honest, paid, snapshot).await.unwrap());
     }
 
+    liar.tell(Lie::ForgesExcerpts(Box::new(forged.clone())));
+    let (payee, from) = (net.address(member(1)), snapshot - 1);
+    let statement =
+        format!("statement {payee} --from {from} --url {} --token-file token", liar.url);
+    let at = net.folder(member(0));
+    let refused = move || assert_fails(&at, &statement, "does not lead to");
+    tokio::task::spawn_blocking(refused).await.unwrap();
+
     let (folder, (name, part)) =
         (root.join("forged"), headwater_store::encode_part(&[forged]).unwrap());
     std::fs::create_dir(&folder).unwrap();

@@ -1,6 +1,7 @@
 //! Archives and statements. Both read whole rounds, and believe only what certificates back.
 //! `docs/reconcile.md` is the manual.
 
+mod anchor;
 mod archive;
 mod archiver;
 mod camt;

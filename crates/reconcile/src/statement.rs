@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io::Write;
 use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 use tokio::time::{Instant, sleep};
 
+use crate::anchor::Anchor;
 use crate::edge::{Edge, member_of};
 use crate::holder::{Holder, Holding};
 use crate::lines::{Line, lines_at_end};
@@ -83,6 +85,7 @@ pub struct Given {
 pub struct Statement {
     source: Source,
     manifest: Manifest,
+    anchor: Arc<Anchor>,
     unit: Unit,
     doubtful_times: Option<RangeInclusive<u64>>,
     opening: (Header, Option<Backing>),
@@ -125,8 +128,8 @@ impl Statement {
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
-        let unit = Unit::coin();
-        Ok(Self { source, manifest, unit, doubtful_times, opening, closing, aftermath_ms })
+        let (unit, anchor) = (Unit::coin(), Arc::new(Anchor::new(&manifest, &closing)));
+        Ok(Self { source, manifest, anchor, unit, doubtful_times, opening, closing, aftermath_ms })
     }
 
     /// The head's assets.
@@ -204,7 +207,7 @@ impl Statement {
             check(balance)
         };
         let of = (party, self.unit.asset);
-        self.source.walk(&self.manifest, of, first, last.number, &mut add).await?;
+        self.source.walk(&self.anchor, of, first, last.number, &mut add).await?;
         add(&settlement, returns)?;
         sheet.close(party, last, edge(last, last_backing, balance)?)?;
         Ok(Totals {
@@ -256,11 +259,10 @@ impl Statement {
         }
         if first == 0 {
             let (first, of) = (Header::first(&self.manifest), (party, self.unit.asset));
-            let walking =
-                self.source.walk(&self.manifest, of, &first, opening.number, |_, lines| {
-                    lines.iter().for_each(|line| sum.add(holder.can_spend(line), line.amount));
-                    Ok(())
-                });
+            let walking = self.source.walk(&self.anchor, of, &first, opening.number, |_, lines| {
+                lines.iter().for_each(|line| sum.add(holder.can_spend(line), line.amount));
+                Ok(())
+            });
             walking.await?;
             return Ok((sum, Basis::History));
         }

@@ -2,14 +2,16 @@
 //! index names the rounds, and several batches of those are fetched and checked at once.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use futures_util::stream::{Stream, select_all, try_unfold};
 use headwater_client::Client;
 use headwater_client::api::{HeadMark, MAX_LIMIT, Mentions, MentionsQuery, Payment, PaymentsQuery};
-use headwater_format::{Asset, Header, Manifest};
+use headwater_format::{Asset, Header};
 use headwater_store::{Cursor, Party, check_excerpts};
 
+use crate::anchor::Anchor;
 use crate::chain::Chain;
 use crate::lines::{Line, lines};
 use crate::source::{Source, once_here};
@@ -84,14 +86,14 @@ impl Source {
     /// its checks.
     pub(crate) async fn walk(
         &self,
-        manifest: &Manifest,
+        anchor: &Arc<Anchor>,
         (party, asset): (Party, Asset),
         from: &Header,
         last: u64,
         mut visit: impl FnMut(&Header, Vec<Line>) -> Result<()>,
     ) -> Result<()> {
         let Self::Member(client) = self else {
-            let mut chain = Chain::resume(manifest, from.clone());
+            let mut chain = Chain::resume(&anchor.manifest, from.clone());
             while chain.after() < last {
                 let rounds = self.rounds_after(chain.after(), Some(last - chain.after())).await?;
                 chain.extend(&rounds)?;
@@ -114,7 +116,7 @@ impl Source {
                 let batch = wanted.drain(..wanted.len().min(BATCH_ROUNDS)).collect();
                 reading.push_back(tokio::spawn(lines_in(
                     client.clone(),
-                    manifest.clone(),
+                    anchor.clone(),
                     (party, asset),
                     batch,
                 )));
@@ -144,15 +146,22 @@ async fn mentions(client: &Client, party: Party, after: u64, last: u64) -> Resul
 
 async fn lines_in(
     client: Client,
-    manifest: Manifest,
+    anchor: Arc<Anchor>,
     (party, asset): (Party, Asset),
     wanted: Vec<u64>,
 ) -> Result<Vec<(Header, Vec<Line>)>> {
     let mut found = Vec::new();
     while let left @ [first, ..] = &wanted[found.len()..] {
         let rounds = once_here(|| client.excerpts(left)).await?;
-        let whole = check_excerpts(&manifest, &rounds, left)?;
+        let whole = check_excerpts(&anchor.manifest, &rounds, left)?;
         ensure!(!whole.is_empty(), "snapshot {first} is missing");
+        // From the newest down, as each way then starts at the last one's end.
+        for stretch in rounds.split_inclusive(|round| round.certificate.is_some()).rev() {
+            let edition = stretch[stretch.len() - 1].header.edition();
+            if let Some(newest) = stretch.iter().rfind(|it| left.contains(&it.header.number)) {
+                anchor.require_tied(&client, &newest.header, edition).await?;
+            }
+        }
         found.extend(whole.into_iter().map(|it| (it.header.clone(), lines(it, party, asset))));
     }
     Ok(found)

@@ -40,6 +40,8 @@ pub enum Lie {
     AltersRounds,
     /// It gives this round for any that are asked for.
     Forges(Box<headwater_format::AppliedRound>),
+    /// It gives this round for a statement's excerpts that start there.
+    ForgesExcerpts(Box<headwater_format::AppliedRound>),
     /// As if it had kept the newest certificates from the other members.
     HasNoHolds,
     /// Each entry that it lists has the largest amount.
@@ -214,6 +216,15 @@ impl Liar {
                 body = encode(&Vec::<headwater_format::AppliedRound>::new());
             }
             if let (Lie::Forges(round), "rounds") = (liar.lie(), route) {
+                body = encode(&vec![round]);
+            }
+            if let (Lie::ForgesExcerpts(round), "excerpts") = (liar.lie(), route)
+                && headwater_format::decode::<Vec<headwater_format::AppliedRound>>(&body).unwrap()
+                    [0]
+                .header
+                .number
+                    == round.header.number
+            {
                 body = encode(&vec![round]);
             }
             if let (Lie::AltersRounds, "rounds") = (liar.lie(), route) {
