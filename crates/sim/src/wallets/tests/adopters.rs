@@ -118,7 +118,8 @@ fn a_wallet_that_lacks_a_former_address_goes_on_once_another_has_adopted_it() {
         world.wait(2)?;
         assert!(matches!(world.engine(0).standing(), Standing::Barred(Bar::UnlistedFormer(..))));
         world.serve(1)?;
-        world.await_final(0..1, vec!["rent".into()])?;
+        world.invoice("water", 5);
+        world.await_final(0..1, vec!["water".into()])?;
         world.send(0, "rent", MAIN)
     };
     assert_needs("wallet-stays-barred", Promise::W3, story, is_saved);
