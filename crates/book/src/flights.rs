@@ -36,8 +36,8 @@ pub struct Flight {
     pub body: Arc<Body>,
     pub keys: [Option<Arc<SecretKey>>; 2],
     pub from: Address,
-    /// Whose money it spends, if any.
-    pub pocket: Option<Pocket>,
+    /// Whose money it spends, if any, and how many entries it spends or makes there.
+    pub pocket: Option<(Pocket, usize)>,
     pub purpose: Purpose,
     pub answer: Option<Answer>,
 }

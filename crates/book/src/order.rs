@@ -34,10 +34,19 @@ pub enum Kind {
 }
 
 /// One address's money in one asset.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pocket {
     pub address: Address,
     pub asset: Asset,
+}
+
+/// A payment looks its pocket up many times, and a few bytes of a key tell a wallet's accounts apart.
+impl std::hash::Hash for Pocket {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        let Address { owner, account, number } = &self.address;
+        let [a, b, c, d, ..] = account.as_ref().unwrap_or(owner).0;
+        (u32::from_le_bytes([a, b, c, d]), number, self.asset).hash(state);
+    }
 }
 
 impl Pocket {

@@ -2,9 +2,9 @@
 //!
 //! It rests on a member's word. That is safe, as a false entry only gets a transfer refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use headwater_format::limits::MAX_INPUTS;
 use headwater_format::{Body, EntryId, Output, TransferId};
 
@@ -15,10 +15,10 @@ pub struct Purse {
     /// By amount.
     coins: BTreeSet<(u64, EntryId)>,
     worth: u128,
-    /// How often each entry is spent or made by transfers that a listing may or may not show.
-    moving: HashMap<EntryId, u8>,
-    /// Those of transfers that were saved while a listing was on its way.
-    landed: Vec<EntryId>,
+    /// What is spent or made by transfers that a listing may or may not show, oldest first.
+    moving: VecDeque<EntryId>,
+    /// So many of them were saved while a listing was on its way.
+    landed: usize,
     asked: Option<Listing>,
     pub is_listed: bool,
     /// The numbers of the last decisive listing, and of the first that is good enough for those who wait.
@@ -48,10 +48,6 @@ fn made_at(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = 
         move |it: &Output| it.asset == pocket.asset && it.offer.is_none() && !it.to_main_ledger;
     let own = outputs.filter(move |(_, it)| it.address == pocket.address && is_spendable(it));
     own.map(move |(at, it)| Coin { id: EntryId::of_output(id, at), amount: it.amount })
-}
-
-fn moved_by(pocket: Pocket, id: TransferId, body: &Body) -> impl Iterator<Item = EntryId> {
-    body.money_inputs().iter().copied().chain(made_at(pocket, id, body).map(|it| it.id))
 }
 
 impl Purse {
@@ -86,16 +82,16 @@ impl Purse {
 
     pub fn list(&mut self, listed: Vec<Coin>) {
         if let Some(Listing { number, is_outdated: false }) = self.asked.take() {
-            self.coins.retain(|(_, id)| self.moving.contains_key(id));
-            let still =
-                listed.into_iter().filter(|it| it.amount > 0 && !self.moving.contains_key(&it.id));
+            let moving: HashSet<_> = self.moving.iter().collect();
+            self.coins.retain(|(_, id)| moving.contains(id));
+            let still = listed.into_iter().filter(|it| it.amount > 0 && !moving.contains(&it.id));
             // A liar could give one entry two amounts.
             let still: HashMap<_, _> = still.map(|it| (it.id, it.amount)).collect();
             self.coins.extend(still.into_iter().map(|(id, amount)| (amount, id)));
             self.worth = self.coins.iter().map(|it| u128::from(it.0)).sum();
             (self.is_listed, self.decided) = (true, self.decided.max(number));
         }
-        std::mem::take(&mut self.landed).into_iter().for_each(|entry| self.come_to_rest(entry));
+        self.land(0);
     }
 
     /// Nothing of its own is on its way any more, and it needs a new listing.
@@ -121,31 +117,34 @@ impl Purse {
         coins.take(MAX_INPUTS).take_while(fits).collect()
     }
 
-    pub fn launch(&mut self, pocket: Pocket, inputs: &[Coin], id: TransferId, body: &Body) {
+    /// Returns how many of its entries the transfer spends or makes.
+    pub fn launch(
+        &mut self,
+        pocket: Pocket,
+        inputs: &[Coin],
+        id: TransferId,
+        body: &Body,
+    ) -> usize {
+        let before = self.moving.len();
         for coin in inputs {
             assert!(self.coins.remove(&(coin.amount, coin.id)), "an entry is spent twice");
             self.worth -= u128::from(coin.amount);
-            *self.moving.entry(coin.id).or_default() += 1;
+            self.moving.push_back(coin.id);
         }
         for coin in made_at(pocket, id, body) {
             // A liar may have listed it already.
             self.worth +=
                 u128::from(self.coins.insert((coin.amount, coin.id))) * u128::from(coin.amount);
-            *self.moving.entry(coin.id).or_default() += 1;
+            self.moving.push_back(coin.id);
         }
+        self.moving.len() - before
     }
 
-    pub fn land(&mut self, pocket: Pocket, id: TransferId, body: &Body) {
-        match self.is_asked() {
-            true => self.landed.extend(moved_by(pocket, id, body)),
-            false => moved_by(pocket, id, body).for_each(|entry| self.come_to_rest(entry)),
-        }
-    }
-
-    fn come_to_rest(&mut self, entry: EntryId) {
-        match self.moving.get_mut(&entry) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.moving.remove(&entry),
+    /// Its oldest transfer is saved, for which [`Self::launch`] gave this count.
+    pub fn land(&mut self, moves: usize) {
+        self.landed += moves;
+        if !self.is_asked() {
+            self.moving.drain(..std::mem::take(&mut self.landed));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use headwater_format::{Address, Answer, HeadId, TransferId};
 
-use crate::{Ending, Order, Scope};
+use crate::{Ending, IdHash, Order, Scope};
 
 /// With this many ids pending, a new one is refused, unless its address has few of them.
 pub const MAX_PENDING: usize = 65_536;
@@ -22,6 +22,21 @@ pub struct Request {
 impl Request {
     pub fn new(id: String, action: Action) -> Self {
         Self { id, action, created_at_ms: None, valid_until: None, is_bulk: false }
+    }
+}
+
+/// A request with its id's hash, which any thread can work out.
+pub struct Keyed(pub(crate) IdHash, pub(crate) Request);
+
+impl Keyed {
+    pub fn key(&self) -> IdHash {
+        self.0
+    }
+}
+
+impl From<Request> for Keyed {
+    fn from(request: Request) -> Self {
+        Self(IdHash::of(&request.id), request)
     }
 }
 

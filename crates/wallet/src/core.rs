@@ -2,14 +2,13 @@
 
 mod writers;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use foldhash::HashMap;
 use headwater_book::*;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -24,7 +23,7 @@ use crate::questions::{Caught, Members};
 use crate::report::{LONG_READ, explain_bar, explain_correction};
 use crate::verifier::lie;
 use crate::{Time, Verifier};
-use writers::{ForCache, ForOrders, Word};
+use writers::{ForCache, ForOrders, Replies, Word};
 
 const QUEUED_MESSAGES: usize = 4096;
 const BATCH_MESSAGES: usize = 1024;
@@ -43,7 +42,7 @@ pub type Keeper = Box<dyn FnMut(Option<&[Task]>, &Effects) -> Result<bool> + Sen
 
 enum Message {
     Events(Vec<Event>),
-    Requests(Vec<Request>, oneshot::Sender<Vec<Ticket>>),
+    Requests(Vec<Keyed>, oneshot::Sender<Vec<Ticket>>),
     Whole(Vec<Request>, oneshot::Sender<Result<(), Refusal>>),
     Inspect(Box<dyn FnOnce(&mut Wallet) -> Word + Send>),
     Read(oneshot::Sender<()>),
@@ -75,6 +74,7 @@ impl Handle {
 
     pub async fn request(&self, requests: Vec<Request>) -> Option<Vec<Ticket>> {
         let (reply, replied) = oneshot::channel();
+        let requests = requests.into_iter().map(Keyed::from).collect();
         self.messages.send(Message::Requests(requests, reply)).await.ok()?;
         replied.await.ok()
     }
@@ -118,7 +118,6 @@ pub struct Core {
 /// What the engine's thread owns.
 struct Running {
     wallet: Wallet,
-    waiting: HashMap<IdHash, Vec<oneshot::Sender<Reply>>>,
     /// The callers of whole batches, by ticket, and how many there have been.
     batches: HashMap<u64, oneshot::Sender<Result<(), Refusal>>>,
     tickets: u64,
@@ -135,14 +134,9 @@ struct Outlets {
 impl Core {
     pub fn new(config: Config, contents: Contents, keeper: Keeper) -> Result<Self> {
         let Contents { cache, seal, tasks, archives, .. } = contents;
-        let (wallet, (waiting, batches, tickets, readers)) =
+        let (wallet, (batches, tickets, readers)) =
             (Engine::new(config, cache, tasks)?, Default::default());
-        Ok(Self {
-            engine: Running { wallet, waiting, batches, tickets, readers },
-            archives,
-            seal,
-            keeper,
-        })
+        Ok(Self { engine: Running { wallet, batches, tickets, readers }, archives, seal, keeper })
     }
 
     /// Until `work` ends, or the journal fails.
@@ -216,15 +210,18 @@ impl Running {
         let (began, mut batch) = (Instant::now(), Vec::new());
         while inbox.blocking_recv_many(&mut batch, BATCH_MESSAGES) > 0 {
             let now_ms = began.elapsed().as_millis() as u64;
-            let (mut words, mut looks) = (Vec::new(), Vec::new());
+            let (mut replies, mut looks) = (Vec::new(), Vec::new());
             for message in batch.drain(..) {
                 match message {
                     Message::Events(events) => {
                         events.into_iter().try_for_each(|it| self.wallet.handle(now_ms, it))?
                     }
                     Message::Requests(requests, caller) => {
-                        let tickets = requests.into_iter().map(|request| self.take(request));
-                        words.push(word(caller, tickets.collect::<Result<_>>()?));
+                        let mut each = Vec::with_capacity(requests.len());
+                        for request in requests {
+                            each.push((request.key(), self.wallet.request(request)?));
+                        }
+                        replies.push((caller, each));
                     }
                     Message::Whole(requests, caller) => {
                         self.tickets += 1;
@@ -238,14 +235,15 @@ impl Running {
                     Message::Tick => {}
                     Message::Stop => {
                         self.wallet.save()?;
-                        let _ = writers.send(self.for_writers(ForOrders::default()));
+                        let _ = writers.send(self.for_writers(Vec::new(), ForOrders::default()));
                         return Ok(());
                     }
                 }
             }
             let effects = self.wallet.poll(now_ms)?;
             let kept = is_full.swap(false, Relaxed).then(|| self.wallet.save()).transpose()?;
-            let mut done = self.for_writers(ForOrders { kept, effects, words });
+            let mut done =
+                self.for_writers(replies, ForOrders { kept, effects, words: Vec::new() });
             done.rest.words.extend(looks.into_iter().map(|look| look(&mut self.wallet)));
             if writers.send(done).is_err() {
                 break;
@@ -254,26 +252,7 @@ impl Running {
         Ok(())
     }
 
-    fn take(&mut self, request: Request) -> Result<Ticket> {
-        let key = IdHash::of(&request.id);
-        let reply = self.wallet.request(request)?;
-        let decided = matches!(reply, Ok(Report { state: State::Pending(_), .. })).then(|| {
-            let (waiters, (waiter, decided)) =
-                (self.waiting.entry(key).or_default(), oneshot::channel());
-            waiters.retain(|waiter| !waiter.is_closed());
-            waiters.push(waiter);
-            decided
-        });
-        Ok(Ticket { reply, decided })
-    }
-
-    fn for_writers(&mut self, mut rest: ForOrders) -> ForCache {
-        let mut endings = Vec::new();
-        for (key, reply) in rest.effects.decided.drain(..) {
-            let waiters = self.waiting.remove(&key).unwrap_or_default();
-            let replies = std::iter::repeat_n(reply, waiters.len());
-            endings.extend(waiters.into_iter().zip(replies));
-        }
+    fn for_writers(&mut self, replies: Vec<Replies>, mut rest: ForOrders) -> ForCache {
         for (ticket, outcome) in rest.effects.batches.drain(..) {
             rest.words.extend(self.batches.remove(&ticket).map(|it| word(it, outcome.map(drop))));
         }
@@ -283,7 +262,7 @@ impl Running {
             rest.words.push(word(caller, ()));
         }
         let (writes, sum) = (self.wallet.cache().rows().writes(), self.wallet.whole_sum());
-        ForCache { writes, sum, endings, rest }
+        ForCache { writes, sum, replies, rest }
     }
 }
 
@@ -351,7 +330,7 @@ mod tests {
             let action = Action::Pay(Order::new(address, Output::new(5, address)));
             let request = Request::new("a".into(), action);
             assert!(messages.try_send(Message::Events(vec![Event::Status(status)])).is_ok());
-            assert!(messages.try_send(Message::Requests(vec![request], caller)).is_ok());
+            assert!(messages.try_send(Message::Requests(vec![request.into()], caller)).is_ok());
             drop(messages);
             let ((transfers, _sent), (questions, mut asked)) =
                 (mpsc::unbounded_channel(), mpsc::unbounded_channel());

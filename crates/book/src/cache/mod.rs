@@ -101,7 +101,7 @@ pub struct Cache<R> {
 impl<R: Rows> Cache<R> {
     /// Reads every row. It fails with `InvalidData` if one is lost, changed or out of date.
     pub fn open(rows: R) -> io::Result<Self> {
-        let filter = Some(Filter::new(R::FILTER_WORDS));
+        let filter = Some(Filter::new(R::FILTER_WORDS)?);
         let mut cache = Self { filter, ..Self::unchecked(rows)? };
         cache.check_all().map(|()| cache)
     }

@@ -102,6 +102,9 @@ impl<R: Rows> Engine<R> {
 
     /// The address that this one's account has now.
     pub fn present(&self, address: Address) -> Address {
+        if self.accounts.heirs.is_empty() {
+            return address;
+        }
         let heirs = std::iter::successors(Some(address.account()), |it| {
             self.accounts.heirs.get(it).copied()
         });

@@ -116,8 +116,8 @@ impl<R: Rows> Engine<R> {
     ) -> io::Result<()> {
         for _ in 0..count {
             let Flight { id, body, pocket, purpose, .. } = self.flights.land();
-            if let Some(pocket) = pocket {
-                self.purse(pocket).land(pocket, id, &body);
+            if let Some((pocket, moves)) = pocket {
+                self.purse(pocket).land(moves);
             }
             if let Some(book) = self.book().filter(|_| body.link().is_some()) {
                 self.append(book, id, &body, snapshot, withdrawal)?;
@@ -250,7 +250,7 @@ impl<R: Rows> Engine<R> {
     pub(super) fn drop_flights(&mut self) {
         (self.setbacks.must_resend, self.setbacks.is_outdated) = (false, false);
         for Flight { id, pocket, purpose, .. } in self.flights.drop_all() {
-            if let Some(pocket) = pocket {
+            if let Some((pocket, _)) = pocket {
                 self.forget_purse(pocket);
                 self.preparation.swept.remove(&pocket.address);
                 if self.setbacks.dropped.len() >= MAX_DROPPED {

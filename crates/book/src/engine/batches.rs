@@ -69,7 +69,7 @@ impl<R: Rows> Engine<R> {
         let (mut new, mut places, mut needs) =
             (Vec::<Task>::new(), HashMap::new(), BTreeMap::new());
         for request in &batch.requests {
-            let task = match self.consider(request)? {
+            let task = match self.consider(IdHash::of(&request.id), request)? {
                 Outcome::Reply(Err(refusal)) => return Ok(Some(Err(refusal))),
                 Outcome::Reply(Ok(_)) => continue,
                 Outcome::Takes(task) => task,

@@ -285,10 +285,8 @@ impl<R: Rows> Engine<R> {
             key.as_ref().is_none_or(|key| key.public() != it.public())
         };
         let keys = [body.link().and_then(|it| key_of(it.book)).filter(is_other), key];
-        let pocket = (!coins.is_empty()).then_some(pocket);
-        if let Some(pocket) = pocket {
-            self.purse(pocket).launch(pocket, coins, id, &body);
-        }
+        let pocket = (!coins.is_empty())
+            .then(|| (pocket, self.purse(pocket).launch(pocket, coins, id, &body)));
         if self.flights.is_empty() {
             self.setbacks.moved_ms = self.now_ms;
         }

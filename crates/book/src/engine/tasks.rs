@@ -20,16 +20,16 @@ pub enum Outcome {
 
 impl<R: Rows> Engine<R> {
     /// A payment must be from an address that the wallet [owns](Self::owns).
-    pub fn request(&mut self, request: Request) -> io::Result<Reply> {
-        match self.consider(&request)? {
+    pub fn request(&mut self, request: impl Into<Keyed>) -> io::Result<Reply> {
+        let Keyed(key, request) = request.into();
+        match self.consider(key, &request)? {
             Outcome::Reply(reply) => Ok(reply),
             Outcome::Takes(task) => self.take(task),
         }
     }
 
     /// Does all but take a new id.
-    pub(super) fn consider(&mut self, request: &Request) -> io::Result<Outcome> {
-        let key = IdHash::of(&request.id);
+    pub(super) fn consider(&mut self, key: IdHash, request: &Request) -> io::Result<Outcome> {
         let reply = if self.open.contains_key(&key) {
             if request.action == Action::Cancel {
                 self.cancel(key);

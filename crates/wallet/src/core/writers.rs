@@ -6,20 +6,24 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, SyncSender};
 
 use anyhow::Result;
-use headwater_book::{Effects, Reply, Task};
+use foldhash::HashMap;
+use headwater_book::{Effects, IdHash, Reply, Report, State, Task};
 use tokio::sync::oneshot;
 
-use super::{Keeper, Outlets, report};
+use super::{Keeper, Outlets, Ticket, report, word};
 use crate::journal::{Seal, Store};
 
 /// Tells a caller something.
 pub type Word = Box<dyn FnOnce() + Send>;
 
+/// To one caller.
+pub type Replies = (oneshot::Sender<Vec<Ticket>>, Vec<(IdHash, Reply)>);
+
 pub struct ForCache {
     /// The store's count, and [`headwater_book::Engine::whole_sum`] after those.
     pub writes: u64,
     pub sum: Option<u128>,
-    pub endings: Vec<(oneshot::Sender<Reply>, Reply)>,
+    pub replies: Vec<Replies>,
     pub rest: ForOrders,
 }
 
@@ -37,15 +41,43 @@ pub fn write_cache(
     batches: Receiver<ForCache>,
     onward: SyncSender<ForOrders>,
 ) -> Result<()> {
-    for ForCache { writes, sum, endings, rest } in batches {
+    let mut waiting = Waiting::default();
+    for ForCache { writes, sum, replies, mut rest } in batches {
         store.write_through(writes)?;
         seal.iter_mut().try_for_each(|it| it.set(sum))?;
+        for (caller, each) in replies {
+            let tickets = each.into_iter().map(|(key, reply)| waiting.ticket(key, reply));
+            rest.words.push(word(caller, tickets.collect()));
+        }
+        let decided = std::mem::take(&mut rest.effects.decided);
         if onward.send(rest).is_err() {
             break;
         }
-        endings.into_iter().for_each(|(waiter, reply)| _ = waiter.send(reply));
+        decided.into_iter().for_each(|(key, reply)| waiting.decide(key, reply));
     }
     Ok(())
+}
+
+/// The callers who wait for each pending id.
+#[derive(Default)]
+struct Waiting(HashMap<IdHash, Vec<oneshot::Sender<Reply>>>);
+
+impl Waiting {
+    fn ticket(&mut self, key: IdHash, reply: Reply) -> Ticket {
+        let decided = matches!(reply, Ok(Report { state: State::Pending(_), .. })).then(|| {
+            let (waiters, (waiter, decided)) = (self.0.entry(key).or_default(), oneshot::channel());
+            waiters.retain(|waiter| !waiter.is_closed());
+            waiters.push(waiter);
+            decided
+        });
+        Ticket { reply, decided }
+    }
+
+    fn decide(&mut self, key: IdHash, reply: Reply) {
+        let waiters = self.0.remove(&key).unwrap_or_default();
+        let replies = std::iter::repeat_n(reply, waiters.len());
+        waiters.into_iter().zip(replies).for_each(|(waiter, reply)| _ = waiter.send(reply));
+    }
 }
 
 /// One sync serves all the batches that came during the last.

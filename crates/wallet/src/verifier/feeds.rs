@@ -24,6 +24,8 @@ const PAGE_MOVEMENTS: usize = MAX_LIMIT;
 /// While a party is busy, so many rounds are read without asking which of them concern it.
 const UNNAMED_ROUNDS: u64 = 64;
 const PARALLEL_READS: usize = 4;
+/// Bounds the memory of a page whose rounds are larger than those before.
+const MOST_SIFTED: usize = 12_000;
 /// A page of a feed ends after this long, so that its reader sees progress.
 pub const PAGE_TIME: Duration = Duration::from_secs(1);
 /// Past this and the way to the member, the head is stalled.
@@ -174,20 +176,21 @@ impl Verifier {
                 let rounds = self.rounds(client, next..=last).await?;
                 found.extend(rounds.iter().flat_map(|it| pick(it)));
                 next += rounds.len() as u64;
-                if next > last || began.elapsed() > PAGE_TIME {
-                    return anyhow::Ok((found, next - 1));
+                if next > last || found.len() >= MOST_SIFTED || began.elapsed() > PAGE_TIME {
+                    return anyhow::Ok((found, next - 1, next > last));
                 }
             }
         };
         let mut reads = stream::iter(stretches).map(read).buffered(PARALLEL_READS);
         let (mut found, mut through) = (Vec::new(), None);
         while let Some(read) = reads.next().await {
-            match read {
-                Ok((more, last)) => (_, through) = (found.extend(more), Some(last)),
+            let (more, last, is_whole) = match read {
+                Ok(read) => read,
                 Err(error) if through.is_none() || error.is::<super::Lie>() => return Err(error),
                 Err(_) => return Ok((found, through)),
-            }
-            if began.elapsed() > PAGE_TIME {
+            };
+            (_, through) = (found.extend(more), Some(last));
+            if !is_whole || found.len() >= MOST_SIFTED || began.elapsed() > PAGE_TIME {
                 return Ok((found, through));
             }
         }
