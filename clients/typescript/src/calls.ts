@@ -3,7 +3,7 @@
 import type { z } from "zod";
 
 import { ApiError, type HeadwaterError, Invalid, Unreachable } from "./errors.js";
-import { fromJson } from "./json.js";
+import { fromJson, parseQuickly } from "./json.js";
 import type { Nodes, Reply, Sending } from "./nodes.js";
 import { Answer, ErrorBody } from "./replies.js";
 
@@ -64,7 +64,7 @@ export function forAllTries(answer: Answer, misses: HeadwaterError[]): Answer {
 function read<S extends z.ZodType>(shape: S, { ok, status, text }: Reply): z.output<S> {
   try {
     if (!ok) throw new ApiError(status, fromJson(ErrorBody, text).error);
-    const reply = fromJson(shape, text);
+    const reply = fromJson(shape, text, parseQuickly);
     const code = Object.is(shape, Answer) && (reply as { code?: string }).code;
     if (code === "history_gone") throw new LacksHistory("pruned", reply);
     if (code === "not_here_yet") throw new LacksHistory(code, reply);

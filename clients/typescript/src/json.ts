@@ -46,9 +46,19 @@ function exactNumber(text: string): number | bigint {
   return isInteger(text) && !Number.isSafeInteger(number) ? BigInt(text) : number;
 }
 
-export function fromJson<S extends z.ZodType>(schema: S, text: string): z.output<S> {
+const parseExactly = (text: string) => parse(text, undefined, exactNumber);
+
+/** The built-in parser is many times quicker, and rounds no integer of up to 15 digits. */
+export const parseQuickly = (text: string): unknown =>
+  /[:,[]\s*-?\d{16}/.test(text) ? parseExactly(text) : JSON.parse(text);
+
+export function fromJson<S extends z.ZodType>(
+  schema: S,
+  text: string,
+  read: (text: string) => unknown = parseExactly,
+): z.output<S> {
   try {
-    return schema.parse(parse(text, undefined, exactNumber));
+    return schema.parse(read(text));
   } catch (error) {
     const why = error instanceof z.ZodError ? z.prettifyError(error) : String(error);
     throw new Invalid("Undecodable", `that is not the JSON expected: ${why}`);

@@ -26,6 +26,8 @@ use crate::{Node, Verifier};
 use progress::Progress;
 
 const PAUSE: Duration = Duration::from_millis(20);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// Takes a line for the user.
 type Say = Arc<dyn Fn(String) + Send + Sync>;
@@ -174,7 +176,8 @@ async fn decide_all(
 ) -> Result<()> {
     let mut untaken: Vec<_> =
         (0..requests.len()).filter(|index| replies[*index] == Err(Refusal::CatchingUp)).collect();
-    let mut waiting = FuturesUnordered::new();
+    // The engine refuses them until it has caught up, which mostly takes a few milliseconds.
+    let (mut waiting, mut pause) = (FuturesUnordered::new(), SHORTEST_PAUSE);
     let mut count = requests.len() - untaken.len();
     while count < requests.len() && progress.goes_on(core).await {
         let before = count;
@@ -199,7 +202,8 @@ async fn decide_all(
                 std::future::pending().await
             }
         };
-        let _ = timeout(5 * PAUSE, collecting).await;
+        let _ = timeout(pause, collecting).await;
+        pause = LONGEST_PAUSE.min(pause + pause / 2);
         if before < count && count < requests.len() {
             progress.note(format_args!("{count} of {} done", requests.len()));
         }

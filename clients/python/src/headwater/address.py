@@ -1,7 +1,7 @@
 """Who may spend an entry, and who is paid for it when a head ends."""
 
 from functools import lru_cache
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from bech32m import codecs
 
@@ -31,6 +31,19 @@ class Address(str):
         address = super().__new__(cls, text.strip().lower())
         address.owner, address.account, address.number, address.head = _parse(text.strip())
         return address
+
+    @classmethod
+    def vouched(cls, text: str) -> Self:
+        """Text that a firm's own wallet wrote. It is parsed only if its parts are asked for."""
+        return str.__new__(cls, text)
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name: str) -> object:
+            if name not in ("owner", "account", "number", "head"):
+                raise AttributeError(name)
+            self.owner, self.account, self.number, self.head = _parse(str(self))
+            return getattr(self, name)
 
     @classmethod
     def of(

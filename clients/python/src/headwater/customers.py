@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import AwareDatetime
 
-from .model import AddressField, Amount, Hex32, Model
+from .model import Amount, Hex32, Model, VouchedAddress
 
 Scope = Literal["read", "pay"]
 
@@ -14,7 +14,7 @@ class SubAccount(Model):
 
     account: str
     sub: int
-    address: AddressField
+    address: VouchedAddress
     available: Amount | None = None
     """Only where it is looked up or listed, and a member has answered."""
     token_scope: Scope | None
@@ -39,7 +39,7 @@ class StatementLine(Model):
     amount: Amount
     balance: Amount | None
     id: str | None
-    parties: tuple[AddressField, ...]
+    parties: tuple[VouchedAddress, ...]
     reference: str | None
     transfer: Hex32
     snapshot: int

@@ -59,6 +59,11 @@ def _address(value: object) -> Address:
     raise ValueError("an address is text that starts with hw1")
 
 
+def _vouched_address(value: object, info: ValidationInfo) -> Address:
+    is_from_wallet = info.mode == "json" and isinstance(value, str) and value.startswith("hw1")
+    return Address.vouched(str(value)) if is_from_wallet else _address(value)
+
+
 def _dump_address(address: Address, info: SerializationInfo) -> Any:
     return str(address) if info.mode_is_json() else address.fields
 
@@ -86,3 +91,7 @@ Reference = Annotated[
 Asset = Annotated[U32, Field(exclude_if=lambda asset: asset == 0)]
 """0 is the coin, which JSON leaves out."""
 AddressField = Annotated[Address, PlainValidator(_address), PlainSerializer(_dump_address)]
+VouchedAddress = Annotated[
+    Address, PlainValidator(_vouched_address), PlainSerializer(_dump_address)
+]
+"""In a wallet's long lists, where parsing each would take most of the time."""

@@ -14,7 +14,7 @@ from pydantic import AwareDatetime, ConfigDict, Field, TypeAdapter
 from .calls import Connected, call, leave_if_stuck, pauses_s, segment
 from .customers import Scope, StatementPage, SubAccount, SubAccounts, SubAccountToken
 from .errors import HeadwaterError, require
-from .model import U32, U64, AddressField, Amount, Hex32, Model, SparseModel
+from .model import U32, U64, Amount, Hex32, Model, SparseModel, VouchedAddress
 from .one_head import OneHead
 from .replies import Problem
 from .trades import Ask, Balances, Decision, Offers, Sum, Terms
@@ -73,9 +73,9 @@ class Report(Model):
     status: Literal["pending", "saved", "cancelled", "failed", "stopped"]
     final: bool
     message: str
-    payer: AddressField | None = Field(default=None, alias="from")
+    payer: VouchedAddress | None = Field(default=None, alias="from")
     sub: int | None = None
-    to: AddressField | None = None
+    to: VouchedAddress | None = None
     amount: Amount | None = None
     unit: Unit = Unit()
     reference: str | None = None
@@ -106,7 +106,7 @@ class Incoming(Unit):
         Literal["accepted", "declined", "captured", "released", "retracted", "lapsed"] | None
     ) = None
     returned: Amount | None = None
-    payers: tuple[AddressField, ...] = Field(alias="from")
+    payers: tuple[VouchedAddress, ...] = Field(alias="from")
     reference: str | None
     transfer: Hex32
     snapshot: int
@@ -118,7 +118,7 @@ class IncomingPage(Model):
     payments: tuple[Incoming, ...]
     next: str
     caught_up: bool
-    left_out: tuple[AddressField, ...] = ()
+    left_out: tuple[VouchedAddress, ...] = ()
 
 
 class _Reports(Model):
