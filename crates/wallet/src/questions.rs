@@ -228,7 +228,7 @@ fn answer_from(archives: &[Archived], head: HeadId, question: Question) -> Event
 }
 
 async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result<Event> {
-    let verifier = &*members.verifier;
+    let verifier = &members.verifier;
     match *question {
         Question::Record(account) => {
             let ask = |it: Node| async move { verifier.record(&it.client, account).await };

@@ -1,6 +1,7 @@
 //! Accounts' records, and a book's links.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, anyhow, ensure};
@@ -12,7 +13,7 @@ use headwater_format::{Account, Address, AppliedRound, BadReceipt, HeaderLink, T
 use super::{Lie, Round, Verifier, lie, stretches};
 
 const NAMED_LINKS: usize = 1000;
-const UNNAMED_STRETCHES: usize = 15;
+const UNNAMED_STRETCHES: usize = 10;
 
 impl Verifier {
     /// From behind the read barrier.
@@ -43,7 +44,7 @@ impl Verifier {
 
     /// Some of the links that follow `after`, which is in `snapshot`.
     pub(crate) async fn links_after(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         book: Address,
         (after, snapshot): (TransferId, u64),
@@ -72,7 +73,7 @@ impl Verifier {
 
     /// The same from the snapshot `first` on, where the member's history begins.
     pub(crate) async fn links_kept(
-        &self,
+        self: &Arc<Self>,
         (client, is_own): (&Client, bool),
         book: Address,
         first: u64,
@@ -114,7 +115,7 @@ impl Verifier {
 
     /// The member only names the rounds. The links are taken from those, once they are checked.
     async fn named_links(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         book: Address,
         query: &LinksQuery,
@@ -132,7 +133,7 @@ impl Verifier {
             let starts = (next..=end.snapshot).step_by(size as usize).take(UNNAMED_STRETCHES);
             wanted.extend(starts.map(|first| first..=end.snapshot.min(first + size - 1)));
         }
-        let (links, _) = self.sift(client, wanted, |it| links_in(&it.applied, book)).await?;
+        let (links, _) = self.sift(client, wanted, move |it| links_in(&it.applied, book)).await?;
         let last = links.last().map(|link| (link.snapshot, link.body.id()));
         if let Some((snapshot, id)) = last {
             self.require_saved(client, snapshot, id).await?;

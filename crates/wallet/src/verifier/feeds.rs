@@ -6,12 +6,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
 use headwater_format::{Address, Asset};
 use headwater_store::{Cursor, Lens, Movement, Party};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::recent::Round;
@@ -53,7 +54,7 @@ pub struct Feed {
 
 impl Verifier {
     pub(crate) async fn feed(
-        &self,
+        self: &Arc<Self>,
         Node { client, is_own, .. }: &Node,
         (party, lens): (Party, Lens),
         from: Cursor,
@@ -134,7 +135,7 @@ impl Verifier {
     }
 
     async fn named_rounds(
-        &self,
+        self: &Arc<Self>,
         client: &Client,
         (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
@@ -152,7 +153,7 @@ impl Verifier {
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
         let named = named.into_iter().filter(|it| (next..=last).contains(it));
-        let pick = |it: &Round| lens.movements(&it.applied, party).collect();
+        let pick = move |it: &Round| lens.movements(&it.applied, party).collect();
         let (more, cut_at) = self.sift(client, stretches(named.collect()), pick).await?;
         found.extend(more);
         let whole = said.min(last).max(next - 1);
@@ -163,17 +164,17 @@ impl Verifier {
 
     /// What `pick` finds in these rounds, of which several stretches are read at once. If it stops
     /// early, it also gives the last that it has read. The next page then meets any error.
-    pub(super) async fn sift<T>(
-        &self,
+    pub(super) async fn sift<T: Send + 'static>(
+        self: &Arc<Self>,
         client: &Client,
         stretches: Vec<RangeInclusive<u64>>,
-        pick: impl Fn(&Round) -> Vec<T>,
+        pick: impl Fn(&Round) -> Vec<T> + Copy + Send + Sync + 'static,
     ) -> Result<(Vec<T>, Option<u64>)> {
-        let (began, pick) = (Instant::now(), &pick);
-        let read = |wanted: RangeInclusive<u64>| async move {
+        let began = Instant::now();
+        let read = |verifier: Arc<Self>, client: Client, wanted: RangeInclusive<u64>| async move {
             let (mut found, (mut next, last)) = (Vec::new(), wanted.into_inner());
             loop {
-                let rounds = self.rounds(client, next..=last).await?;
+                let rounds = verifier.rounds(&client, next..=last).await?;
                 found.extend(rounds.iter().flat_map(|it| pick(it)));
                 next += rounds.len() as u64;
                 if next > last || found.len() >= MOST_SIFTED || began.elapsed() > PAGE_TIME {
@@ -181,7 +182,13 @@ impl Verifier {
                 }
             }
         };
-        let mut reads = stream::iter(stretches).map(read).buffered(PARALLEL_READS);
+        // Decoding takes most of the time, so each has a task of its own, which ends with the page.
+        let apart = |wanted| {
+            let mut task = JoinSet::new();
+            task.spawn(read(self.clone(), client.clone(), wanted));
+            async move { task.join_next().await.context("stopping")?? }
+        };
+        let mut reads = stream::iter(stretches).map(apart).buffered(PARALLEL_READS);
         let (mut found, mut through) = (Vec::new(), None);
         while let Some(read) = reads.next().await {
             let (more, last, is_whole) = match read {
