@@ -51,6 +51,30 @@ but they left 73 and 23 transfers unsaved 12 s after the last kill, the first of
 In a profile of one start, the loading thread took 0.8 s of processor time, a third of it to restore. Opening the store took another 0.14 s.
 So 0.7 s needs a shorter log. Halving the work between checkpoints would give that, at 90 more bytes to disk for each unit of work. It was not tried.
 
+## A second pass
+
+Median rounds of `state_cost` in µs a transfer, on a busy Zen 5, with the builds side by side in three runs. Each row adds to the one above.
+
+| Change | Rounds of 60 | Of 6,000 | Of 6,000, all in self-custody |
+|---|---|---|---|
+| Before | 1.68, 1.62, 1.80 | 1.23, 1.32, 1.42 | 2.17, 2.98, 2.23 |
+| The check notes withdrawals and memos, so a round reads the outputs three times, not six (`e8042e30`) | 1.58, 1.55, 1.72 | 1.21, 1.12, 1.40 | |
+| Roots are offered to other threads (`ac0eb91b`) | | 1.32, 1.28, 1.47 | 2.22, 2.81, 2.65 |
+| Owners' leaves are hashed together, and only those that come or go are sorted (`dcb69f46`); groups by work (`49577efc`) | 1.60, 1.55, 1.77 | 1.43, 1.42, 1.50 | 2.08, 2.04, 1.95 |
+
+A light round is 4% shorter, and self-custody gains. **For long rounds this machine shows no gain, and perhaps a loss.** Four more runs, one at a time, could not tell the builds apart.
+Unlike in the first try, a round does a root itself if no thread has begun it, so it never waits for the scheduler to start one. It was kept for what whole members did on the quiet Zen 3, where hashes cost more:
+the executing thread's time fell from 2.3 and 2.4 µs to 1.8 and 1.9, and [the peak](twice-the-peak.md) rose by 4 and 6%. That is all of this pass together, and leaves out any time spent waiting for a root.
+
+By instruction, the largest costs are all misses of the cache: 9% for the neighbours in addresses' lists, and 9% for the indexes' buckets. So no further step on one thread can give more than a tenth.
+
+A replay now judges no round whose header counts all its transfers as applied, and a restored index is built on four threads. A restore took 186 and 225 ms against 259 and 236.
+The replay also checks each round's bytes against its seals. Before, a transfer that was changed in memory before its record got a checksum could give another entry id unnoticed.
+
+With 3 members on 5 shared cores, and about a million transfers to replay, a kill stalled the head for 1.57 and 1.46 s before, and 1.25 s after. That is near the worst case.
+Five starts from such a folder took 0.58 to 0.77 s of the loading thread, a quarter of it to restore, and 0.78 to 1.34 s in all. Huge pages for the large tables alone made that 0.62 to 0.94 s of the thread, and were not kept.
+**0.7 s is still missed.** Only a checkpoint twice as often would come near it, and that adds to the bytes and to the waits for syncs, which miss their own goals.
+
 ## A wiped member cannot take the present state
 
 Peers of a stalled head could list their present state, which would spare a wiped member the rounds after the checkpoint. It was not built, because it is unsafe.

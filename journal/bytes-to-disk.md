@@ -28,6 +28,13 @@ an overload is when resends come. The log could also no longer answer by itself 
 against 240, for good, which is 260 GB more each day at 20,000 a second. The log also has seals' salts and transfers that failed, which no archive may show,
 so every upload would have to pack it after all. A peak lasts for seconds, and disk space is paid for always.
 
+## A smaller index
+
+A transfer has 2.75 keys in its segment's index: its id, and each input. Each had 22 bytes, of which 18 were the same place. Now a key has 8, and the place is kept once, at the cost of a second read
+for each hit. The peak's bytes fell from 713, 709 and 704 to 686, 682 and 678. Earlier releases' files are still read, as making 64 of them anew would keep look-ups waiting for seconds after an upgrade.
+
+**With two copies, 500 is out of reach.** A signature, a key, the inputs' ids and the payee are about 195 bytes that cannot be packed. Twice that, both indexes and the checkpoints come to over 500.
+
 ## Look-ups
 
 Proving that nobody has spent an entry asks every segment's index. When index files were written past the page cache, look-ups rose from 0.13 of a core

@@ -4,8 +4,17 @@ The aim was for three members of 8 cores to save twice what release 0.7.0 does w
 with the workload's forged, rival and repeated transfers. The quiet machine had 32 virtual Zen 3 cores with no AVX-512. The one with AVX-512 was a Zen 5
 that was always full of other work, so its rates say little.
 
-**Both aims are missed.** In turn with 0.7.0 on the quiet machine, the head saved 329,000, 168,000 and 242,000 a second, against 270,000, 286,000 and 257,000.
-The host withheld 10 and 3 cores in the two slow runs. The calm one is 1.2 times 0.7.0, at 28 µs a transfer against 35. The wait at 90% of the peak was not timed.
+**Both aims are missed.** Without AVX-512 the head saves 1.2 times what 0.7.0 does. Three builds took turns on the quiet machine, offered 400,000 a second. The middle one
+is `67d84cc3`, and the last, `92010d89`, adds [a second pass over the executor](a-leaner-executor.md#a-second-pass) and [a smaller index](bytes-to-disk.md#a-smaller-index). A star marks a run in which the host withheld a core or more.
+
+| | 0.7.0 | The steps below | And the second pass | That, offered 90% of its peak |
+|---|---|---|---|---|
+| Thousands saved a second | 207\*, 278, 272 | 281\*, 321, 311 | 280\*, 334, 330 | 253, 300, 296 |
+| CPU a transfer, µs | 38.4, 33.8, 35.2 | 30.4, 28.1, 28.9 | 30.4, 27.9, 27.9 | 27.9, 28.3, 28.1 |
+| Of that, on the executing thread | 2.5, 1.9, 2.0 | 2.6, 2.3, 2.4 | 2.1, 1.8, 1.9 | 1.9, 2.0, 2.0 |
+| Bytes to disk | 825, 814, 814 | 713, 709, 704 | 686, 682, 678 | 721, 697, 696 |
+| Most MiB, with entries that grow | 544, 581, 591 | 583, 591, 584 | 576, 589, 594 | 440, 483, 462 |
+| p99, ms | | | | 119, **283**, 195, with none refused. The goal is 250. |
 
 ## The roofline
 
@@ -59,8 +68,36 @@ With AVX-512, `800cb8d1` and release 0.7.0 took turns on the shared Zen 5. They 
 executes was 83% busy, while checks took only 3 cores. **So with AVX-512 the peak is that one thread, near 600,000, and not yet signatures.** It takes 1.6 µs a
 transfer when three members share the caches, spread over prefetching, the rules and the tables.
 
+## Could signatures be cheaper without AVX-512?
+
+They take 20.4 of the 27.9 µs, and the aim needs 3 less. These are arithmetic from the roofline, and none was built.
+
+| Idea | Would gain | Why not |
+|---|---|---|
+| Find a forgery by halving, with points kept and sums subtracted | 0.6 µs | Too little for more code beside the curve's |
+| Weights of 127 bits, which have no carry | 0.1 | The same |
+| Cache each key times 2^128, for half the windows | Nothing | Dalek sums all 33 windows' buckets, whatever the scalars |
+
+## Memory
+
+An overload adds about 110 MiB to what 90% of the peak takes. We had guessed that the rest above the state was transfers in flight. Much of it is freed memory that the allocator keeps for 10 s.
+
+| Freed memory goes back | Most MiB | Cost |
+|---|---|---|
+| After 10 s, as now. Five shared Zen 5 cores, constant entries | 608, 474 | |
+| After 1 s; 0.2 s; at once. The first two also reuse larger extents | 438; 422; 397 | Within that machine's noise |
+| Only reusing larger extents; and with one arena | 548, 700; 509 | |
+| After 0.5 s, on the quiet machine, where the log also wrote past the page cache | 540, 544, 547, against 576, 589, 594 | 308, 298 and 305 thousand a second, against 280\*, 334 and 330 |
+
+The last row mixes two changes. The log's thread took the same time with both, so we blame the page faults. **Neither was kept:** 8% of the peak is too much for 45 MiB, and the goal of 512 would still be missed.
+
+## Sixteen machines
+
+The question for them is whether 16 members of 8 cores save 500,000 a second for 60 s, and what p99 they have at 20,000 beside the bare message pattern. **It was not run.** They saved 231,000 to 254,000 before,
+and were limited by their processors. A fifth less CPU makes that about 300,000, so the first answer is known. `scripts/hosts-trial` runs it.
+
 ## What is left
 
-1. Executing on more than one thread, and the peak on a quiet machine with AVX-512. After that, the limit of 65,536 open transfers may bind.
-2. Memory. Each member holds every peer's open transfers, checked. If a member checked its peers' first, a backlog would wait in one place, as bytes.
-3. Timing each interface at its own peak.
+1. Executing on more than one thread, by sharding the tables, and the peak on a quiet machine with AVX-512. After that, the limit of 65,536 open transfers may bind.
+2. Memory. Reusing the large buffers of rounds and checks would leave the allocator less to keep. A backlog could also wait unchecked, as bytes.
+3. On a quiet machine: memory with constant entries, a restart, and 20 million entries (`scripts/speed-table large`).
