@@ -37,7 +37,8 @@ pub struct Tuning {
     /// Peers pass this member's lane on once sending it to them all would take more upload than
     /// this. With 0 they pass on all of it, however light.
     pub relay_above_bytes_per_s: u64,
-    /// Work on fewer transfers than this is done on the thread that votes. See `journal/stages.md`.
+    /// Work on fewer transfers than this is done on the thread that votes. A wide one counts as
+    /// several. See `journal/stages.md`.
     pub inline_transfers: usize,
 }
 

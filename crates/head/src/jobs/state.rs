@@ -227,3 +227,20 @@ pub(super) fn read(state: &State, request: &Request) -> ReadValue {
         _ => ReadValue::Barrier,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_wide_transfers_are_too_much_for_the_thread_that_votes() {
+        let is_small = |count, bytes| {
+            let transfers = vec![Checked::recall(&vec![0; bytes]); count];
+            let checked = vec![Arc::new(CheckedChunk { hash: Default::default(), transfers })];
+            FullRound { parcels: Vec::new(), events: Vec::new(), checked, pattern: None }
+                .is_below(256)
+        };
+        assert!(is_small(255, 400) && !is_small(256, 400));
+        assert!(is_small(1, 4_000) && !is_small(10, 4_000));
+    }
+}
