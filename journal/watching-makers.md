@@ -20,3 +20,4 @@ A watched maker is kept in the usual `Pending` record, with a suffix after its b
 
 **Tests.** The two that were expected to fail put a child into a log by hand, for a maker that the member had never seen. No rule can pass that, and no member can get there. They now make two members lose a round that
 the third never had, in `pending/undone_makers.rs`, demand the same answer, and fail with the rule taken out. A third sends the maker again, and checks that it was never offered before.
+A refused maker in the member's own lane has only a unit test. None of 400 timings of a pause in the simulator fell between its round and its child's.
