@@ -37,4 +37,4 @@ Each node picks its moments at random, and reads a piece every 3 ms. What is lef
 ## Readers who are behind
 
 They shared 0.16 core at 20,000 transfers a second, however many cores were idle. Threads of the lowest priority were not tried, because readers take locks that the log takes too.
-They now also get a third of the cores that the node leaves idle.
+They now also get a third of the cores that the node and other programs leave idle.

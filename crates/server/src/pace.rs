@@ -16,7 +16,7 @@ const BUSY_BYTES_PER_S: f64 = 500e3;
 const LEAST_CORES: f64 = 0.1;
 /// About three times what it costs to read that much, so that a reader who is behind catches up.
 const CORES_PER_BYTE_PER_S: f64 = 6e-9;
-/// Of the cores that the node leaves idle. Its readers count as its work, so they settle at a third.
+/// Of the node's cores that are idle. Its readers count as its work, so they settle at a third.
 const SPARE_SHARE: f64 = 0.5;
 const TICKS_PER_S: f64 = 100.0;
 /// After a pause, readers may use this long a time's share at once.
@@ -30,8 +30,8 @@ pub struct Pace(Mutex<State>);
 
 struct State {
     cores: f64,
-    /// When it last looked, how much had been logged, and the node's seconds of processor time.
-    sample: (Instant, u64, f64),
+    /// When it last looked, how much had been logged, and the processors' times.
+    sample: (Instant, u64, Times),
     bytes_per_s: f64,
     spare_cores: f64,
     /// All reads so far are paid for by then.
@@ -40,7 +40,7 @@ struct State {
 
 impl Pace {
     pub fn new(now: Instant, cores: usize) -> Self {
-        let (cores, sample) = (cores as f64, (now, 0, 0.0));
+        let (cores, sample) = (cores as f64, (now, 0, Times::default()));
         Self(Mutex::new(State { cores, sample, bytes_per_s: 0.0, spare_cores: 0.0, paid_at: now }))
     }
 
@@ -48,7 +48,7 @@ impl Pace {
     pub async fn pay(&self, cost: Duration, db: &Database) {
         if !cost.is_zero() {
             let now = Instant::now();
-            let until = self.charge(cost, db.appended_bytes(), worked_s, now);
+            let until = self.charge(cost, db.appended_bytes(), Times::read, now);
             if until > now {
                 tokio::time::sleep_until(until).await;
             }
@@ -59,17 +59,19 @@ impl Pace {
         &self,
         cost: Duration,
         appended_bytes: u64,
-        worked_s: impl Fn() -> Option<f64>,
+        times: impl Fn() -> Option<Times>,
         now: Instant,
     ) -> Instant {
         let state = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let (then, before, worked_before_s) = state.sample;
+        let (then, before, earlier) = state.sample;
         if now >= then + SAMPLE_GAP {
-            let (gap_s, worked_s) = ((now - then).as_secs_f64(), worked_s());
+            let (gap_s, times) = ((now - then).as_secs_f64(), times());
             state.bytes_per_s = appended_bytes.saturating_sub(before) as f64 / gap_s;
-            state.spare_cores =
-                worked_s.map_or(0.0, |it| state.cores - (it - worked_before_s) / gap_s);
-            state.sample = (now, appended_bytes, worked_s.unwrap_or(0.0));
+            state.spare_cores = times.map_or(0.0, |it| {
+                let unused = state.cores - (it.worked_s - earlier.worked_s) / gap_s;
+                unused.min((it.idle_s - earlier.idle_s) / gap_s)
+            });
+            state.sample = (now, appended_bytes, times.unwrap_or_default());
         }
         if state.bytes_per_s < BUSY_BYTES_PER_S {
             return now;
@@ -82,11 +84,28 @@ impl Pace {
     }
 }
 
-/// This process's time on all cores.
-fn worked_s() -> Option<f64> {
-    let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
-    let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
-    user_and_system.map(|ticks| Some(ticks.parse::<f64>().ok()? / TICKS_PER_S)).sum()
+/// Summed over all cores.
+#[derive(Clone, Copy, Default)]
+struct Times {
+    /// By this process.
+    worked_s: f64,
+    /// Of the whole machine, with work of low priority.
+    idle_s: f64,
+}
+
+impl Times {
+    fn read() -> Option<Self> {
+        let [own, all] =
+            ["/proc/self/stat", "/proc/stat"].map(|it| std::fs::read_to_string(it).ok());
+        let seconds = |text: &str, fields: [usize; 2]| -> Option<f64> {
+            let ticks = |at| text.split_whitespace().nth(at)?.parse::<f64>().ok();
+            Some((ticks(fields[0])? + ticks(fields[1])?) / TICKS_PER_S)
+        };
+        Some(Self {
+            worked_s: seconds(own?.rsplit_once(')')?.1, [11, 12])?,
+            idle_s: seconds(&all?, [2, 4])?,
+        })
+    }
 }
 
 /// About what the member spent on old history for this reply.
@@ -106,14 +125,25 @@ mod tests {
 
     /// The share of a core that a reader gets who never stops, while the head takes so many of eight.
     fn cores_at(transfers_per_s: f64, busy_cores: f64) -> f64 {
+        cores_on(64.0, transfers_per_s, busy_cores)
+    }
+
+    /// Other programs leave the node `machines_cores`.
+    fn cores_on(machines_cores: f64, transfers_per_s: f64, busy_cores: f64) -> f64 {
         let (start, cost, length) =
             (Instant::now(), Duration::from_millis(1), Duration::from_secs(60));
         let (pace, mut now, mut reads) = (Pace::new(start, 8), start, 0u32);
         while now < start + length {
             let appended_bytes = (now - start).as_secs_f64() * transfers_per_s * 480.0;
             let worked_s = (now - start).as_secs_f64() * busy_cores + (cost * reads).as_secs_f64();
+            let idle_s = (now - start).as_secs_f64() * machines_cores - worked_s;
             now = pace
-                .charge(cost, appended_bytes as u64, || Some(worked_s), now + cost)
+                .charge(
+                    cost,
+                    appended_bytes as u64,
+                    || Some(Times { worked_s, idle_s }),
+                    now + cost,
+                )
                 .max(now + cost);
             reads += 1;
         }
@@ -130,6 +160,7 @@ mod tests {
     #[test]
     fn readers_get_a_third_of_the_cores_that_the_head_leaves() {
         assert!((0.45..0.55).contains(&cores_at(20_000.0, 6.5)));
-        assert!(cores_at(20_000.0, 1.0) > 0.99 && worked_s().is_some());
+        assert!((0.45..0.55).contains(&cores_on(2.5, 20_000.0, 1.0)));
+        assert!(cores_at(20_000.0, 1.0) > 0.99 && Times::read().is_some());
     }
 }
