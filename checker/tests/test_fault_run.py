@@ -18,10 +18,14 @@ FAULTS = ["kill_all", "pause", "partition", "ledger_cut", "old_disk", "empty_dis
 FAULTS += ["kill_leaders", "lose_each_in_turn", "lose_group", "go_on_with_two"]
 
 
+def binary() -> Path:
+    path = Path(os.environ.get("HEADWATER_BIN", Path(__file__).parents[2] / "target/release/headwater"))
+    assert path.is_file(), "run `cargo build --release`, or set HEADWATER_BIN"
+    return path
+
+
 def recorded(folder: Path, plan: Plan) -> Record:
-    binary = Path(os.environ.get("HEADWATER_BIN", Path(__file__).parents[2] / "target/release/headwater"))
-    assert binary.is_file(), "run `cargo build --release`, or set HEADWATER_BIN"
-    asyncio.run(run(binary, folder, plan))
+    asyncio.run(run(binary(), folder, plan))
     return load(folder)
 
 
