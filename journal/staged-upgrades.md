@@ -37,6 +37,7 @@ A fault run killed one of a group's machines within a second of the switch. The 
 But an `exec` restores no disk. So the old program now leaves the position of its log in the environment, and a new one that finds its log there needs only one mate.
 
 The first version ran any program in the folder whose name had its hash. A model reader saw that a backup which others can write would then give the keys away. The hash is now keyed.
+That made a new fuel key disown the program, so a node now also names it under each key that it is given.
 
 The running node's check failed with no message in every test. The child had inherited the variable by which a test network's processes die with their parent.
 

@@ -28,7 +28,7 @@ pub struct Membership {
     pub addresses: watch::Sender<Addresses>,
     pub names: watch::Sender<Vec<Option<String>>>,
     /// All that the settings have named since the start.
-    head_keys: watch::Sender<Vec<SecretKey>>,
+    keys: watch::Sender<Vec<NodeKeys>>,
     /// The manifest that numbers the members, and what the settings say of them.
     listing: Mutex<(Manifest, Directory)>,
 }
@@ -36,7 +36,7 @@ pub struct Membership {
 impl Membership {
     pub fn new(manifest: Manifest, seat: Manifest, directory: Directory) -> Arc<Self> {
         let agreed = watch::Sender::new(Arc::new(manifest.clone()));
-        let (manifest, (addresses, names, head_keys, is_exposed)) =
+        let (manifest, (addresses, names, keys, is_exposed)) =
             (watch::Sender::new(Arc::new(manifest)), <_>::default());
         let this = Self {
             manifest,
@@ -44,7 +44,7 @@ impl Membership {
             is_exposed,
             addresses,
             names,
-            head_keys,
+            keys,
             listing: Mutex::new((seat, directory)),
         };
         this.list(|_| {});
@@ -73,16 +73,22 @@ impl Membership {
         self.listing.lock().expect("a panic aborts the process").0.clone()
     }
 
-    pub fn add_key(&self, key: &SecretKey) {
-        self.head_keys.send_modify(|all| {
-            all.retain(|it| it.public() != key.public());
-            all.push(key.clone());
+    pub fn add_keys(&self, keys: NodeKeys) {
+        let public = |it: &NodeKeys| (it.head.public(), it.fuel.public());
+        self.keys.send_modify(|all| {
+            all.retain(|it| public(it) != public(&keys));
+            all.push(keys);
         });
+    }
+
+    pub fn fuel_keys(&self) -> Vec<SecretKey> {
+        self.keys.borrow().iter().map(|it| it.fuel.clone()).collect()
     }
 
     /// The present one first, and then any that is to come. One that was replaced is left out.
     pub fn head_keys(&self) -> Vec<SecretKey> {
-        let (seat, mut all) = (self.seat(), self.head_keys.borrow().clone());
+        let (seat, mut all) =
+            (self.seat(), Vec::from_iter(self.keys.borrow().iter().map(|it| it.head.clone())));
         let is_present = |key: &SecretKey| seat.member_of(&key.public()).is_some();
         all.retain(|key| is_present(key) || seat.first_with(&key.public()).is_none());
         all.reverse();
@@ -148,7 +154,7 @@ impl Preparer {
         if let Some(keys) = next_keys.clone() {
             self.require_fuel(&next, &keys).await?;
             require_at_mates(setup.config.group.as_ref(), &next, keys.head.public()).await?;
-            self.membership.add_key(&keys.head);
+            self.membership.add_keys(keys.clone());
             let _ = self.inputs.send(Event::Keys(Box::new(keys)).into()).await;
         }
         if let Some(keys) = next_keys.or(Some(keys).filter(is_listed)) {

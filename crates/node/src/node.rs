@@ -99,10 +99,9 @@ async fn start(
     let membership = Membership::new(manifest.clone(), seat.clone(), directory);
     let listed = config.group.as_ref().map(|group| group.nodes.clone());
     let (new_nodes, nodes) = watch::channel(listed.unwrap_or_default());
-    [&head_key]
-        .into_iter()
-        .chain(next_keys.as_ref().map(|it| &it.head))
-        .for_each(|key| membership.add_key(key));
+    membership
+        .add_keys(headwater_head::NodeKeys { head: head_key.clone(), fuel: fuel_key.clone() });
+    next_keys.iter().for_each(|keys| membership.add_keys(keys.clone()));
     let (inputs, input_queue) = mpsc::channel(INPUT_CAPACITY);
     let (file, listed, to_core) = (path.clone(), membership.clone(), inputs.clone());
     let network = tokio::runtime::Handle::current();
@@ -110,7 +109,7 @@ async fn start(
         let setup = Setup::load(&file)?;
         listed.set_directory(setup.directory);
         if let Some(keys) = setup.next_keys {
-            listed.add_key(&keys.head);
+            listed.add_keys(keys.clone());
             let (to_core, event) =
                 (Inputs::clone(&to_core), headwater_head::Event::Keys(Box::new(keys)));
             network.spawn(async move { _ = to_core.send(event.into()).await });
@@ -219,7 +218,8 @@ async fn start(
     }
 
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
-    let staging = Staging::start(release(), programs, path.clone(), fuel_key);
+    let keys = membership.clone();
+    let staging = Staging::start(release(), programs, path.clone(), move || keys.fuel_keys());
     let upgrader = Upgrader::new(staging, config.clone(), membership.clone(), nodes, calls.clone());
     let outlets = Outlets {
         release_calls: upgrader.start(),

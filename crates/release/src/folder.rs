@@ -81,7 +81,9 @@ impl Folder {
         draft.persist(&program.path).with_context(unwritable)?;
         File::open(&self.0)?.sync_all().with_context(unwritable)?;
         let agreed = self.agreed();
-        self.remove_if(|it| *it != program && Some(&it.release) > agreed.as_ref())?;
+        self.remove_if(|it| {
+            *it != program && (Some(&it.release) > agreed.as_ref() || it.release == program.release)
+        })?;
         Ok(program)
     }
 
@@ -109,7 +111,7 @@ impl Folder {
         let complain = |why: &anyhow::Error| {
             tracing::error!("the head has gone over to release {}, but {why:#}", program.release);
         };
-        program.require_sound(fuel).await.inspect_err(complain).ok()?;
+        program.require_sound(std::slice::from_ref(fuel)).await.inspect_err(complain).ok()?;
         let folder = self.clone();
         if spawn_blocking(move || folder.count_try()).await.ok()? > MOST_TRIES {
             tracing::error!(

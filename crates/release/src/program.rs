@@ -39,12 +39,34 @@ impl Program {
         Some(Self { release, hash, path, legacy: None })
     }
 
+    /// Fails unless it has the name that one of these keys gives it. It then gets those of the others
+    /// too, and so outlasts a change of the fuel key.
+    pub(crate) async fn mark(&self, fuel_keys: &[SecretKey]) -> Result<()> {
+        let (folder, mut names) = (self.path.with_file_name(""), Vec::new());
+        for key in fuel_keys {
+            let hash = hash_of(self.path.clone(), &self.release, key).await?;
+            names.push(Self::new(&folder, self.release.clone(), hash).path);
+        }
+        let path = self.path.clone();
+        let link = move || {
+            let is_marked = names.iter().any(|name| name.exists());
+            ensure!(
+                is_marked,
+                "it is damaged, or was staged with another fuel key: stage it again"
+            );
+            for name in names.iter().filter(|name| !name.exists()) {
+                // The file may be root's, which others cannot link to.
+                std::os::unix::fs::symlink(path.file_name().unwrap_or_default(), name)?;
+                File::open(&folder)?.sync_all()?;
+            }
+            Ok(())
+        };
+        spawn_blocking(link).await?
+    }
+
     /// Fails unless it is undamaged, and could take this process's place.
-    pub(crate) async fn require_sound(&self, fuel: &SecretKey) -> Result<()> {
-        ensure!(
-            hash_of(self.path.clone(), &self.release, fuel).await? == self.hash,
-            "it is damaged, or was staged with another fuel key: stage it again"
-        );
+    pub(crate) async fn require_sound(&self, fuel_keys: &[SecretKey]) -> Result<()> {
+        self.mark(fuel_keys).await?;
         let mut command = Command::new(&self.path);
         output_of(command.args(std::env::args_os().skip(1)).arg("--help")).await.map(drop)
     }

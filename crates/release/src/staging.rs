@@ -36,14 +36,23 @@ pub struct Staging {
 
 impl Staging {
     /// `target` is what a program must pass its check of.
-    pub fn start(own: Release, folder: Folder, target: PathBuf, fuel: SecretKey) -> Arc<Self> {
+    pub fn start(
+        own: Release,
+        folder: Folder,
+        target: PathBuf,
+        fuel_keys: impl Fn() -> Vec<SecretKey> + Send + 'static,
+    ) -> Arc<Self> {
         let (staged, agreement, successor, switching) = Default::default();
         let this = Arc::new(Self { own, folder, staged, agreement, successor, switching });
-        tokio::spawn(this.clone().keep_looking(target, fuel));
+        tokio::spawn(this.clone().keep_looking(target, fuel_keys));
         this
     }
 
-    async fn keep_looking(self: Arc<Self>, target: PathBuf, fuel: SecretKey) -> Result<()> {
+    async fn keep_looking(
+        self: Arc<Self>,
+        target: PathBuf,
+        fuel_keys: impl Fn() -> Vec<SecretKey>,
+    ) -> Result<()> {
         let this = self.clone();
         let tidy = move || {
             this.agreement.send_replace(this.folder.agreement());
@@ -52,7 +61,16 @@ impl Staging {
         };
         spawn_blocking(tidy).await?;
         let (mut seen, mut next_check) = (None, Instant::now());
+        let mut marked_for = 1;
         while Arc::strong_count(&self) > 1 {
+            let keys = fuel_keys();
+            if std::mem::replace(&mut marked_for, keys.len()) < keys.len() {
+                let folder = self.folder.clone();
+                for program in spawn_blocking(move || folder.programs()).await?.unwrap_or_default()
+                {
+                    let _ = program.mark(&keys).await;
+                }
+            }
             let this = self.clone();
             let newest = move || {
                 let program =
@@ -66,7 +84,7 @@ impl Staging {
             }
             if let Some((_, program)) = found.filter(|_| Instant::now() >= next_check) {
                 let checking = async {
-                    program.require_sound(&fuel).await?;
+                    program.require_sound(&keys).await?;
                     check(&program.path, &target).await
                 };
                 let flaw = checking.await.err().map(|why| format!("{why:#}"));
@@ -119,5 +137,33 @@ impl Staging {
         let mut named = self.successor.subscribe();
         let named = named.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         named.expect("the sender is in `self`")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::words::Question;
+
+    #[tokio::test]
+    async fn a_program_outlasts_a_change_of_the_fuel_key_and_is_no_good_with_a_third() {
+        let (data, own) = (tempfile::tempdir().unwrap(), crate::with_protocol(1));
+        let (folder, binary) = (Folder(data.path().into()), data.path().join("next"));
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        std::fs::write(&binary, "#!/bin/sh\necho release 99.0.0+9 is good").unwrap();
+        folder.stage(&binary, &binary, &own, &key(2)).await.unwrap();
+
+        let staging =
+            Staging::start(own.clone(), folder.clone(), binary, move || vec![key(1), key(2)]);
+        staging.staged.subscribe().wait_for(Option::is_some).await.unwrap();
+        let question = Question {
+            head: Default::default(),
+            release: "99.0.0+9".into(),
+            nonce: Default::default(),
+        };
+        staging.switch(Agreement { question, signatures: Vec::new() }).await.unwrap();
+        for seed in 1..=3 {
+            assert_eq!(folder.successor(&own, &key(seed)).await.is_some(), seed < 3);
+        }
     }
 }

@@ -80,7 +80,7 @@ impl Tower {
                 release,
                 headwater_release::Folder(data.clone()),
                 data,
-                fuel_key,
+                move || vec![fuel_key.clone()],
             ),
         })
     }
