@@ -89,6 +89,12 @@ Each run passed the audit. The last refused one transfer, for a reason that was 
 So a head of 8 missed the aim twice, and a quiet machine has yet to show why. The first run stalled at the turn, and its logs were not kept. A joiner that is not yet level would explain that.
 In the other two, links and recovery took a member 56 and 37 ms. The last had a p99 of 1,066 ms in the second of the turn, and its longest wait 8 s later.
 
+Reading the code then gave two causes that grow with the state:
+
+- The turn did not wait for the joiner, which had 10 blocks, less up to 3 s until it next dialled. Guards now hold the `Amend` back until it is level.
+  Holding the *approval* back instead would be as simple, but one member could then show the state to a firm that the others never accept.
+- The turn listed a pending checkpoint into memory, though a join changes no record unless the joiner owns something. It now skips that. A departure still pays it.
+
 ## What is left
 
 1. A member that leaves still answers reads, and any member still streams certificates. During an amendment those are only as good as a member that stays.
