@@ -142,7 +142,7 @@ impl Workload {
         for group in &mut workload.heads {
             group.rate_scale *= scale;
             group.entries = scaled(group.entries);
-            group.owners.iter_mut().for_each(|keys| *keys = scaled(*keys));
+            group.owners.iter_mut().for_each(|keys| *keys = scaled(*keys).max(group.assets));
         }
         let scale_subs = |subs: &mut u32| *subs = (f64::from(*subs) * scale).ceil() as u32;
         workload.wallets.iter_mut().for_each(|it| scale_subs(&mut it.sub_accounts));
