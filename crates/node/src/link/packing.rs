@@ -10,7 +10,7 @@ use super::frame::LENGTH_BYTES;
 /// Set in the length of a packed frame, whose body starts with the length that it unpacks to.
 pub const PACKED: u32 = 1 << 31;
 const LEAST_BYTES: usize = 16 << 10;
-/// So a few bytes on a link never take much memory.
+/// So a few bytes on a link never take much memory, and the zeros of an audition's ballast stay heavy.
 const MOST_RATIO: usize = 4;
 
 /// Returns the frame as it is, if it is light or does not pack as transfers do.
