@@ -14,7 +14,7 @@ alive that had been started together, as each waited 10 s for the next.
 
 | 300 nodes, one run each, sampled every 5 s | Before | After |
 |---|---|---|
-| Threads while trading | 4,139 to 4,576 | 1,538 to 1,895 |
+| Threads while trading | 4,139 to 4,576 | 1,538 to 1,675 |
 | At most | 4,576 | 2,188, at the start |
 | Private memory while trading | 2,120 MiB | 1,870 MiB |
 | Cores in use | 1.27 | 1.55 |

@@ -25,9 +25,9 @@ use crate::timing::{AUDITION_AGAIN_US, AUDITION_US, LAG_PERIOD_US, LAG_PING_US, 
 
 /// One hiccup spoils two periods at most.
 const LAGGING_PERIODS: u32 = 3;
-/// An overloaded leader works in bursts, and its sockets take megabytes at once. Any follower could
-/// double a lull, so what the leader uses is also measured over this many.
-const USAGE_PERIODS: u64 = 10;
+/// Sockets take megabytes at once, and then nothing while a full link sends those. So what a leader
+/// sends is measured over this many.
+const SENDING_PERIODS: u64 = 10;
 /// A follower must manage this many times the leader's work, with this fraction of its wait.
 const WORK_FACTOR: u64 = 2;
 const WAIT_FRACTION: u64 = 4;
@@ -96,8 +96,8 @@ pub(crate) struct Lag {
     pings: u64,
     waited_us: u64,
     streak: Option<Streak>,
-    /// What it had used at the end of each of the last periods, and when that was.
-    used: VecDeque<(Usage, u64)>,
+    /// What it had sent at the end of each of the last periods, and when that was.
+    sent: VecDeque<(u64, u64)>,
     /// The last audition, when it began, and the wait that it has to beat.
     asked: Option<(Work, u64, u64)>,
 }
@@ -150,18 +150,22 @@ impl Lag {
 
     /// Returns what a follower should now try to do.
     pub fn on_used(&mut self, now: Usage, now_us: u64) -> Option<Work> {
-        self.used.push_back((now, now_us));
-        self.used.retain(|(_, at_us)| now_us <= at_us + USAGE_PERIODS * LAG_PERIOD_US);
+        self.sent.push_back((now.sent_bytes, now_us));
+        self.sent.retain(|(_, at_us)| now_us <= at_us + SENDING_PERIODS * LAG_PERIOD_US);
         let (then, then_us) = *self.streak.as_mut()?.used.get_or_insert((now, now_us));
         let streak = self.streak.take_if(|it| it.periods >= LAGGING_PERIODS && then_us < now_us)?;
-        let since = |(then, then_us): (Usage, u64), of: fn(&Usage) -> u64| {
-            of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US
-                / (now_us - then_us).max(1)
+        let scaled = |of: fn(&Usage) -> u64| {
+            of(&now).saturating_sub(of(&then)) * WORK_FACTOR * AUDITION_US / (now_us - then_us)
         };
-        let most = |of| since((then, then_us), of).max(since(self.used[0], of));
-        let (processor_us, bytes) = (most(|it| it.processor_us), most(|it| it.sent_bytes));
-        let work = Work { processor_us, bytes, is_toward_peers: streak.is_toward_peers };
-        let is_possible = since((then, then_us), |it| it.voting_thread_us) < AUDITION_US
+        let (sent_bytes, since_us) = self.sent[0];
+        let lately = now.sent_bytes.saturating_sub(sent_bytes) * WORK_FACTOR * AUDITION_US
+            / (now_us - since_us).max(1);
+        let work = Work {
+            processor_us: scaled(|it| it.processor_us),
+            bytes: scaled(|it| it.sent_bytes).max(lately),
+            is_toward_peers: streak.is_toward_peers,
+        };
+        let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
             && work.bytes <= AUDITION_PINGS * MOST_BALLAST_BYTES;
         // Each audition adds to the load.
         let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
