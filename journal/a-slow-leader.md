@@ -58,8 +58,13 @@ A leader now logs why it stops. We overloaded uploads of 100 Mbit/s with all nin
 We found one way for that to happen, by reading. The leader's bytes were counted as sockets took them, over 600 ms, and a socket takes megabytes at once and then nothing while it drains.
 A follower easily doubles such a lull, and the rule that repeats an audition when the bytes have halved picked just those lulls. The count now covers 3 s too, and the higher rate applies. A unit test has such bursts.
 
+**That did not end it:** 1 of 60 auditions was still won. On one core the processor is short, not the link, and a spinning follower can get twice a leader's share by luck.
+"Measure a lagging leader's processor time over three seconds too" gave 0 of 71, which is too few to tell apart. But a leader that ran for a fifth of the time then stayed for 6.3 s in one run
+on busy cores, where 1.6 s had been measured, so we took it out. A needless hand-over costs under 0.1 s on a calm head, and that node is not chosen again for slowness within 30 s.
+
 ## What is left
 
 - A download that is thin only from other firms shows in `lateness`, but causes no hand-over. Nor does a thin upload of a member that has no transfers of its own.
+- Nodes that compete for one overloaded processor now and then hand over for nothing.
 - A slower processor that gets as much time is not noticed.
 - A slow leader hands over its queue too, so the longest wait is near the time to the hand-over.

@@ -21,7 +21,6 @@ That no id is paid twice is still demanded with no exception. The allowances and
 | `crowds.rs` | Strangers sweep while a wallet runs. A stranger's gap at a standby, or at an idle former address. |
 | `reuses.rs` | A thief sweeps under a running wallet. Disowning a sweep back frees its id. |
 | The process tests' `keys.rs` | A withdrawal that is resent with a new `to` conflicts. The conflict of the ended ids' cursor has only a unit test. |
-| `group_closes.rs` | The count of a stall outlasts restarts and leaves out downtime. A close after a recovered wipe. Four stories lost their mutants, and a deadline of 20 blocks became the grace plus 12. |
 
 `stops.rs` and the parts of `tests.rs` that were read are as strict as before.
 
@@ -30,7 +29,7 @@ That no id is paid twice is still demanded with no exception. The allowances and
 | Work | What is missing | Details |
 |---|---|---|
 | The main job's wait | p99 is 2.8 times the prototype's, mostly from slower syncs. A lone transfer is slower than in 0.7.0, and so was a saturated head's median. | [a-shell-for-beats](a-shell-for-beats.md), [beats](beats.md) |
-| Groups | Their p99 is 1.9 to 2.5 times that of lone members, and their peak 60%. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md), [a-slow-leader](a-slow-leader.md) |
+| Groups | On one machine their p99 is about three times that of lone members, and their peak 69%. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md), [a-slow-leader](a-slow-leader.md) |
 | The peak | Rate, bytes, memory and the restart all miss. No run was made on many machines. | [twice-the-peak](twice-the-peak.md), [a-leaner-executor](a-leaner-executor.md) |
 | The wallet | It has had no speed work. Swaps reach 3,900 a second, and webhooks have no batches. There are no bulk withdrawals. | [trades-in-the-wallet](trades-in-the-wallet.md) |
 | Amendments | A join among 8 members waited up to 4 s on a busy machine, and once refused a transfer. Staged upgrades and the successor are not begun. | [amendments](amendments.md) |
