@@ -152,8 +152,9 @@ impl<'a> Feed<'a> {
         // A hint may be of the account's own payments, so the next one is not asked for at once.
         let mut hinted = None;
         loop {
+            let follows = Instant::now() < deadline;
             let turn = READS.acquire().await?;
-            let mut page = members.ask(|node| self.page(node, places)).await?;
+            let mut page = members.ask(|node| self.page(node, places, follows)).await?;
             let mut onward = places.clone();
             onward.advance(sources, page.next);
             if page.payments.is_empty()
@@ -210,12 +211,12 @@ impl<'a> Feed<'a> {
         };
         let page = timeout(SECOND_OPINION_PATIENCE, async {
             members.status_of(other).await?;
-            self.page(members.node(other), places).await
+            self.page(members.node(other), places, false).await
         });
         page.await.ok()?.ok().filter(|page| !page.payments.is_empty())
     }
 
-    async fn page(&self, node: Node, places: &Places) -> Result<Page> {
+    async fn page(&self, node: Node, places: &Places, follows: bool) -> Result<Page> {
         let (present, members) = (&address_of(self.party), &self.service.core.members);
         let formers = self.sources.iter().map(|it| it.0).filter(|it| it != present);
         let formers: Vec<_> = formers.chain(self.left_out.iter().copied()).collect();
@@ -228,7 +229,7 @@ impl<'a> Feed<'a> {
                 true => (self.party, self.account.since),
                 false => (self.part.of(address.account()), self.account.former_since),
             };
-            let depth = Depth { since, can_check: false };
+            let depth = Depth { since, can_check: false, follows };
             let feed = members.verifier.feed(&node, (party, self.lens), from, depth).await?;
             if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
                 Err(Error::from(of_other_head()))?;

@@ -245,8 +245,10 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
             Ok(Event::Links(members.ask(ask).await?))
         }
         Question::Spends { of, first, since, can_check } => {
-            let (party, depth) =
-                ((Party::Address(of.account), Lens::of(Asset::COIN)), Depth { since, can_check });
+            let (party, depth) = (
+                (Party::Address(of.account), Lens::of(Asset::COIN)),
+                Depth { since, can_check, follows: false },
+            );
             let read =
                 |it| async move { verifier.feed(&it, party, Cursor::start_of(first), depth).await };
             Ok(Event::Spends(match members.ask(read).await {

@@ -1,6 +1,6 @@
 //! Rule 11: the head's rounds have each order at most once, just as it was given, and as callers heard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
@@ -122,10 +122,18 @@ impl Books {
         let (orders, workload) = (&firms.orders.all, &stage.workload);
         let (survivors, has_ended) = (workload.survivors(0), workload.stops_us(0).is_some());
         let some = orders.iter().enumerate().step_by(orders.len().div_ceil(BALANCES).max(1));
+        // After an overload, a wallet goes on paying these past the rounds that were read.
+        let is_open = |(order, outcome): &(&Order, &parking_lot::Mutex<_>)| {
+            let super::Outcome { legs: [first, second], .. } = *outcome.lock();
+            let awaits_taker = order.legs() > 1 && first.saved.is_some();
+            first.final_us.is_none() || (awaits_taker && second.final_us.is_none())
+        };
+        let open = orders.iter().zip(&firms.outcomes).filter(|it| !has_ended && is_open(it));
+        let unsettled: BTreeSet<_> = open.flat_map(|it| [it.0.from, it.0.to]).collect();
         let mut statements = 0;
         for (number, &Order { from, asset, amount, .. }) in some {
             let firm = &firms.all[usize::from(from.firm)];
-            if !survivors.contains(&firm.member.member) {
+            if unsettled.contains(&from) || !survivors.contains(&firm.member.member) {
                 continue;
             }
             let (service, sub) = (firm.service()?, Some(from.sub).filter(|it| *it > 0));

@@ -117,3 +117,32 @@ impl ForOrders {
         self.words.extend(words);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{channel, sync_channel};
+
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::journal::tests::task;
+
+    #[test]
+    fn kept_tasks_replace_only_those_of_earlier_batches_in_the_same_sync() {
+        let ((batches, waiting), (log, written)) = (sync_channel(3), channel());
+        for (kept, id) in [(None, "ended"), (Some(vec![task("kept")]), "new"), (None, "later")] {
+            let effects = Effects { tasks: vec![task(id)], ..Effects::default() };
+            batches.send(ForOrders { kept, effects, words: Vec::new() }).unwrap();
+        }
+        drop(batches);
+        let keeper = Box::new(move |kept: Option<&[Task]>, effects: &Effects| {
+            Ok(log.send([kept.unwrap(), &effects.tasks].concat()).is_ok())
+        });
+        let (transfers, questions) = (unbounded_channel().0, unbounded_channel().0);
+        let (outlets, is_full) =
+            (Outlets { transfers, questions, caught: <_>::default() }, false.into());
+        write_orders(keeper, waiting, &is_full, outlets).unwrap();
+        assert_eq!(Vec::from_iter(written), [["kept", "new", "later"].map(task)]);
+        assert!(is_full.into_inner());
+    }
+}

@@ -8,7 +8,7 @@ mod seal;
 mod store;
 mod tables;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};

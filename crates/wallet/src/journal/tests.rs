@@ -11,7 +11,7 @@ fn open(folder: &Path) -> Result<(Journal, Contents)> {
     Journal::open(folder, HEAD, &[])
 }
 
-fn task(id: &str) -> Task {
+pub fn task(id: &str) -> Task {
     Task {
         key: IdHash::of(id),
         id: id.into(),
@@ -150,6 +150,19 @@ fn orders_outlast_the_rewriting_of_their_file() {
     let (_, contents) = open(folder.path()).unwrap();
     assert!(!contents.may_have_forgotten);
     assert_eq!((contents.tasks, contents.damage), (vec![task("kept"), task("later")], vec![]));
+}
+
+#[test]
+fn a_file_of_orders_that_has_grown_ahead_has_them_all_and_no_damage() {
+    let (folder, _) = used_journal();
+    let (mut journal, Contents { mut tasks, .. }) = open(folder.path()).unwrap();
+    tasks.extend((0..300).map(|number| task(&number.to_string())));
+    tasks[1..].chunks(1).for_each(|it| journal.append(it).unwrap());
+    drop(journal);
+    let bytes = fs::read(folder.path().join(ORDERS_FILE)).unwrap();
+    assert!(bytes.ends_with(&[headwater_book::order_log::PADDING; 1000]));
+    let (_, contents) = open(folder.path()).unwrap();
+    assert_eq!((contents.tasks, contents.damage), (tasks, vec![]));
 }
 
 #[test]

@@ -92,7 +92,7 @@ async fn statement(
     };
 
     let _turn = READS.acquire().await;
-    let depth = Depth { since: service.accounts[name].since, can_check: false };
+    let depth = Depth { since: service.accounts[name].since, can_check: false, follows: false };
     let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
     // A line depends on all of its transfer's movements, and `from` may be among them.
     let start = Cursor::start_of(from.snapshot);

@@ -21,7 +21,9 @@ use crate::Node;
 use crate::cursors::read_through;
 
 /// A page ends with the round that gives it this many, so that a reader who is behind walks little twice.
-const PAGE_MOVEMENTS: usize = MAX_LIMIT;
+const PAGE_MOVEMENTS: usize = 2 * MAX_LIMIT;
+/// So many in the rounds at hand make a page for a reader that [`Depth::follows`].
+const EARLY_MOVEMENTS: usize = 64;
 /// While a party is busy, so many rounds are read without asking which of them concern it.
 const UNNAMED_ROUNDS: u64 = 64;
 const PARALLEL_READS: usize = 4;
@@ -40,6 +42,8 @@ pub struct Depth {
     pub since: u64,
     /// The reader would notice.
     pub can_check: bool,
+    /// The reader waits for news, so it would rather have some now than hear that they are all.
+    pub follows: bool,
 }
 
 /// All that an address did in some rounds.
@@ -64,9 +68,9 @@ impl Verifier {
         // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
         let is_early = async || anyhow::Ok(depth.since <= self.newest_header(client).await?.number);
         let mut feed = if is_own || (depth.can_check && !self.reads_all) {
-            self.named_rounds(client, (party, lens), start..=u64::MAX).await?
+            self.named_rounds(client, (party, lens), start..=u64::MAX, depth).await?
         } else if start <= depth.since && is_early().await? {
-            self.named_rounds(client, (party, lens), start..=depth.since).await?
+            self.named_rounds(client, (party, lens), start..=depth.since, depth).await?
         } else {
             self.every_round(client, party, start).await?
         };
@@ -107,6 +111,7 @@ impl Verifier {
         client: &Client,
         (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
+        enough: usize,
     ) -> Result<Feed> {
         let (through, last) = (wanted.start() - 1, *wanted.end());
         let mut feed = Feed { movements: Vec::new(), through, end: None, is_far_behind: false };
@@ -122,7 +127,8 @@ impl Verifier {
             let mut rounds = near.flat_map(|it| self.recent.run(it..=it));
             rounds.any(|it| lens.movements(&it.applied, party).next().is_some())
         };
-        if add(&mut feed, self.recent.run(wanted)) && is_busy(feed.through) {
+        add(&mut feed, self.recent.run(wanted));
+        if feed.movements.len() < enough && is_busy(feed.through) {
             let (end, is_all) = end_of(client).await?;
             let most = end.min(last).min(feed.through + UNNAMED_ROUNDS);
             while feed.through < most
@@ -139,10 +145,12 @@ impl Verifier {
         client: &Client,
         (party, lens): (Party, Lens),
         wanted: RangeInclusive<u64>,
+        depth: Depth,
     ) -> Result<Feed> {
+        let enough = if depth.follows { EARLY_MOVEMENTS } else { PAGE_MOVEMENTS };
         let last = *wanted.end();
-        let first = self.while_busy(client, (party, lens), wanted).await?;
-        if first.end.is_some() || first.movements.len() >= PAGE_MOVEMENTS {
+        let first = self.while_busy(client, (party, lens), wanted, enough).await?;
+        if first.end.is_some() || first.movements.len() >= enough {
             return Ok(first);
         }
         let (mut found, next) = (first.movements, first.through + 1);
