@@ -100,7 +100,7 @@ No cost shows above the noise. In that workload each account has one asset, so i
 ## What is left
 
 1. Bulk withdrawals. A head still makes about 1,000 withdrawals an hour.
-2. End a page of the wallet's feed once the rounds at hand fill it, with no question to the member (`named_rounds`). Then take both measurements on a quiet machine.
+2. The feed was the limit, and [is mended](a-faster-wallet.md). `workloads/wallet-swaps.toml` has taken the example's place.
 3. The wallets' large simulator, with its thieves, changes of key and next heads, makes no trades. Only the small market world does.
 4. A wallet's status, metrics and list of sub-accounts show only the coin. `/v1/balances` has the rest.
 5. A member that hides lapsed offers delays their return until the wallet uses another.

@@ -20,7 +20,6 @@ That no id is paid twice is still demanded with no exception. The allowances and
 | The wallets' `mod.rs` | A fresh wallet cancels while an informed one gets the order. |
 | `crowds.rs` | Strangers sweep while a wallet runs. A stranger's gap at a standby, or at an idle former address. |
 | `reuses.rs` | A thief sweeps under a running wallet. Disowning a sweep back frees its id. |
-| The process tests' `keys.rs` | A withdrawal that is resent with a new `to` conflicts. The conflict of the ended ids' cursor has only a unit test. |
 
 `stops.rs` and the parts of `tests.rs` that were read are as strict as before.
 
@@ -31,7 +30,7 @@ That no id is paid twice is still demanded with no exception. The allowances and
 | The main job's wait | p99 is 2.8 times the prototype's, mostly from slower syncs. A lone transfer is slower than in 0.7.0, and so was a saturated head's median. | [a-shell-for-beats](a-shell-for-beats.md), [beats](beats.md) |
 | Groups | On one machine their p99 is about three times that of lone members, and their peak 69%. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md), [a-slow-leader](a-slow-leader.md) |
 | The peak | Rate, bytes, memory and the restart all miss. No run was made on many machines. | [twice-the-peak](twice-the-peak.md), [a-leaner-executor](a-leaner-executor.md) |
-| The wallet | It has had no speed work. Swaps reach 3,900 a second, and webhooks have no batches. There are no bulk withdrawals. | [trades-in-the-wallet](trades-in-the-wallet.md) |
+| The wallet | Its wait, its rate from many sub-accounts, and rebuilding a journal miss their aims. | [a-faster-wallet](a-faster-wallet.md) |
 | Amendments | A join among 8 members waited up to 4 s on a busy machine, and once refused a transfer. Staged upgrades and the successor are not begun. | [amendments](amendments.md) |
 | Age | Kept balances, filling in from peers, an audited hour, and the cost to the main job. | [the-ledgers-start](the-ledgers-start.md), [feed-readers](feed-readers.md), [volumes](volumes.md) |
 
@@ -68,6 +67,6 @@ A process test assumed that a process has stopped once `SIGSTOP` is sent, which 
 - The simulator removes eight of the nine rules of offers again, and catches each within a second. Only `one-price-for-two-offers` had made that test slow. A format test has that one.
 - The stories of a late sweep had lost the sweep in several transfers. Putting that back showed that the new feed stopped at the first transfer, which is fixed.
 
-Two gaps remain. Those stories no longer sample the feed while a wallet catches up, and no process test runs the service's filter for a late sweep.
+One gap remains: those stories no longer sample the feed while a wallet catches up.
 
 `a_node_settles_once_the_store…` once timed out on a saturated machine, because [its premise did not always hold](volumes.md#under-faults).

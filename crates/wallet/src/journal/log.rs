@@ -40,7 +40,9 @@ impl Log {
     pub fn write<T: Item>(path: &Path, head: HeadId, items: &[T]) -> Result<Self> {
         let is_own = Self::read::<T>(path)?.head.is_some();
         make_way(path, || is_own)?;
-        Self::replacing(path, head, items)
+        let log = Self::replacing(path, head, items)?;
+        // Most of these may have ended, so a file that is often opened must still become full.
+        Ok(Self { room: GROWTH_BYTES.saturating_sub(log.end as usize), ..log })
     }
 
     /// The same for the file that it has open.
