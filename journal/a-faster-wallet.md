@@ -56,6 +56,8 @@ These come from profiles of single runs on a busy Zen 5, as shares of the engine
 | 3 | A purse keeps what is on its way in a queue, and not in a map of counts. | 8%. |
 | 3 | Callers hash their ids, and the cache's thread keeps who waits. | 8%. Step 3 gave 8.5 µs, and about 16 µs from sub-accounts. |
 | 3 | A page of a book has at most some 12,000 links. | From 130,000 to 166,000. |
+| 4 | The rounds of a page are decoded on several threads. | Not measured alone. |
+| 5 | A reader that waits gets what is at hand, with no barrier, and a page is twice as long. | It came after the figures above, and aims at the p99 of swaps. |
 
 ## Turned down
 
@@ -80,7 +82,7 @@ These come from profiles of single runs on a busy Zen 5, as shares of the engine
 |---|---|---|---|
 | Python: sub-accounts opened, and paid, a second | 6,200, 4,200 | 134,000, 10,900 | It parsed each address in a wallet's replies, for 160 µs. It now does so when asked for its parts. |
 | TypeScript: paid, and credited, a second | 8,700, 18,100 | 18,300, 43,200 | Every reply went through an exact parser. Now only one with a number of 16 digits does. |
-| `pay --id`, in ms | 127 | PAYID | It slept 100 ms while its engine caught up. |
+| `pay --id`, in ms | 127 | 43 | It slept 100 ms while its engine caught up. |
 
 ## What is left
 
