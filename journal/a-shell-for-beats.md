@@ -79,7 +79,7 @@ A wait is about four steps in both programs, so the step is what differs. The pr
 | Sign, send, and wait for the slowest peer | 1.9 | 1.2 | Mostly the spread of the sixteen syncs. A beat can also arrive while the thread is in a check. |
 | The step | 4.2 | 1.95 | A step twice as long also has twice the transfers. |
 
-What to try next, in order. None of it has been timed.
+These were our guesses at what to try next. [A later entry](what-a-step-waits-for.md) has the results.
 
 1. Write less beside the log. Segments are recycled only once two checkpoints have passed, so short runs pay for zeros throughout. Time the whole of `busy-head.toml` first.
 2. Start the sync before the votes are checked. Checking them eight at a time cut that stage to 0.30 ms, but we timed that only together with more streaming, and the pair gained nothing.
