@@ -84,6 +84,7 @@ Rounds that an old release left open are finished by one module, which goes by w
 
 - The log's index worked out where transfers lie from the size of a parcel's fields. The new signature has another size by itself than in a parcel, so every look-up failed.
 - The simulator's liar with a low height had relied on its core sealing rounds that it could not run. Our stand-in for that gave members different seals, and two such liars echoed each other's for ever.
+  Its greetings still had the true seals, which a change of timing showed later. That is the lie of two runs, for which an honest member is named too.
 - A process test seemed to show a watchtower losing a dispute, in 3 of 6 runs. The test made its vault hang while the watchtower was still creating that file, so the pipe
   was set aside. The disk then failed at once, which ends a connection, and the test does not dial again as a member does. Waiting for the first try to end still failed 1 run of 9,
   as the watchtower keeps trying. The test now checks that the pipe has stayed.

@@ -208,6 +208,14 @@ impl World {
                 }
                 vec![Message::Certificates(old.into_iter().map(Arc::new).collect())]
             }
+            (Lie::LowHeight, Message::Parcel { member, mut parcel, is_bulk, best })
+                if usize::from(member) == self.nodes[node].member
+                    && self.is_made_up(node, parcel.seal.round, false) =>
+            {
+                (parcel.seal, parcel.chunks) = (made_up_seal(parcel.seal.round), Vec::new());
+                parcel.signature = parcel.seal.signed_by(self.heads[head].id, &self.head_key(node));
+                vec![Message::Parcel { member, parcel, is_bulk, best }]
+            }
             (Lie::InRecovery, Message::Parcel { member, mut parcel, is_bulk, best }) => {
                 if usize::from(member) == self.nodes[node].member {
                     parcel.seal.clock_ms ^= 1;
