@@ -44,6 +44,7 @@ The first 5,919 seeds had 60 failures. About half were a look at a thief's payme
 | `stopped` in a settled head stayed after history had turned up. | It is kept as `head_settled` with a doubt, like any other ending. |
 | A take-over during the start made a wallet skip asking for its gaps. | A gap stays on the list until it has been asked for. |
 | A wallet that was barred for a former address stayed so until a restart, although the book had since adopted that address. | It weighs such a bar again after each adoption. |
+| A thief was first to adopt memos whose history was gone, so the wallet did not spend the old entries. An older wallet's payment was then saved after `stopped`. | Each journal that lacks some of an account's memos spends its entries once. |
 | A disowned link still set the time of a doubt, if another link adopted the same thing. | The earliest link that counts sets it. |
 | **A thief was first to adopt the firm's own memos, and the operator disowned that link.** A gap in those memos then counted no more, so an id that they had paid could be paid again. One seed in 190,000 found it (5,062,487), and two stories guard it. | A wallet adopts again what only disowned links adopt, and a gap in its own accounts' memos always counts. |
 

@@ -84,6 +84,8 @@ pub(crate) struct Progress {
     pub position: Position,
     /// Only for a book: the position and turn before the first links that are gone.
     pub whole: Option<(Position, u64)>,
+    /// Only for memos: this journal has spent all that the address had under an older wallet.
+    pub is_swept: bool,
     pub memos: Memos,
 }
 

@@ -39,6 +39,9 @@ impl<R: Rows> Engine<R> {
         if !self.end_earmarks()? || !self.flights.is_empty() {
             return Ok(false);
         }
+        for account in self.preparation.swept.clone() {
+            self.sources.edit(Source::Memos(self.scope(account))).is_swept = true;
+        }
         // First the books, as they may have adopted the rest.
         let mut adoptions: Vec<_> =
             self.listed().filter_map(|it| Some((it, self.adoption_of(it)?))).collect();
@@ -214,7 +217,13 @@ impl<R: Rows> Engine<R> {
             let progress = &self.sources[source];
             let has_unspent = progress.memos.earmarks.values().any(|it| it.fate == Fate::Unspent);
             let may_have_more = progress.memos.awaits_entries() || progress.gone_until_ms.is_some();
-            let needs_sweep = has_unspent || (may_have_more && !self.is_adopted(source));
+            // The adopter may have been a thief, who spent nothing, and only whole memos would show that.
+            let may_be_unswept = progress.gone_until_ms.is_some()
+                && !progress.is_swept
+                && self.has_key_of(account)
+                && !mutant("wallet-trusts-the-adopters-sweep");
+            let needs_sweep =
+                has_unspent || may_be_unswept || (may_have_more && !self.is_adopted(source));
             if !needs_sweep || !self.owns(account) {
                 self.stop_earmarked(source)?;
             } else if !self.has_key_of(account) {

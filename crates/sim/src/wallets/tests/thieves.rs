@@ -128,3 +128,28 @@ fn what_only_a_disowned_link_adopts_is_adopted_again() {
     let is_right = |it: &Reply| is_saved(it) || is_too_old(it);
     assert_needs("wallet-rests-on-disowned-links", Promise::W1, story, is_right);
 }
+
+#[test]
+fn a_thiefs_adoption_does_not_spare_a_payment_that_an_older_wallet_has_signed() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        let (account, output) = (world.address(MAIN), world.invoice("rent", 5));
+        let payment = world.earmark(&mut Past::default(), account, IdHash::of("rent"), &output)?;
+        world.lose_history();
+        world.upgrade()?;
+        let of = Scope { head: world.head.id, account };
+        world.link_as_thief(
+            account,
+            Note::Memos { of, heir: None, digest: None, vouches: Vouches::ALL },
+        )?;
+        world.serve(0)?;
+        let reply = world.cancel(0, "rent")?;
+        world.run_now(&payment.unwrap()).map(|_| reply)
+    };
+    assert_needs(
+        "wallet-trusts-the-adopters-sweep",
+        Promise::W2,
+        story,
+        has_ended(Unpaid::Stopped),
+    );
+}
