@@ -51,8 +51,12 @@ The first 5,919 seeds had 60 failures. About half were a look at a thief's payme
 I tried three ways to let a cancellation that turns up later replace a thief's payment that was read behind a gap: by turn, by a mark on the payment, and by reading the memos again.
 Each would also hide a real payment of an order that was sent again with a newer date, or of two books that are joined. So the payment stays, and that is a stated limit.
 
-Four of my own checks asked too much, in 14 of some 400,000 seeds. An older wallet's payment names no id once its earmark is gone. A thief's payment may give way to the firm's own.
+Five of my own checks asked too much, in 15 of some 900,000 seeds. An older wallet's payment names no id once its earmark is gone. A thief's payment may give way to the firm's own.
 A thief's payment can be read just before the gap is asked for again. And the payment that a link was to stop can overtake it.
+Last, where a thief's payment hides a cancellation of the head before, the resend reads `head_settled`.
+
+The simulator now also trades and withdraws in bulk. The last sweep, of 100,000 seeds in five runs from 9,000,000 to 9,400,000, failed only by that last check.
+Three earlier sweeps of 130,000 to 200,000 seeds each found a fault of the engine in a single seed, so longer sweeps may well find more.
 
 ## Stories that are told again
 

@@ -376,6 +376,9 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
+        // A thief's payment hides the first ending, and the date still shows that the order has failed.
+        let is_hidden =
+            why == Unpaid::Settled && self.wallets[wallet].disk.0.borrow().misled.contains(id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
@@ -414,7 +417,7 @@ impl World {
         self.paths.reach(path);
         require!(W2, is_true || invoice.forged == Some(true), "{id} is {why:?} for no reason");
         // Nothing tells it from an id that is new in this head.
-        let may_differ = invoice.is_forestalled() && !can_date;
+        let may_differ = (invoice.is_forestalled() && !can_date) || is_hidden;
         let told = *invoice.told.get_or_insert(why);
         require!(W2, told == why || may_differ, "{id} was {told:?}, and is {why:?}");
         Ok(())
