@@ -39,6 +39,15 @@ A model reader who had not written it then found that the deposit's id still dep
 deposited everything again, and left the first deposit at the carrier. Depositing only what the carrier lacks would mend that, but two wallets that move at once would then count each other's money.
 So the new journal notes each load before its deposit, and an account that is added later makes a load of its own.
 
+## What an operator's slips did
+
+A model tester who had only the docs moved a firm with another wallet's journal, and with the `address` of a rekeyed account left out. Both runs succeeded, and the new wallet then called paid ids `failed`.
+The command had believed the operator about the past, as `wallet init --after` must. But it has the settled state, where each account's record names its book and its key. So it now refuses a journal that lacks such a book, and a key that belongs to an unlisted account.
+The tester also killed it while it made the journal, and every later run found the folder "not empty". A half-made journal is now made again.
+And a resend of an id that had paid the vanished firm got 400, as its `to` named the old head. It now gets its old report.
+
+`wallet init --after` by itself has no such state, so it still takes the operator's word.
+
 ## How long it takes
 
 `scripts/move_trial.py` moves one account whose customers each have three assets, between two heads of three members with 1 s blocks. Each figure is one run on a 32-core Zen 5 machine that was saturated with builds.

@@ -187,7 +187,7 @@ impl Setup {
     }
 
     /// Those that the file names, former ones too.
-    pub(crate) fn listed(&self) -> Vec<Address> {
+    pub fn listed(&self) -> Vec<Address> {
         let signers = self.signers.values();
         signers.flat_map(|it| it.formers.iter().chain([&it.address])).copied().collect()
     }

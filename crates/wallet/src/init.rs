@@ -16,7 +16,7 @@ use crate::journal::Contents;
 use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::verifier::Settlement;
-use crate::{Journal, Node, Setup, Time, keys, moving};
+use crate::{Journal, Node, Setup, Time, keys};
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -100,7 +100,7 @@ impl Setup {
             }
             archives::write(folder, &archived)?;
             let heads = Vec::from_iter(archived.iter().map(|it| it.head).chain(old_head));
-            moving::note_earlier_heads(folder, self.head, heads)?;
+            self.note_past(folder, heads, &folders)?;
             Ok(tasks)
         })
     }

@@ -2,32 +2,63 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use headwater_files::fingerprint;
 use headwater_format::{Address, HeadId};
 
-use crate::{Journal, Past, Setup, doubled};
+use crate::{Journal, Past, Setup, doubled, keys};
 
-/// In a journal: its head, and the earlier heads whose ids it was given.
+/// In a journal: its head, and the earlier heads and the accounts whose ids it was given.
 const FOLLOWS_FILE: &str = "follows";
 const LOADS_FILE: &str = "loads";
 
-pub(crate) fn note_earlier_heads(journal: &Path, head: HeadId, earlier: Vec<HeadId>) -> Result<()> {
-    doubled::write(&journal.join(FOLLOWS_FILE), &(head, earlier))
-}
-
 impl Setup {
-    /// As [`Self::init`] after `folders`, which must be of `old_head`. It is safe to repeat.
-    pub async fn follow(&self, old_head: HeadId, folders: Vec<PathBuf>) -> Result<()> {
+    pub(crate) fn note_past(
+        &self,
+        journal: &Path,
+        heads: Vec<HeadId>,
+        folders: &[PathBuf],
+    ) -> Result<()> {
+        doubled::write(&journal.join(FOLLOWS_FILE), &(self.head, heads, self.accounts_in(folders)))
+    }
+
+    /// An archive has every account's ids, but only the listed ones are read.
+    fn accounts_in(&self, folders: &[PathBuf]) -> Vec<Address> {
+        let accounts = |folder: &PathBuf| match Journal::check_exists(folder) {
+            Ok(()) => keys::remembered(folder).into_values().collect(),
+            Err(_) => self.listed(),
+        };
+        folders.iter().flat_map(accounts).collect()
+    }
+
+    /// As [`Self::init`] after `folders`, and safe to repeat. A journal that lacks one of the `books`
+    /// that the accounts had in `old_head` would call paid ids failed, so it is refused.
+    pub async fn follow(
+        &self,
+        old_head: HeadId,
+        books: &[Address],
+        folders: Vec<PathBuf>,
+    ) -> Result<()> {
         if Journal::check_exists(&self.journal).is_err() {
+            let given = self.accounts_in(&folders);
+            if let Some(book) = books.iter().find(|it| !given.contains(it)) {
+                bail!(
+                    "in the old head, this wallet kept its ids in the book of {book}: give that \
+                     wallet's journal as --after, or list that `address` and give an --archive"
+                );
+            }
             self.init(Past::In(folders)).await?;
         }
-        let file = self.journal.join(FOLLOWS_FILE);
-        let follows: Option<(HeadId, Vec<HeadId>)> = doubled::read_if_there(&file)?;
+        let follows: Option<(HeadId, Vec<HeadId>, Vec<Address>)> =
+            doubled::read_if_there(&self.journal.join(FOLLOWS_FILE))?;
         ensure!(
-            follows.is_some_and(|(head, earlier)| head == self.head && earlier.contains(&old_head)),
-            "the journal {} was not made to follow head {}, so ids could be paid again: name a new \
-             `journal` in the wallet's file, and give that head's journal as --after",
+            follows.is_some_and(|(head, earlier, given)| {
+                head == self.head
+                    && earlier.contains(&old_head)
+                    && books.iter().all(|it| given.contains(it))
+            }),
+            "the journal {} was not made to follow these accounts in head {}, so ids could be paid \
+             again: name a new `journal` in the wallet's file, and give their journals as --after",
             self.journal.display(),
             fingerprint(old_head)
         );

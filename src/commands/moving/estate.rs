@@ -15,6 +15,8 @@ use crate::output::Output;
 pub struct Estate {
     pub manifest: Manifest,
     pub snapshot: u64,
+    /// Those that the wallet's accounts were bound to.
+    pub books: Vec<Address>,
     sums: BTreeMap<(Address, Asset), u64>,
     records: BTreeMap<Address, Account>,
 }
@@ -23,7 +25,7 @@ impl Estate {
     pub async fn read(
         (data, archive): (Option<&Path>, Option<&Path>),
         verifier: &Verifier,
-        owner: PublicKey,
+        (owner, listed): (PublicKey, &[Address]),
         out: Output,
     ) -> Result<Self> {
         let archive = archive.map(Archive::open).transpose().context("--archive")?;
@@ -58,8 +60,20 @@ impl Estate {
         for entry in spendable.chain(offers.iter().map(|it| it.entry)) {
             *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
         }
+        for account in listed.iter().filter(|it| it.account.is_some() && state.record(it).is_none())
+        {
+            let is_meant = |(address, record): &(Address, Account)| {
+                record.key == account.account && !listed.contains(address)
+            };
+            if let Some((meant, _)) = state.records_of(account.owner).find(is_meant) {
+                anyhow::bail!(
+                    "an account's key was that of {meant} in the old head: give that as its `address`"
+                );
+            }
+        }
+        let books = listed.iter().filter_map(|it| state.record(it)?.book).collect();
         let records = state.records_of(owner).collect();
-        Ok(Self { manifest, snapshot: last.number, sums, records })
+        Ok(Self { manifest, snapshot: last.number, books, sums, records })
     }
 
     /// One for each address and asset. An open offer counts as its maker's.

@@ -49,7 +49,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let accounts: Vec<_> = own.iter().map(|it| it.1).collect();
     ensure!(!accounts.is_empty(), "--key is the owner key of none of the wallet's accounts");
     let sources = (args.data.as_deref(), args.archive.as_deref());
-    let estate = Estate::read(sources, &setup.verifier, owner, out).await?;
+    let estate = Estate::read(sources, &setup.verifier, (owner, &setup.listed()), out).await?;
     let (old_head, member) = (estate.head(), Member::of_wallet(setup).await?);
     for (asset, _) in total(&estate.balances(|it| accounts.contains(it))).iter() {
         let unit = estate.manifest.unit(asset);
@@ -66,7 +66,9 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
         unmoved.extend((!within(HEAD_TIMEOUT, asking).await?).then_some(account));
     }
-    setup.follow(old_head, [args.after, Vec::from_iter(args.archive)].concat()).await?;
+    setup
+        .follow(old_head, &estate.books, [args.after, Vec::from_iter(args.archive)].concat())
+        .await?;
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     let ledger_patience = Duration::from_secs(args.timeout.into());

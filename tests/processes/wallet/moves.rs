@@ -137,7 +137,17 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
     run(&forgetful, "wallet init --first");
     assert_fails(&forgetful, &command, "was not made to follow");
 
+    let mut other = firm.config_in(0);
+    other["accounts"] = json!({ "till": { "key": "../spare.key" } });
+    run(&firm.home_with("other", &other), "wallet init --first");
+    assert_fails(&firm.home_with("misled", &config), &firm.move_from(0, "other"), "kept its ids");
+    other = config.clone();
+    other["accounts"] = json!({ "renamed": { "key": "../newest.key", "owner": account.owner } });
+    assert_fails(&firm.home_with("unaddressed", &other), &command, "give that as its `address`");
+
     let moving = |home: &Path| {
+        // As a run leaves it that is killed while it makes the journal.
+        std::fs::create_dir_all(home.join("journal/new-cache/half")).unwrap();
         assert_fails(home, &format!("{command} --timeout 0"), "run the same command again");
         // An account that was forgotten is added while the first deposits are under way.
         let mut config = config.clone();
@@ -158,6 +168,10 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
     let theft = firm.run_in(1, &format!("pay {} 1 {thief}", firm.payee)).unwrap_err();
     assert!(theft.contains("key"), "{theft}");
     assert_eq!(wallet.pay("wage", 250).await["transfer"], wage["transfer"]);
+    let mut resend = firm.order("wage", 250);
+    resend["to"] = json!(firm.payee.named(firm.head(0)));
+    let report = wallet.call(Method::POST, "/v1/payments", &resend).await;
+    assert_eq!(report["transfer"], wage["transfer"], "{report}");
     assert_eq!(wallet.pay("late", 7).await["code"], "head_settled");
     let refund = json!({ "id": "new", "sub": 8, "to": firm.payee, "amount": "80", "created_at": Time::now() });
     assert_eq!(ended(&wallet, "/v1/payments", refund).await["status"], "saved");

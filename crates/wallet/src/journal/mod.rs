@@ -27,6 +27,7 @@ pub(crate) use seal::Seal;
 pub use store::Store;
 
 const ORDERS_FILE: &str = "orders";
+const DRAFT_FOLDER: &str = "new-cache";
 pub(crate) const CACHE_FOLDER: &str = "cache";
 const TABLE: &str = "book";
 
@@ -64,7 +65,13 @@ pub(crate) struct Contents {
 impl Journal {
     pub(crate) fn check_is_free(folder: &Path) -> Result<()> {
         let is_empty = !folder.exists() || fs::read_dir(folder)?.next().is_none();
-        ensure!(is_empty, "{} is not empty, and is left as it is", folder.display());
+        let is_unfinished =
+            folder.join(DRAFT_FOLDER).exists() && Self::check_exists(folder).is_err();
+        ensure!(
+            is_empty || is_unfinished,
+            "{} is not empty, and is left as it is",
+            folder.display()
+        );
         Ok(())
     }
 
@@ -75,10 +82,15 @@ impl Journal {
         head: HeadId,
         fill: impl FnOnce(&Path, &mut Cache<Store>) -> Result<Vec<Task>>,
     ) -> Result<()> {
-        Self::check_is_free(folder)?;
         create_folder(folder, Readers::OwnerOnly)?;
+        let turn = fs::File::open(folder)?;
+        turn.lock()?;
+        Self::check_is_free(folder)?;
         // A cache that lacks part of what it is to inherit must not pass for a journal.
-        let draft = folder.join("new-cache");
+        let draft = folder.join(DRAFT_FOLDER);
+        if draft.exists() {
+            fs::remove_dir_all(&draft)?;
+        }
         let mut cache = Cache::open(Store::open(&draft, TABLE)?)?;
         let tasks = fill(folder, &mut cache)?;
         cache.write(true)?;

@@ -2,7 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 
-use headwater_book::{Action, Kind, Order, Request, Task};
+use headwater_book::{Action, Kind, Order, Report, Request, State, Task};
 use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_REFERENCE_BYTES};
@@ -11,10 +11,13 @@ use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as, skip_serializing_none};
+use tokio::time::{Duration, Instant};
 
 use super::{ServiceState, bad};
 use crate::report::PaymentId;
 use crate::{Node, Time};
+
+const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
 pub const PATHS: [(Kind, &str); 9] = [
     (Kind::Payment, "/v1/payments"),
@@ -92,17 +95,31 @@ impl OrderBody {
 impl ServiceState {
     /// Asks the head about payees that name another. It stops at one that has not moved here, which
     /// [`Self::order`] then refuses.
-    pub(super) async fn look_for_moves(&self, orders: &[OrderBody]) -> Result<()> {
-        let members = &self.core.members;
-        for to in orders.iter().filter_map(|it| it.to) {
-            let ask = |it: Node| async move { members.verifier.has_moved(&it.client, to).await };
-            if members.verifier.known_payee(to).is_err()
-                && !members.ask(ask).await.map_err(|why| {
-                    let doubt =
-                        "`to` names another head, and no member shows whether it has moved here";
-                    Problem::new(ErrorCode::NotReady, format!("{doubt}: {why:#}"))
-                })?
+    pub(super) async fn look_for_moves(
+        &self,
+        grant: &Grant,
+        orders: &mut [OrderBody],
+    ) -> Result<()> {
+        let (members, deadline) = (&self.core.members, Instant::now() + LOOK_PATIENCE);
+        for order in orders {
+            let Some(to) = order.to.filter(|it| members.verifier.known_payee(*it).is_err()) else {
+                continue;
+            };
+            // An id that has ended pays nothing more, so its resend is answered wherever its payee is.
+            let look = [Request::new(order.id.0.clone(), Action::Look)];
+            if let Ok(Report { state: State::Ended { .. }, .. }) =
+                self.settle(grant, &look, deadline).await?[0]
             {
+                order.to = Some(to.plain().named(members.head));
+                continue;
+            }
+            let ask = |it: Node| async move { members.verifier.has_moved(&it.client, to).await };
+            let has_moved = members.ask(ask).await.map_err(|why| {
+                let doubt =
+                    "`to` names another head, and no member shows whether it has moved here";
+                Problem::new(ErrorCode::NotReady, format!("{doubt}: {why:#}"))
+            })?;
+            if !has_moved {
                 break;
             }
         }

@@ -63,8 +63,8 @@ pub fn routes() -> Routes {
                         Extension(grant): Caller,
                         Query(query): Query<WaitQuery>,
                         body: Body| {
-                let order = body.json()?;
-                service.look_for_moves(std::slice::from_ref(&order)).await?;
+                let mut order = body.json()?;
+                service.look_for_moves(&grant, std::slice::from_mut(&mut order)).await?;
                 let request = service.order(&grant, order, kind)?;
                 service.take(&grant, request, query.wait_ms).await
             },
@@ -103,11 +103,11 @@ async fn batch(
     request: axum::extract::Request,
 ) -> Result<Json<BatchReport>> {
     let wait = extract::wait(query.wait_ms.unwrap_or(DEFAULT_WAIT_MS))?;
-    let BatchBody { payments, whole } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
+    let BatchBody { mut payments, whole } = Body::up_to(MAX_BATCH_BYTES, request).await?.json()?;
     if payments.len() > MAX_BATCH {
         return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
     }
-    service.look_for_moves(&payments).await?;
+    service.look_for_moves(&grant, &mut payments).await?;
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
         let at = |code, why: &str| Problem::new(code, format!("at `payments[{index}]`: {why}"));
