@@ -101,9 +101,14 @@ impl World {
             Some(Ok(report)) if report.state.is_final() => {
                 for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
                     let seen = self.engine(wallet).request(look).expect("its cache is whole");
-                    let invoice = &self.invoices.all[id];
+                    // Money that has moved is never hidden, even if the order has failed.
                     let is_loot = self.may_read_forged(wallet, id)
-                        && matches!(seen, Ok(Report { state: State::Ended { ending, .. }, .. }) if invoice.shows_loot_after_failing(ending));
+                        && matches!(
+                            report.state,
+                            State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }
+                        )
+                        && matches!(seen.as_ref().map(|it| it.state), Ok(State::Ended { ending: Ending::Saved(it), .. })
+                            if self.invoices.all[id].loot.contains(&it));
                     require!(
                         W2,
                         seen.as_ref() == Ok(&report) || is_loot,
