@@ -37,3 +37,4 @@ Landmarks follow from the header before, so nothing else is stored, and any arch
 
 A model tester found that only a statement's two ends were tied to the present members. Former members signed a copy of a round under another number, and the statement booked its payment twice, and verified.
 Now each round must be an ancestor of the closing header, unless all who signed that have signed it too. Going by the member's manifest would not do, as it could make up a later one that has only the former members.
+That first fix left the closing header to `--verify`, which a table never gets. So the command now ties both ends to a certificate of the present members itself.

@@ -7,7 +7,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import aiohttp
-import pytest
 
 from ..client.codec import ZERO_HASH, Json, digest, raw, u32
 from ..client.headers import header_bytes, header_hash
@@ -19,7 +18,7 @@ from ..harness.readers import Readers
 from ..harness.run import plan_for
 from ..harness.traders import Traders
 from ..record import Recorder
-from .test_fault_run import KnownIssue, binary
+from .test_fault_run import binary
 
 
 class Backdater(FalseApi):
@@ -69,11 +68,8 @@ async def statements(folder: Path) -> list[tuple[int, str, str]]:
             await cluster.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: only --verify checks a statement's descent")
 def test_former_members_cannot_forge_a_statements_last_snapshot(tmp_path: Path) -> None:
     (_, true, _), (status, false, complaint) = asyncio.run(statements(tmp_path))
     assert json.loads(true)["closing"] == "0"
-    if status == 0 and json.loads(false)["closing"] != "0":
-        raise KnownIssue(false)
-    assert status != 0
+    assert status != 0, false
     assert "does not lead to" in complaint

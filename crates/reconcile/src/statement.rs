@@ -128,7 +128,8 @@ impl Statement {
         let goes_on = !matches!(to, Some(Bound::Snapshot(_)));
         let aftermath_ms = (goes_on && source.settled_on().await? == Some(last))
             .then(|| ms(from).unwrap_or(0)..ms(to).unwrap_or(u64::MAX));
-        let (unit, anchor) = (Unit::coin(), Arc::new(Anchor::new(&manifest, &closing)));
+        let anchor = Arc::new(Anchor::new(&source, &manifest, [&opening, &closing]).await?);
+        let unit = Unit::coin();
         Ok(Self { source, manifest, anchor, unit, doubtful_times, opening, closing, aftermath_ms })
     }
 
