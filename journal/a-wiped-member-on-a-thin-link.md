@@ -28,3 +28,25 @@ Offers are still taken in order, by the same checks. One that falls short leaves
 The head's own messages share the link. So one more request goes ahead while replies take under 1.5 times the quickest, and one fewer once they take twice as long.
 
 Taking a transfer in costs about 4 µs, spread evenly over decoding, hashing and packing. At a third of the time that left no slack at 100 Mbit/s, so the member now works half of the time.
+
+## Measurements
+
+`scripts/wipe_trial.py` ran three members at 20,000 transfers a second, and then wiped one whose download was capped at 100 Mbit/s. Traffic after that was 100 a second.
+All shared **three cores of a busy Zen 5 machine**, with no added round trip. The builds ran in turn.
+
+| | Before | Now |
+|---|---|---|
+| The return, with 2 million entries and 800,000 transfers (one run) | 34.7 s, 425 MB | 20.5 s, 228 MB |
+| Filling in about 75 MB, Mbit/s | 62, 66, 67 | 91, 91, 93 |
+| The head's p99 in the last seconds of that, ms | 45 to 61 | 122 to 167 |
+
+The return uses 89% of the link, and its gain is the compression's. **It misses 12 s.** That member had nothing to fill in afterwards, so it probably replayed all rounds and took no checkpoint.
+With one, the bytes above come to 8 s just after it and about 23 s just before the next.
+
+Filling in meets 80%. Asking ahead and the shorter rest were not timed apart. It ends 30% sooner, but the full link holds up the head's messages longer, where the p99 is otherwise about 18 ms.
+At 1 Gbit/s half a core allows about a fifth of the link, by calculation.
+
+## What is left
+
+1. Offers should leave their source at an even pace, so that no queue forms. Tighter thresholds for asking ahead may do part of that.
+2. One of the two safe ways above that meet 12 s.

@@ -47,3 +47,7 @@ It needs a header that can prove one transfer's payers.
 
 The member has only its newest state, which may include rounds that are never saved. It gives the balance there with that header's hash, and the server takes the unsaved rounds back out, from the log.
 The first version sent that as an ordinary read, and tripped the member's own rule that a read shows a saved snapshot. It is now a reply of another kind, and the rule stands.
+
+## Since then
+
+[Statements](statements.md) has the later work on statements, and on readers who are behind.

@@ -38,3 +38,28 @@ Each node picks its moments at random, and reads a piece every 3 ms. What is lef
 
 They shared 0.16 core at 20,000 transfers a second, however many cores were idle. Threads of the lowest priority were not tried, because readers take locks that the log takes too.
 They now also get a third of the cores that the node and other programs leave idle.
+
+## Measurements
+
+`scripts/readers_trial.py` ran two members at 20,000 transfers a second, with 400,000 entries, `cores = 3` and `history_mib = 128`. The statements cover 7 s from the middle of the first 24.
+Both members, their clients and the readers shared **three cores of a busy Zen 5 machine**. There were three runs of each build in turn. The changes were not timed apart, nor at other ages.
+
+| | Before | Now |
+|---|---|---|
+| A statement of 5,800 to 6,900 lines, s | 2.71, 2.55, 2.72 | 0.94, 0.99, 0.71 |
+| One of about 600 lines, s | No line within 3 | 0.62, 0.56, 0.47 |
+| One of 13 to 80 lines, s | 0.40, 0.80, 1.93 | 0.07, 0.15, 0.19 |
+| The slowest of 16 readers far apart, addresses ranked 33 to 48, times real time | 1.2, 1.3, 1.1 | 7.9, 9.2, 8.3 |
+| The same for the 16 busiest addresses | 0.7, 0.7, 0.6 | 2.5, 2.8, 1.8 |
+| The main job's p99 in the two calm spans around the first readers, ms | 52 and 49, 68 and 64, 41 and 42 | 39 and 54, 35 and 28, 36 and 117 |
+| Its p99 with those readers | 39, 52, 40 | 93, 69, 143 |
+
+**10,000 lines in 1 s is missed.** By extrapolation a busy address takes 1.1 to 1.6 s, and one with few lines about 9 s. Readers meet five times real time, but not those of the busiest addresses.
+
+The readers doubled the p99 here. The node took cores for idle that its peer and its clients were using. It now also goes by the machine's idle time, which was not timed, and does not see a set of cores that it is pinned to.
+
+## What is left
+
+1. The cost to the main job's p99 and peak on a quiet machine. **The limit of 5% is not shown.** At 500,000 transfers a second the readers' least share is 1.5 cores, which would break it.
+2. Smaller reads than a block, and a count from the nearer of two kept balances.
+3. Kept balances for history that is filled in, or from before 0.8.0.

@@ -91,10 +91,28 @@ No volume is begun for the oldest eighth. Otherwise a large one would be overtak
 
 The index of such a node stays on its disk, in a few files. It is a tenth of the history beside it.
 
+## An audited hour
+
+`scripts/soak.py` ran three members at 1,000 transfers a second on two cores of a busy machine, with `history_mib = 32`. Member 0 had a store, member 1 a store and a limit of ten minutes, and member 2 only that limit.
+Every ten minutes brought two kills, a power cut, an old disk, an empty disk, and 42 s with the stores away. The build had none of [the statements' changes](statements.md), nor those for [a wiped member](a-wiped-member-on-a-thin-link.md).
+
+The audit was clean, and none of 8,719 look-ups of old transfers got a wrong answer. These are medians, but for the restarts.
+
+| Minutes | 0 to 10 | to 20 | to 30 | to 40 | to 50 | to 60 |
+|---|---|---|---|---|---|---|
+| A second's p99, ms | 28 | 27 | 32 | 27 | 28 | 29 |
+| Saving again after member 0 was killed, ms | 130 | 211 | 131 | 121 | 256 | 181 |
+| Member 0's MiB of memory, and files | 102, 64 | 127, 153 | 135, 185 | 135, 193 | 148, 171 | 155, 202 |
+| Its MiB on the disk, and in the store | 43, 81 | 45, 240 | 44, 396 | 44, 543 | 45, 701 | 44, 855 |
+| Member 1's memory and files | 120, 110 | 132, 168 | 148, 172 | 150, 169 | 126, 158 | 144, 169 |
+| Member 2's | 72, 86 | 73, 137 | 75, 142 | 74, 219 | 72, 136 | 74, 144 |
+
+All is flat from the second or third column on, except that **member 0's memory still rose**. Its caches of the store hold up to 80 MiB and are the likely cause, but that is not shown.
+
 ## What is left
 
-1. An audited run of an hour, and the cost to the main job.
-2. Filling in from peers is unchanged, at one offer at a time. Asking for the next offer while one is checked should fill a thin link, but rounds share that link, and would wait behind it. It needs a link of its own.
+1. The cost to the main job, and an hour on the newest build.
+2. A resend of a transfer that only a volume knows is always told `not_here_yet` once.
 3. A volume that a lost disk left in the store, and that no later disk adopts, stays there unless it expires.
 4. Parts that 0.7.0 put in the store stay in its top folder, which each daily audit lists whole.
 5. Errands share one queue of 1,024, so a client that sends many unknown inputs can delay others' old look-ups.

@@ -71,7 +71,8 @@ fn pages_of_any_size_give_a_book_from_any_link() {
         }
         let whole = alices.read(head, 0, 200);
         let numbers = whole.iter().filter_map(|it| Some((it.snapshot, it.first_withdrawal?)));
-        assert!(numbers.eq([(2, 1), (3, 4), (4, 7), (5, 10)]));
+        // A link's two withdrawals are one list, and take one number.
+        assert_eq!(Vec::from_iter(numbers), [(2, 1), (3, 3), (4, 5), (5, 7)]);
     };
     check(&head);
     head.db.flush_history().unwrap();
