@@ -86,7 +86,7 @@ Each run passed the audit. The last refused one transfer, for a reason that was 
 | A firm joins | 4 | 200,000 | 230, 210 |
 | A firm joins | 8 | 1,000,000 | **2,185**, 461, **3,987** |
 
-So a head of 8 missed the aim twice, and a quiet machine has yet to show why. The first run stalled at the turn, and its logs were not kept. A joiner that is not yet level would explain that.
+So a head of 8 missed the aim twice. The first run stalled at the turn, and its logs were not kept. A joiner that is not yet level would explain that.
 In the other two, links and recovery took a member 56 and 37 ms. The last had a p99 of 1,066 ms in the second of the turn, and its longest wait 8 s later.
 
 Reading the code then gave two causes that grow with the state:
@@ -95,9 +95,15 @@ Reading the code then gave two causes that grow with the state:
   Holding the *approval* back instead would be as simple, but one member could then show the state to a firm that the others never accept.
 - The turn listed a pending checkpoint into memory, though a join changes no record unless the joiner owns something. It now skips that. A departure still pays it.
 
+Afterwards the same join, on a quiet machine, waited at most 78, 68 and 60 ms. The old code was not run there, so it is not known how much of the gain is the machine's.
+The announcement came only about 1.2 s later than without a joiner. So on that machine the old 5 s would probably have been enough.
+
+A new head key waited 108 ms and a new asset 24, in one run each. The one departure was done in 12 s, but the run was cut off at 50 s with no report. At 500 transfers a second, one waited 26 ms and passed the audit.
+
 ## What is left
 
 1. A member that leaves still answers reads, and any member still streams certificates. During an amendment those are only as good as a member that stays.
 2. The simulator's world for changing members has lone nodes only, and its liars only close and forge. Groups and watchtowers meet such changes only in `tests/processes/amending.rs`.
 3. A joiner that replaces an account's key after the last approval stalls the head at the turn, and it must then close.
 4. If a head settles on the old manifest's last header, a node that had run the next round pays pages only once the settlement is final.
+5. A departure has not been timed at 20,000 transfers a second.

@@ -48,6 +48,19 @@ That does not test a change of a stored format, which `tests/processes/upgrade/`
 
 The simulator has no upgrades. To the core, one is a restart of all nodes at once, which it has.
 
+## The stall
+
+Three runs on a quiet machine, with 8 members, a million entries and 20,000 transfers a second. Each passed the audit.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| p99 of the worst second, ms | 1,815 | 1,437 | 1,446 |
+| Longest wait, ms | 3,289 | 3,140 | 3,072 |
+| Refusals | 18,808 | 12,761 | 12,941 |
+
+The aim was a stall under 3 s. The p99 shows that the head saves again well within that, but a few transfers took longer. The driver's retries, a second apart, may explain those.
+Staging all eight on one machine raised the p99 to about 100 ms for four seconds.
+
 ## What is left
 
 - The stall is a restart, so it grows with the state. The new program could load the checkpoint while the old one still votes.
