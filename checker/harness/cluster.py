@@ -13,7 +13,7 @@ import aiohttp
 from ..client.codec import COIN, Json, Key
 from ..client.proofs import head_id
 from ..client.transfers import Transfer, money
-from ..record import Recorder
+from ..record import LIAR, Recorder
 from .proxy import Proxy
 from .service import Port, Service, Stuck, child_environment, until
 
@@ -99,7 +99,7 @@ class Cluster:
         self.machines = list(self.members)
         self.leavers: list[Node] = []
         self.helpers: list[Service] = []
-        self.liar = self.members[1] if plan.liar_binary else None
+        self.liar = self.members[LIAR] if plan.liar_binary else None
         for member in self.members[plan.members - plan.groups :]:
             for name in GROUP_NAMES[1:]:
                 node = Node(
