@@ -54,6 +54,8 @@ Seven builds from `325add29` to `aa410478` had 35 records with 866,944 saved tra
 The violation was that the liar's own node could not enforce the last four snapshots. The liar had cut that node off and signed without it, so the check was wrong.
 It now excuses that one node from that moment, and the same record passes.
 
+**A short record** followed on `5a38e4d9`, which has every fix above and the last changes to the wallet. Three runs with trades, amendments, a group and a liar saved 41,713 transfers, with no violation.
+
 Of 161 reproductions of earlier bugs, 137 pass on `965f4313`, which has the same protocol. One of those now dates its order in the next head. The other 24 show nothing about this release.
 Thirteen use `sweep`, which is gone, eight need builds that were not at hand, and three set up what was [changed on purpose](the-first-record-under-beats.md#the-runs).
 
