@@ -194,7 +194,8 @@ def history_is_consulted(truth: Truth) -> Iterator[str]:
             continue
         if told.sent and (not told.sent["good_witness"] or _wait_ran_out(truth, told, told.sent["wait_ms"])):
             continue
-        if answer["outcome"] not in ("saved", "pending") and answer.get("code") not in NOT_NOW:
+        may_wait = truth.record["amendment"] if answer.get("code") == "amending" else answer.get("code") in NOT_NOW
+        if answer["outcome"] not in ("saved", "pending") and not may_wait:
             yield f"{told}, though clients knew of snapshot {snapshot}, which saved it"
 
 

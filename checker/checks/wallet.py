@@ -82,7 +82,10 @@ def withdrawals_end_on_the_ledger(truth: Truth) -> Iterator[str]:
     for event in [*truth.record["wallet"], *truth.record["trade"]]:
         payout = event["reply"].get("payout", {})
         withdrawal = truth.withdrawals.get((event["reply"].get("transfer"), payout.get("place", 0)))
-        if not payout.get("final") or withdrawal is None:
+        if not payout.get("final") or (event["reply"].get("transfer"), 0) not in truth.withdrawals:
+            continue
+        if withdrawal is None:
+            yield f"{_said(event)}, but its list has no such place"
             continue
         true = withdrawal["payout"] | {"final": True}
         if not payout.items() <= true.items():

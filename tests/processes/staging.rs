@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use headwater_client::Client;
 use headwater_client::api::NodeStatus;
-use headwater_devnet::{Process, wait_for};
+use headwater_devnet::{Process, wait_for, write_next_release};
 use headwater_format::Address;
-use headwater_node::{LINK_MAGIC, LINK_VERSION};
+use headwater_node::LINK_VERSION;
 
 use crate::amending::{at, with_watchtower};
 use crate::support::*;
@@ -23,11 +23,9 @@ fn write_program(path: &Path, bytes: impl AsRef<[u8]>) {
 
 /// Writes `next`, which is this program with a later version of the peer protocol.
 fn build_next(net: &Net) -> String {
-    let (mut bytes, opening) =
-        (std::fs::read(BINARY).unwrap(), [&LINK_MAGIC[..], &LINK_VERSION.to_le_bytes()].concat());
-    let places: Vec<_> = memchr::memmem::find_iter(&bytes, &opening).collect();
-    places.into_iter().for_each(|at| bytes[at + LINK_MAGIC.len()] += 1);
-    write_program(&net.root().join("next"), bytes);
+    let next = net.root().join("next");
+    let _ = std::fs::remove_file(&next);
+    write_next_release(Path::new(BINARY), LINK_VERSION, &next).unwrap();
     headwater_release::with_protocol(LINK_VERSION + 1).to_string()
 }
 

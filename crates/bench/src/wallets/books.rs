@@ -130,6 +130,12 @@ impl Books {
         };
         let open = orders.iter().zip(&firms.outcomes).filter(|it| !has_ended && is_open(it));
         let unsettled: BTreeSet<_> = open.flat_map(|it| [it.0.from, it.0.to]).collect();
+        let unchecked = some.clone().filter(|it| unsettled.contains(&it.1.from)).count();
+        if unchecked > 0 {
+            stage.fail(format!(
+                "{unchecked} balances could not be checked, as orders were still open"
+            ));
+        }
         let mut statements = 0;
         for (number, &Order { from, asset, amount, .. }) in some {
             let firm = &firms.all[usize::from(from.firm)];

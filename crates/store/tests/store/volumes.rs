@@ -70,6 +70,7 @@ struct Rig {
 impl Rig {
     fn uploaded(rounds: u64) -> Self {
         let peer = Past::with_pauses(Head::busy(), rounds, keep_balances);
+        assert!(peer.head.db.rounds().start > rounds / 2);
         peer.head.db.flush_history().unwrap();
         let bucket = Arc::new(Bucket {
             objects: Mutex::default(),
