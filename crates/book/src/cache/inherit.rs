@@ -76,7 +76,7 @@ impl<R: Rows> Cache<R> {
                     let keeps_date = why == Unpaid::Settled && !mutant("wallet-hands-on-no-date");
                     let created_at_ms = old.created_at_ms(key)?.filter(|_| keeps_date);
                     if keeps_date && record.doubted_until_ms.is_none() {
-                        self.put(encode(&(RECORD, key, FAILED)), &())?;
+                        self.put(encode(&(RECORD, key, FAILED)), &record.order)?;
                     }
                     tasks.push(Task {
                         created_at_ms,

@@ -19,7 +19,7 @@ use headwater_mutants::mutant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::memory::{Memory, Progress, Sources};
-use crate::{Ending, IdHash, Record, SeriesId, Source, short_hash};
+use crate::{Ending, IdHash, Order, Record, SeriesId, Source, short_hash};
 use filter::Filter;
 use sums::{Bucket, Sums};
 
@@ -32,7 +32,7 @@ const RECORD: u8 = b'r';
 const CREATED: u8 = b'c';
 /// The same: an ending that an older release took on a member's word.
 const HEARSAY: u8 = b'h';
-/// The same, with no value: the head before is known to have settled without the id.
+/// The same: the order, if any, of an id that is known to have failed as the head before settled.
 const FAILED: u8 = b'f';
 /// Rows with no value, which keep the records in the order of history.
 const PLACE: u8 = b'p';
@@ -226,6 +226,10 @@ impl<R: Rows> Cache<R> {
 
     pub(crate) fn has_failed_before(&self, key: IdHash) -> io::Result<bool> {
         Ok(self.get(&encode(&(RECORD, key, FAILED)))?.is_some())
+    }
+
+    pub(crate) fn failed_order(&self, key: IdHash) -> io::Result<Option<Order>> {
+        self.get(&encode(&(RECORD, key, FAILED)))?.as_deref().map_or(Ok(None), parse)
     }
 
     pub(crate) fn hearsay(&self, key: IdHash) -> io::Result<Option<Record>> {

@@ -104,7 +104,10 @@ impl<R: Rows> Engine<R> {
     ) -> io::Result<Vec<(Place, Option<String>, Report)>> {
         let Some(last) = self.listed_through() else { return Ok(Vec::new()) };
         let found = self.cache.list(first, last, limit)?.into_iter();
-        Ok(found.map(|(place, it)| (place, it.id.clone(), self.report_record(it))).collect())
+        let row = |(place, it): (Place, Record)| {
+            Ok((place, it.id.clone(), self.report_record(self.as_told(place.key, it)?)))
+        };
+        found.map(row).collect()
     }
 
     /// Where the ids of that list have ended, each with its first snapshot that ended one. Memos go by

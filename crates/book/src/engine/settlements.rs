@@ -101,7 +101,21 @@ impl<R: Rows> Engine<R> {
         Ok(is_late.then(|| Record { ending: FAILED, origin, doubted_until_ms, ..shown.clone() }))
     }
 
-    /// A payment is never hidden. But one for another order does not undo this order's failure.
+    /// A failure that this journal has told gives way to no payment but one of that very order.
+    pub(super) fn as_told(&self, key: IdHash, shown: Record) -> io::Result<Record> {
+        let is_late = shown.is_paid() && self.follows_failure(key, &shown, None)?;
+        if !is_late || !self.cache.has_failed_before(key)? {
+            return Ok(shown);
+        }
+        let order = self.cache.failed_order(key)?;
+        let both = order.as_ref().zip(shown.order.as_ref());
+        if both.is_some_and(|(it, paid)| it.output == paid.output && it.takes == paid.takes) {
+            return Ok(shown);
+        }
+        Ok(Record { id: shown.id, order, ..Record::new(FAILED, None, Origin::Settlement) })
+    }
+
+    /// A payment for another order does not undo this order's failure.
     pub(super) fn keep_failed(
         &self,
         key: IdHash,
@@ -109,6 +123,7 @@ impl<R: Rows> Engine<R> {
         shown: Record,
     ) -> io::Result<Reply> {
         let order = request.action.order();
+        let shown = if order.is_some() { shown } else { self.as_told(key, shown)? };
         let is_late =
             shown.is_paid() && self.follows_failure(key, &shown, request.created_at_ms)?;
         let reply = request.action.checked(Ok(self.report_record(shown)));

@@ -303,6 +303,7 @@ impl<R: Rows> Engine<R> {
         self.memory.payouts.follow(&record);
         self.memory.told_early.remove(&key);
         if is_pending && self.can_tell(&record) {
+            let record = self.as_told(key, record)?;
             match record.ending {
                 Ending::Saved(_) => self.counts.saved += 1,
                 Ending::Unpaid(Unpaid::Cancelled | Unpaid::Stopped) => self.counts.cancelled += 1,

@@ -101,8 +101,9 @@ impl World {
             Some(Ok(report)) if report.state.is_final() => {
                 for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
                     let seen = self.engine(wallet).request(look).expect("its cache is whole");
-                    // Money that has moved is never hidden, even if the order has failed.
+                    // A known issue, unless this journal told the failure in the head before.
                     let is_loot = self.may_read_forged(wallet, id)
+                        && !self.wallets[wallet].disk.0.borrow().failed_before.contains(id)
                         && matches!(
                             report.state,
                             State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }

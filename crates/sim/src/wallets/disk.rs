@@ -25,6 +25,8 @@ pub struct Disk {
     /// What its rows still have of those endings, and of the orders of the head before.
     pub told: BTreeMap<String, Ending>,
     pub inherited: BTreeSet<String>,
+    /// The ids that it had called `head_settled` when it was handed on.
+    pub failed_before: BTreeSet<String>,
     /// Its rows lack nothing from before this time.
     pub whole_ms: u64,
     /// What they lack, and what they could after a power cut.
@@ -58,7 +60,7 @@ impl Disk {
         (self.rows, self.synced, self.unsynced) = Default::default();
         (self.told, self.inherited, self.whole_ms, self.gaps, self.unsynced_gaps) =
             Default::default();
-        (self.shown_loot, self.misled) = Default::default();
+        (self.shown_loot, self.misled, self.failed_before) = Default::default();
         self.seal = Some(None);
     }
 

@@ -57,8 +57,7 @@ impl World {
         wallet.disk.0.borrow_mut().gaps = wallet.denied.clone();
     }
 
-    /// A payment that was read behind a gap stays when history turns up. It could be the firm's own, for
-    /// an order that was sent again with a newer date.
+    /// A known issue: a thief's payment of an unpaid id, read behind a gap, stays when history turns up.
     fn note_misleadings(&mut self, wallet: usize) {
         let mut shown = self.wallets[wallet].disk.0.borrow().shown_loot.clone();
         shown.retain(|id| self.may_read_forged(wallet, id));
@@ -109,7 +108,7 @@ impl World {
         let (it, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.borrow());
         let is_denied = |time_ms| time_ms >= disk.whole_ms && self.lacks(wallet, Some(time_ms));
         let mut proofs = it.ended_ms.into_iter().chain(it.earmarked_ms).chain(it.forged_after_ms);
-        !it.loot.is_empty()
-            && (it.forged == Some(true) || disk.misled.contains(id) || proofs.any(is_denied))
+        let is_misled = it.paid.is_none() && disk.misled.contains(id);
+        !it.loot.is_empty() && (it.forged == Some(true) || is_misled || proofs.any(is_denied))
     }
 }

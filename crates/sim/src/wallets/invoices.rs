@@ -65,7 +65,7 @@ impl Invoice {
         self.end_in(head);
     }
 
-    /// No link shows that failure to be first, and money that has moved is never hidden.
+    /// No link shows that failure to be first.
     pub fn shows_loot_after_failing(&self, ending: Ending) -> bool {
         self.told == Some(Unpaid::Settled)
             && matches!(ending, Ending::Saved(it) if self.loot.contains(&it))
@@ -238,7 +238,9 @@ impl World {
         let invoice = &self.invoices.all[id];
         let is_thiefs = invoice.shows_loot_after_failing(ending)
             || (invoice.is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled));
-        if !is_thiefs && let Some(told) = disk.told.insert(id.into(), ending) {
+        // A known issue, unless this journal told the failure in the head before.
+        let is_excused = is_thiefs && !disk.failed_before.contains(id);
+        if !is_excused && let Some(told) = disk.told.insert(id.into(), ending) {
             let is_loot = matches!(told, Ending::Saved(it) if invoice.loot.contains(&it));
             let is_true =
                 invoice.paid.as_ref().is_some_and(|it| ending == Ending::Saved(it.transfer));
@@ -376,9 +378,10 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
-        // A thief's payment hides the first ending, and the date still shows that the order has failed.
-        let is_hidden =
-            why == Unpaid::Settled && self.wallets[wallet].disk.0.borrow().misled.contains(id);
+        // A known issue: a thief's payment hides the first ending, so the wallet goes by the date.
+        let is_hidden = why == Unpaid::Settled
+            && self.last_head.as_ref().is_some_and(|it| created_at_ms < it.0.settled_ms)
+            && self.wallets[wallet].disk.0.borrow().misled.contains(id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;

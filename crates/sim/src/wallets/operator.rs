@@ -114,6 +114,8 @@ impl World {
             // A power cut can lose an ending that no link shows.
             let is_kept = |id: &String| told.contains_key(id) || !ended.contains(id);
             (new.shown_loot, new.misled) = (shown_loot, misled);
+            let failed = told.iter().filter(|it| *it.1 == Ending::Unpaid(Unpaid::Settled));
+            new.failed_before = failed.map(|it| it.0.clone()).collect();
             new.inherited = taken.into_iter().filter(is_kept).collect();
             (new.told, new.whole_ms, new.unsynced_gaps, new.gaps) =
                 (told, whole_ms, gaps.clone(), gaps);

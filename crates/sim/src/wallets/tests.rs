@@ -3,6 +3,7 @@
 mod adopters;
 mod crowds;
 mod endings;
+mod known_issues;
 mod market;
 mod payouts;
 mod reuses;
@@ -128,6 +129,38 @@ impl World {
         let transfer = witnessed(Body::new(inputs, vec![all]), [owner()]);
         assert!(self.run_now(&transfer)?);
         Ok(transfer.id())
+    }
+
+    fn look(&mut self, wallet: usize, id: &str) -> Verdict<Reply> {
+        Ok(self.request(wallet, Request::new(id.into(), Action::Look))?.expect("it runs"))
+    }
+
+    /// It takes an entry of the main account, under this id.
+    fn pay_as_thief(&mut self, id: &str) -> Verdict {
+        let book = self.address(MAIN);
+        self.fund_now(book, 7)?;
+        let (coin, last) = (self.head.coins(book)[0], self.head.record(book).last);
+        let loot = vec![Output::new(coin.amount, outsider("thief"))];
+        let link = Link::new(book, book, Note::Paid(IdHash::of(id)).bytes());
+        let transfer =
+            witnessed(link.into_body(self.head.id, last, vec![coin.id], loot), [owner()]);
+        let is_first = !self.invoices.all[id].has_ended();
+        assert!(self.run_now(&transfer)?);
+        let invoice = self.invoices.all.get_mut(id).unwrap();
+        (invoice.forged, invoice.loot) = (Some(is_first), vec![transfer.id()]);
+        Ok(())
+    }
+
+    /// Only the first wallet's journal goes on to the next head. `teller` has said `head_settled`.
+    fn after_failing(seed: u64, teller: usize, id: &str) -> Verdict<Self> {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice(id, 5);
+        world.serve(0)?;
+        world.settle();
+        world.serve(teller)?;
+        assert!(has_ended(Unpaid::Settled)(&world.pay(teller, id, MAIN)?));
+        world.wallets[1].disk.0.borrow_mut().is_narrow = true;
+        world.go_to_next_head().map(|()| world)
     }
 
     fn link_as_thief(&mut self, book: Address, note: Note) -> Verdict {

@@ -54,6 +54,37 @@ fn an_order_stays_failed_although_a_thief_is_first_to_link_its_id_in_the_next_he
 }
 
 #[test]
+fn a_journal_that_told_a_failure_does_not_show_a_thiefs_payment_in_a_look() {
+    let story = |seed| {
+        let mut world = World::after_failing(seed, 0, "rent")?;
+        world.pay_as_thief("rent")?;
+        world.serve(0)?;
+        let reply = world.look(0, "rent")?;
+        assert_eq!(Ok(&world.engine(0).list(Place::FIRST, 1).unwrap()[0].2), reply.as_ref());
+        Ok(reply)
+    };
+    assert_needs("wallet-lets-a-thief-forestall", Promise::W2, story, has_ended(Unpaid::Settled));
+}
+
+#[test]
+fn it_does_show_a_payment_of_the_very_order_that_had_failed() -> Verdict {
+    let mut world = World::after_failing(0, 0, "rent")?;
+    // The caller breaks an assumption: it gives a wallet with no journal a newer date.
+    let created_at_ms = Some(world.wall_ms());
+    let invoice = world.invoices.all.get_mut("rent").unwrap();
+    (invoice.told, invoice.created_at_ms) = (None, created_at_ms);
+    let informed = std::mem::take(&mut world.wallets[0].disk);
+    Cache::open(world.wallets[0].disk.clone()).unwrap().begin(world.head.id).unwrap();
+    world.serve(0)?;
+    assert!(is_saved(&world.pay(0, "rent", MAIN)?));
+    informed.0.borrow_mut().told.clear();
+    world.wallets[0].disk = informed;
+    world.serve(0)?;
+    assert!(is_saved(&world.look(0, "rent")?));
+    Ok(())
+}
+
+#[test]
 fn a_thiefs_cancellation_is_not_told_while_the_payment_before_it_is_being_read() {
     let story = |seed| {
         let mut world = World::scripted(seed, true)?;
