@@ -6,7 +6,7 @@ This is the first commit that ran `busy-head.toml` from end to end. Speed work i
 
 The machine was a 32-core virtual AMD EPYC (Zen 3, **no AVX-512**) with one virtual disk, running nothing else.
 Its host has other tenants. Runs of the two commits alternated, and all are shown. None broke an audit rule.
-`7b275fe` has the changes in [one-machine-latency.md](one-machine-latency.md), and still uses glibc's allocator.
+`7b275fe` has the changes in [one-machine-latency.md](decisions/one-machine-latency.md), and still uses glibc's allocator.
 
 ## The whole workload, one run each
 

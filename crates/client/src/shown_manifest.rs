@@ -1,4 +1,4 @@
-//! What a member says that its head's manifest now is. See `journal/a-made-up-manifest.md`.
+//! What a member says that its head's manifest now is. See `journal/bugs/a-made-up-manifest.md`.
 
 use headwater_format::{Certificate, HeadId, Manifest};
 

@@ -1,6 +1,6 @@
 //! Checking signatures by ZIP-215 rules, under which single checks, batches and both libraries agree.
 //!
-//! `journal/signatures.md` has the measurements behind the choice of library and the batch sizes.
+//! `journal/decisions/signatures.md` has the measurements behind the choice of library and the batch sizes.
 
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing;

@@ -1,4 +1,4 @@
-//! Proof that a header is an ancestor of a later one. See `journal/former-members.md`.
+//! Proof that a header is an ancestor of a later one. See `journal/bugs/former-members.md`.
 //!
 //! Former members can go on signing under their manifest. So what not every present member has
 //! signed counts only as an ancestor of something that they all have.

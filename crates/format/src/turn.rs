@@ -1,5 +1,5 @@
 //! How a head turns from one manifest to the next: from its rounds' seals and ledger events to
-//! its headers' `changing` and manifest. See `journal/amendments.md`.
+//! its headers' `changing` and manifest. See `journal/decisions/amendments.md`.
 
 use headwater_mutants::mutant;
 

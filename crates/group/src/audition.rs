@@ -8,7 +8,7 @@
 //!
 //! The way to other firms may be another, so peers say how long the leader's messages wait on it. If
 //! that is where it lags, or there is no third node, the follower sends its bytes to the peers.
-//! `journal/a-slow-leader.md` has the measurements.
+//! `journal/decisions/a-slow-leader.md` has the measurements.
 
 use std::collections::VecDeque;
 

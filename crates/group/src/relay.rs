@@ -2,7 +2,7 @@
 //!
 //! Only the bytes take that way. The leader's own message still comes on its own link, in order, and
 //! waits for them. So to Raft a relay is a delay, and nothing here affects safety.
-//! `journal/relaying-entries.md` has the measurements.
+//! `journal/decisions/relaying-entries.md` has the measurements.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -38,7 +38,7 @@ pub struct Tuning {
     /// this. With 0 they pass on all of it, however light.
     pub relay_above_bytes_per_s: u64,
     /// Work on fewer transfers than this is done on the thread that votes. A wide one counts as
-    /// several. See `journal/stages.md`.
+    /// several. See `journal/decisions/stages.md`.
     pub inline_transfers: usize,
 }
 

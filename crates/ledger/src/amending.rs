@@ -1,4 +1,4 @@
-//! The rules by which a head's manifest is replaced. See `journal/amendments.md`.
+//! The rules by which a head's manifest is replaced. See `journal/decisions/amendments.md`.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! The signature checks of light rounds, in one queue for the thread that votes and its helpers.
 //!
 //! Jobs come small, as their transfers arrive, and whichever thread is free first joins them into a
-//! batch. So none waits for a helper that is still waking. See `journal/what-a-step-waits-for.md`.
+//! batch. So none waits for a helper that is still waking. See `journal/decisions/what-a-step-waits-for.md`.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -1,7 +1,7 @@
 //! Finds out when every member has staged this node's next release, and tells the others.
 //!
 //! It goes on beside the rounds, and so also in a head that is stalled. Each node asks for itself,
-//! so one that missed the switch needs no rule of its own. See `journal/staged-upgrades.md`.
+//! so one that missed the switch needs no rule of its own. See `journal/decisions/staged-upgrades.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

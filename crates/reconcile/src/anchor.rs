@@ -1,6 +1,6 @@
 //! Ties a statement's rounds to its closing header, and that to the present members.
 //!
-//! Former members can go on signing under their manifest. See `journal/former-members.md`.
+//! Former members can go on signing under their manifest. See `journal/bugs/former-members.md`.
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::Client;

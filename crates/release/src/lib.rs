@@ -1,5 +1,5 @@
 //! Staged upgrades: a later release waits in a data folder until all members have it.
-//! `docs/upgrades.md` is the manual, and `journal/staged-upgrades.md` has the reasons.
+//! `docs/upgrades.md` is the manual, and `journal/decisions/staged-upgrades.md` has the reasons.
 //!
 //! Every release must understand every other here. So the file names, the check's command line, the legacy and
 //! all in [`words`] may never change.

@@ -2,7 +2,7 @@
 //!
 //! A long wait is no proof of overload: a pause, a failover and a slow disk all cause one. So
 //! transfers are refused only when memory demands it, or when the queue keeps growing although the
-//! head is saving. `journal/overload.md` has the figures.
+//! head is saving. `journal/decisions/overload.md` has the figures.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

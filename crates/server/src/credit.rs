@@ -1,4 +1,4 @@
-//! What a token may make the member check. `journal/sharing-the-api.md` has the figures.
+//! What a token may make the member check. `journal/decisions/sharing-the-api.md` has the figures.
 //!
 //! Each transfer is paid for before it is checked. One that gets saved is repaid with interest, so
 //! an honest token's credit grows with its traffic. One that fails is not, and a token that has

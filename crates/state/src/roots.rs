@@ -1,6 +1,6 @@
 //! The two hashes by which a header names what its round applied.
 //!
-//! In a long round, other threads work them out while the state's own trees are hashed. See `journal/a-leaner-executor.md`.
+//! In a long round, other threads work them out while the state's own trees are hashed. See `journal/decisions/a-leaner-executor.md`.
 
 use borsh::BorshSerialize;
 use headwater_format::{Debit, Hash, HeadEvent, Header, TransferId, Witness, record_hash_of};

@@ -1,6 +1,6 @@
 //! A round as the log keeps it: without the results that its transfers' bytes give again.
 //!
-//! Those are the ids and most of each debit, a quarter of all. `journal/bytes-to-disk.md` has more.
+//! Those are the ids and most of each debit, a quarter of all. `journal/decisions/bytes-to-disk.md` has more.
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;

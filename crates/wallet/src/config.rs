@@ -84,7 +84,7 @@ struct WebhookFiles {
     #[serde(default)]
     sub_accounts: bool,
     /// These post more, and are off because an older receiver could take that for coin. Turn them on
-    /// once the receiver looks at a post's `type`. See `journal/trades-in-the-wallet.md`.
+    /// once the receiver looks at a post's `type`. See `journal/decisions/trades-in-the-wallet.md`.
     #[serde(default)]
     all_assets: bool,
     #[serde(default)]
@@ -92,7 +92,7 @@ struct WebhookFiles {
     /// Puts up to 1,000 payments in a post, so a receiver that takes 10 ms keeps up with tens of
     /// thousands a second, and not 80. It is off because an older receiver would answer 2xx to a
     /// `type` that it does not know, and lose them. Turn it on once the receiver reads `batch`.
-    /// See `journal/a-faster-wallet.md`.
+    /// See `journal/decisions/a-faster-wallet.md`.
     #[serde(default)]
     batches: bool,
 }

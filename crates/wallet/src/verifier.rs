@@ -1,4 +1,4 @@
-//! Takes from a member only what every member has signed. See `journal/believing-members.md`.
+//! Takes from a member only what every member has signed. See `journal/decisions/believing-members.md`.
 
 mod book;
 mod commands;

@@ -1,4 +1,4 @@
-//! `wallet move`. See `journal/a-successor.md`.
+//! `wallet move`. See `journal/decisions/a-successor.md`.
 
 mod carrier;
 mod estate;

@@ -1,4 +1,4 @@
-//! When to doubt a leader, and when to stand. `journal/group-time-outs.md` has the measurements.
+//! When to doubt a leader, and when to stand. `journal/decisions/group-time-outs.md` has the measurements.
 
 use headwater_head::backed_off_us;
 use headwater_mutants::mutant;

@@ -56,7 +56,7 @@ impl CheckpointWriter {
     }
 
     /// No checkpoint falls due until the last is agreed. Without a rest, heavy traffic would have one
-    /// every few seconds, each at the cost of a second's rounds. See `journal/following-the-peak.md`.
+    /// every few seconds, each at the cost of a second's rounds. See `journal/decisions/following-the-peak.md`.
     pub fn rest(&mut self, age: f64, is_log_over_limit: bool, out: &mut Outbox) {
         let is_needed = is_log_over_limit || age >= OLDEST_UNPROPOSED_AGE;
         if self.rests_until_us.take_if(|at_us| is_needed || out.reached_or_wake(*at_us)).is_some() {

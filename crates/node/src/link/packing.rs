@@ -1,5 +1,5 @@
 //! Packs a heavy frame with LZ4. Transfers repeat their keys, and a leader's upload fills first.
-//! `journal/relaying-entries.md` has the measurements.
+//! `journal/decisions/relaying-entries.md` has the measurements.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;

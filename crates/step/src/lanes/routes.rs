@@ -1,6 +1,6 @@
 //! Which way this member's chunks go, and through whom. Nothing here affects safety.
 //!
-//! The reasons for these figures are in journal/relaying-lanes.md.
+//! The reasons for these figures are in journal/decisions/relaying-lanes.md.
 
 use std::collections::VecDeque;
 

@@ -2,7 +2,7 @@
 //!
 //! They are postings in the index, and so are merged, stored in volumes and expired with it. An amount
 //! is spelt in digits, which take the slice's place. Nothing makes them again if their run is lost.
-//! See `journal/statements.md`.
+//! See `journal/decisions/statements.md`.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
 //! All that one address did, from every round or from those that a member names.
-//! See `journal/reading-every-round.md`.
+//! See `journal/decisions/reading-every-round.md`.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;

@@ -1,6 +1,6 @@
 //! Follows the head's amendments. A member could make up a later manifest, so the main ledger must
 //! show it, or the known keys sign it. Former members could make up earlier history, so that
-//! must lead to a certificate of the present ones. See `journal/former-members.md`.
+//! must lead to a certificate of the present ones. See `journal/bugs/former-members.md`.
 
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::{Duration, Instant};

@@ -2,7 +2,7 @@
 //!
 //! The disk keeps one small label for each, and volumes are merged as they age. So a member's files,
 //! memory and start do not grow with history, and a new disk needs only the labels. Like the local
-//! index, a volume can be made again from the parts. See `journal/volumes.md`.
+//! index, a volume can be made again from the parts. See `journal/decisions/volumes.md`.
 
 mod catalog;
 mod errands;

@@ -1,0 +1,527 @@
+# The journal
+
+The journal says why Headwater is built as it is. Each entry tells of one decision or one family of bugs: the problem, every option that was tried with its numbers, and the guesses that were wrong.
+An entry describes the product as it was then, and later ones may overturn it. For today's product, read the [docs](../README.md#docs).
+
+## Decisions
+
+These are in reading order.
+
+### The shape of a head
+
+Start here. These say why a head has no leader, and what a saved transfer must cost.
+
+- [Why nitrolite's design does not scale](decisions/why-not-a-broker.md)
+- [The baseline](baseline.md)
+- [What a save must cost](decisions/roofline.md)
+- [Lanes, not a leader](decisions/lanes-not-a-leader.md)
+- [The hold step](decisions/holds.md)
+- [Never signing twice](decisions/marks.md)
+- [Votes to all, or through a collector](decisions/vote-collector.md)
+- [Judging a transfer before it is streamed](decisions/judging-before-streaming.md)
+- [Sharing the room for entries and withdrawals](decisions/sharing-room.md)
+- [Refusing under overload](decisions/overload.md)
+- [Hashing a header in parts](decisions/header-hashing.md)
+- [Time in headers](decisions/header-time.md)
+- [Format 3: the head keeps each account's key and book](decisions/format-3.md)
+- [Proofs of records that name no stranger](decisions/proofs-that-name-no-stranger.md)
+- [A member made of parts](decisions/member-parts.md)
+- [Catching up from an empty disk](decisions/catch-up.md)
+- [Choosing whom to fetch from](decisions/choosing-sources.md)
+- [Naming whoever stops the head](decisions/naming-stalls.md)
+
+### The main ledger, and leaving
+
+How one member gets every coin back, also when all heads close at once.
+
+- [A contest window that stops under congestion](decisions/congestion-aware-window.md)
+- [A window that trusts only what was paid](decisions/paid-window.md)
+- [A hurried window outruns the lease](decisions/a-hurried-window.md)
+- [How close rollbacks may be, and why one block in 13 stops a window](decisions/how-close-rollbacks-may-be.md)
+- [Following the ledger](decisions/ledger-follower.md)
+- [Deriving ledger work from each tip](decisions/derived-ledger-work.md)
+- [Rival Syncs](decisions/rival-syncs.md)
+- [Probing whether a dispute would get out](decisions/probing-offers.md)
+- [One place decides a close](decisions/deciding-a-close.md)
+- [A process closes by itself only after hearing every peer](decisions/closing-only-after-hearing-every-peer.md)
+- [Paying by entry, by owner or by member](decisions/paying-by-owner.md)
+- [Pages with no node](decisions/pages-with-no-node.md)
+- [What broke with 3,000 real processes](decisions/mass-exit.md)
+- [The ledger starts from a snapshot](decisions/the-ledgers-start.md)
+- [Threads on demand](decisions/threads-on-demand.md)
+
+### The wait for a save
+
+Each builds on the one before, and the later ones describe today's step.
+
+- [The node's shell: threads, links and the allocator](decisions/node-shell.md)
+- [When to seal, and when to send votes](decisions/round-pacing.md)
+- [Checking on arrival, or by round](decisions/checking-on-arrival.md)
+- [Taking the transfers' work off the thread that votes](decisions/stages.md)
+- [Making a round cheaper](decisions/cheaper-rounds.md)
+- [Sixteen members on one machine](decisions/one-machine-latency.md)
+- [What leaves a member before its write is synced](decisions/what-leaves-before-a-sync.md)
+- [Logging a round while its signatures are checked](decisions/presumed-signatures.md)
+- [Beats: one message, one signature and one sync for each step](decisions/beats.md)
+- [A shell for beats: the log without a thread, and one queue of checks](decisions/a-shell-for-beats.md)
+- [What a step waits for](decisions/what-a-step-waits-for.md)
+
+### The peak
+
+What limits a head's rate, and the memory and disk that it takes.
+
+- [Checking signatures](decisions/signatures.md)
+- [The entry store, and checkpoints that never pause a round](decisions/entry-store.md)
+- [Checkpoints that list entries, and never stop a head](decisions/checkpoints.md)
+- [Writing the checkpoint of a large state](decisions/large-checkpoints.md)
+- [Letting rounds go before a checkpoint](decisions/checkpoints-give-way.md)
+- [Past 250,000 transfers a second](decisions/high-rates.md)
+- [Following the bottleneck at the peak](decisions/following-the-peak.md)
+- [Lanes sent direct, or passed on by peers](decisions/relaying-lanes.md)
+- [Which kind of traffic, or caller, to speed up](decisions/shapes-of-traffic.md)
+- [Bytes to disk](decisions/bytes-to-disk.md)
+- [Twice the peak](decisions/twice-the-peak.md)
+- [A view of a transfer](decisions/a-view-of-a-transfer.md)
+- [Large batches, and forgeries](decisions/batches-and-forgeries.md)
+- [The intake's tables](decisions/the-intakes-tables.md)
+- [A leaner executor, and a quicker replay](decisions/a-leaner-executor.md)
+- [Listing a checkpoint with no lock](decisions/checkpoints-with-no-lock.md)
+
+### Groups
+
+A member that is three machines.
+
+- [Which Raft library a group runs on](decisions/raft-library.md)
+- [Rules that Raft does not have](decisions/group-rules.md)
+- [How a group's followers get their data](decisions/group-log.md)
+- [How long a group waits for a silent leader](decisions/group-time-outs.md)
+- [Deadlines at a group's node](decisions/group-deadlines.md)
+- [What makes a group slow](decisions/group-speed.md)
+- [One commit, or one trip to the watchtower, for each step](decisions/a-groups-step.md)
+- [A leader uploads each round once](decisions/relaying-entries.md)
+- [A slow leader, and a slow member](decisions/a-slow-leader.md)
+
+### Storage and history
+
+What a node keeps, and how that stays cheap as a head ages.
+
+- [The log and the id index: our own segments](decisions/log-and-index.md)
+- [Storage format 3](decisions/storage-format-3.md)
+- [What the log and history cost a transfer](decisions/history-cost.md)
+- [History's index: our own sorted runs, not fjall](decisions/history-index.md)
+- [History for good: parts that never change](decisions/history-parts.md)
+- [History keeps what the ledger can settle on](decisions/history-keeps-what-can-settle.md)
+- [Volumes: history's index and catalog in the object store](decisions/volumes.md)
+- [Readers of feeds, statements, and a balance with no peer](decisions/feed-readers.md)
+- [What a statement counts, and how it books it](decisions/whose-money-a-statement-counts.md)
+- [Statements of any age](decisions/statements.md)
+- [A wiped member on a thin link](decisions/a-wiped-member-on-a-thin-link.md)
+
+### Clients and the API
+
+What a caller is told, and what it may ask.
+
+- [How a client avoids paying twice, or not at all](decisions/paying-once.md)
+- [Clients with several URLs](decisions/failing-over.md)
+- [Sharing the API among tokens](decisions/sharing-the-api.md)
+- [What answers tell a limited token](decisions/limited-tokens.md)
+- [Addresses that name their head](decisions/named-addresses.md)
+- [Reviewing a payment file](decisions/payment-files.md)
+- [What one run of `pay` costs](decisions/a-commands-cost.md)
+- [Pages that say what is so](decisions/truthful-pages.md)
+- [Serving books and sub-accounts](decisions/serving-books-and-sub-accounts.md)
+
+### The wallet
+
+The entries before the book describe the wallet of earlier releases, and why it was replaced.
+
+- [Paying exactly once from a hot account](decisions/exactly-once-payments.md)
+- [A wallet whose journal is old or lost](decisions/old-wallet-journals.md)
+- [A wallet whose journal cannot make it pay twice](decisions/history-is-the-record.md)
+- [What a wallet takes on a member's word](decisions/believing-members.md)
+- [Reading every round by default](decisions/reading-every-round.md)
+- [What a wallet may believe when history is silent](decisions/wallet-gaps.md)
+- [Reused keys, sweeps and offline signing](decisions/keys-reuse-sweeps-and-offline-signing.md)
+- [The wallet's book](decisions/the-wallets-book.md)
+- [The wallet service on a book](decisions/the-wallet-on-a-book.md)
+- [A faster wallet](decisions/a-faster-wallet.md)
+
+### Trading and changing a head
+
+Assets, swaps, new members, new releases, and the next head.
+
+- [Assets and offers in the state](decisions/assets-in-the-state.md)
+- [Swaps and reservations in the wallet](decisions/trades-in-the-wallet.md)
+- [Amending an open head](decisions/amendments.md)
+- [A successor: one command that moves a firm](decisions/a-successor.md)
+- [Lists of withdrawals](decisions/lists-of-withdrawals.md)
+- [Staged upgrades](decisions/staged-upgrades.md)
+
+### Testing
+
+How the promises are checked, and what each check found.
+
+- [The simulator, and what it found](decisions/simulator.md)
+- [Allowances in the checks](decisions/allowances.md)
+- [A driver that is not the limit](decisions/driver.md)
+- [The promise checker in 0.5.0](decisions/promise-checker.md)
+- [Making the test run quick](decisions/quick-tests.md)
+- [A newcomer's first build](decisions/first-build.md)
+- [The units under a real systemd](decisions/systemd-units.md)
+- [An audit of what waits for a sync, and what a dispute waits for](decisions/audit-of-syncs-and-disputes.md)
+- [Can a peer use the holds on a close?](decisions/holds-on-a-close-audited.md)
+- [Reading the store for syncs, deletions and passing errors](decisions/reading-the-store-for-order.md)
+- [Checks that a rewrite lost](decisions/checks-that-a-rewrite-lost.md)
+- [The first record under beats](decisions/the-first-record-under-beats.md)
+- [The clearing day](decisions/the-clearing-day.md)
+- [Liars, trades and amendments on record](decisions/liars-trades-and-amendments-on-record.md)
+
+### What was left
+
+The last of these is the present list.
+
+- [What the new rules and the wallet's book left](decisions/what-the-new-rules-left.md)
+- [What beats, trades and amendments left](decisions/what-beats-trades-and-amendments-left.md)
+- [What is left](decisions/what-is-left.md)
+
+## Bugs
+
+These can be read in any order. Each part begins with its fullest entries, which tend to state the rule that ended a whole family.
+
+### Closing, contesting and restored disks
+
+- [One gateway hid the others](bugs/one-gateway-hid-the-others.md)
+- [Two upgrades and a lost disk within one round close the head](bugs/two-upgrades-in-one-round.md)
+- [A watchtower that had been bypassed vouched for a new disk](bugs/a-bypassed-watchtower-vouched.md)
+- [A URL that caught up on old blocks renewed the lease](bugs/lease-from-old-blocks.md)
+- [Dates alone told a copy from the node's own folder, wrongly both ways](bugs/copies-told-by-dates.md)
+- [A member that holds the ledger height back](bugs/lagging-heights.md)
+- [Two nodes closed on a restored volume](bugs/a-mate-notices-a-restored-volume.md)
+- [Four waits that ended too early, or never](bugs/one-deadline-and-closes-passed-on.md)
+- [Two sound nodes with no leader never closed a stalled head](bugs/two-nodes-close-without-a-leader.md)
+- [A liar used up the one contest of a node that had lost its disk](bugs/one-turn-for-late-certificates.md)
+- [A group closed the head as soon as the ledger was back](bugs/group-closed-on-reconnecting.md)
+- [A restart forgot a watchtower's word of a close](bugs/a-restart-forgot-the-watchtowers-word.md)
+- [Commands believed a stuck first ledger URL](bugs/stuck-first-url.md)
+- [After an exit on an old kit, every node stayed `closing`](bugs/old-kit-leaves-node-closing.md)
+- [A member with no working fuel could not publish the header that it owed](bugs/owed-header-with-no-working-fuel.md)
+- [One lagging node vouched for its whole group](bugs/one-lagging-node-vouched-for-its-group.md)
+- [Spoilt copies of a close kept its author's contest out](bugs/spoilt-copies-starve-a-contest.md)
+- [Two live processes with one key stalled the head through a peer with no proof](bugs/a-peer-with-no-proof.md)
+- [`exit` never started where a look-up took over 10 s](bugs/exit-and-a-slow-name-server.md)
+- [Peers' slow names kept a node from the ledger](bugs/slow-names-starve-the-ledger.md)
+- [A restore by `rsync -rc --delete` passed for the node's own folder](bugs/a-restore-by-content.md)
+- [A leader that was still cut off closed within its group's grace](bugs/a-blind-leader-closed-in-the-grace.md)
+- [A signed round was only chosen, and two readers passed it over](bugs/a-signed-round-was-only-chosen.md)
+- [A watchtower read its kit only at its start](bugs/watchtower-read-its-kit-once.md)
+- [An order to close stopped a leaderless group from closing](bugs/order-stopped-the-leaderless-close.md)
+- [Members closed the head as soon as the ledger was back](bugs/closed-on-reconnecting.md)
+- [A group's watchtower vouched for a node on an empty disk](bugs/a-groups-watchtower-vouched.md)
+- [A node on a backup closed on the backup's snapshot](bugs/close-from-a-backup.md)
+- [A node let a stale close stand, though its mate had the certificate](bugs/mates-share-their-certificate.md)
+- [A source made `exit` pay for a contest in every block](bugs/exit-pays-for-each-certificate.md)
+- [Fuel in small entries counted, but could not be spent](bugs/fuel-in-small-entries.md)
+- [A node on a new disk closed on the ledger's old header](bugs/close-from-a-new-disk.md)
+- [A watchtower on an empty disk made a new token](bugs/watchtowers-new-token.md)
+- [A group forgot a postponement](bugs/postponement-in-a-group.md)
+- [One huge reply ended `exit` before it contested](bugs/one-huge-reply-ended-exit.md)
+- [A ledger with all its connections taken](bugs/a-full-ledger.md)
+- [A restart forgot a postponement](bugs/postponement-forgotten.md)
+- [The ledger's replies had no size limit](bugs/ledger-replies-had-no-limit.md)
+- [A node that restarted often never closed](bugs/restarts-kept-a-head-open.md)
+- [A flipped bit made a watchtower forget what its kit still had](bugs/watchtower-forgets-its-kit.md)
+- [Enough fuel in small entries never became a reserve](bugs/reserve-from-small-entries.md)
+- [A stranger's head could make the ledger's blocks unreadable](bugs/small-order-payout.md)
+- [A replaced process closed the healthy head](bugs/replaced-process-closes.md)
+- [A peer kept a group from ever closing](bugs/elections-restart-the-countdown.md)
+- [A node that could not pay for `Settle` stopped asking for fuel](bugs/no-alarm-for-the-last-fee.md)
+- [A group gave its watchtower certificates that liars showed late](bugs/tower-got-late-certificates.md)
+- [Two new heads shared a fuel key unnoticed](bugs/two-heads-on-one-fuel-key.md)
+- [One changed flag undid every `ledger set`](bugs/ledger-restart-forgets-settings.md)
+- [A group's watchtower could be made to pay a contest in every block](bugs/watchtower-pays-for-each-certificate.md)
+- [A postponement let a node sign after an erased final block](bugs/alarm-forgotten-in-a-postponement.md)
+- [A restarted node closed before it could save](bugs/restart-closes-before-a-lease.md)
+- [A stopped node left a kit that lacked saved snapshots](bugs/old-kit-after-a-stop.md)
+- [`exit` could close a head without `--yes`](bugs/exit-closes-unconfirmed.md)
+
+### Disks that fail or hang
+
+- [An I/O error is a slow disk](bugs/an-error-is-a-slow-disk.md)
+- [Read errors that lasted over 10 s at a start lost a payment](bugs/lasting-read-errors-at-a-start.md)
+- [A node that had not read its log spoke for its member](bugs/a-start-without-its-log.md)
+- [A lost disk revived a token, and a hung start ignored SIGTERM](bugs/a-revoked-token-and-a-hung-start.md)
+- [A member stays halted after its disk works again](bugs/failed-log-needed-a-restart.md)
+- [Read errors and hangs still hid a certificate, in three places](bugs/more-passing-read-errors.md)
+- [Read errors destroyed older segments of the log](bugs/read-errors-destroyed-older-segments.md)
+- [Damage in the last record passed for a crash](bugs/closing-frame.md)
+- [Read errors that came and went threw a sound log away](bugs/read-errors-after-the-start.md)
+- [A passing read error at a node's start cost it the contest](bugs/read-errors-at-a-start.md)
+- [A leader whose followers' disks hung never closed](bugs/hung-followers-kept-a-head-open.md)
+- [A disk that could not be written hid the log](bugs/read-only-disk-hid-the-log.md)
+- [A watchtower did not start on a full disk](bugs/watchtower-on-a-full-disk.md)
+- [With one node's disk hung, neither other could restart](bugs/hung-disk-blocked-restarts.md)
+- [The log lost its end in silence, in two more ways](bugs/the-logs-lost-end.md)
+- [A start hung before its guard began](bugs/a-hung-look-for-the-kit.md)
+- [Look-ups on a hung disk had no deadline](bugs/look-ups-on-a-hung-disk.md)
+- [One failed read made a sound folder a copy](bugs/one-read-error-made-a-copy.md)
+- [Half a second of read errors in the log lost a payment](bugs/read-errors-in-the-log-at-a-start.md)
+- [A watchtower on a hung disk stopped taking certificates](bugs/a-hung-watchtower-stopped-listening.md)
+- [A watchtower whose start hung on one file never contested](bugs/watchtower-start-on-a-hung-file.md)
+- [A hung disk cut a node off from the ledger](bugs/hung-lease-writes.md)
+- [One hung file hid a sound log from `exit` and from a starting node](bugs/one-hung-file-hid-the-log.md)
+- [A node that was restarted on a hung disk never contested](bugs/restart-on-a-hung-disk.md)
+- [A hung mount of the object store blocked the start](bugs/hung-store-mount-blocked-the-start.md)
+- [A watchtower with a damaged token did not start](bugs/watchtower-with-a-damaged-token.md)
+- [With a hung disk a node never sent its `Close`](bugs/hung-disk-never-closes.md)
+- [Backups made of links were cut and overwritten](bugs/linked-backups.md)
+- [`exit` refused all kits for one, and hid damage to a log](bugs/exit-and-damaged-files.md)
+- [A member stayed halted after the trouble had passed](bugs/halted-after-a-passing-error.md)
+- [One read error hid a part until the next start](bugs/one-read-error-hid-a-part.md)
+- [A file that the file system called corrupt was never mended](bugs/corrupt-file-was-retried-for-ever.md)
+- [Segments that were set aside filled only one hole](bugs/aside-filled-only-one-hole.md)
+- [`exit` waited for ever on a hung folder](bugs/exit-waited-for-a-hung-folder.md)
+- [A passing error at load deleted sound checkpoints](bugs/passing-error-deletes-state.md)
+- [A watchtower on a hung disk said that it was ready](bugs/watchtower-ready-on-a-hung-disk.md)
+
+### Answers about a transfer
+
+- [A logged transfer is never refused](bugs/a-logged-transfer-is-never-refused.md)
+- [Look-ups of pending transfers that were skipped](bugs/skipped-pending.md)
+- [A move dropped a `pending` transfer, and a volume's snapshot paid a refused one](bugs/when-it-became-pending.md)
+- [A `pending` child outlived its maker](bugs/watching-makers.md)
+- [A backup of a blank log paid a refused transfer](bugs/early-backup-pays-a-refused-transfer.md)
+- [An upgrade dropped a `pending` transfer](bugs/pending-dropped-from-a-sound-folder.md)
+- [A restored backup paid a transfer that a fetched round had refused](bugs/a-header-older-than-what-it-ran.md)
+- [A follower showed `saved` one sync early](bugs/a-follower-showed-saved-too-early.md)
+- [Four limits of a group's answers](bugs/limits-of-a-groups-answers.md)
+- [A `pending` resend was dropped with the backup's copy of it](bugs/a-resend-rested-on-a-backups-record.md)
+- [A limited token was told that its saved payment was rejected](bugs/limited-look-up-said-rejected.md)
+- [A transfer was refused for a missing input, and then saved](bugs/refused-by-the-next-leader.md)
+- [A `pending` child ended as `history_gone`](bugs/child-of-a-parent-sent-elsewhere.md)
+- [A backup with no checkpoints paid a refused transfer](bugs/a-damaged-backup-paid-a-refused-transfer.md)
+- [A restored backup paid a refused transfer](bugs/backup-revives-a-refused-transfer.md)
+- [A former leader's refusal ended a transfer that was `pending`](bugs/late-refusal-from-a-former-leader.md)
+- [A node that had joined by an image dropped a `pending` transfer](bugs/image-dropped-a-pending-transfer.md)
+- [A cut-off node with a watchtower served stale balances](bugs/cut-off-site-reads-stale.md)
+- [After a close, followers had no verdict on what was `pending`](bugs/pending-unknown-at-followers.md)
+- [A refused transfer was saved after a restart or a hand-over](bugs/refused-then-saved.md)
+- [After a crash, `saved` needed the peers again](bugs/saved-needs-peers-after-a-crash.md)
+- [A chained `pending` transfer ended as `history_gone`](bugs/chained-pending-ends-unknown.md)
+
+### Groups
+
+- [A leader that was cut off twice in an idle head handed over only once](bugs/turns-at-leading.md)
+- [A backlog kept a group without a leader](bugs/backlog-kept-a-group-leaderless.md)
+- [A retired node made a second group](bugs/retired-node-made-a-second-group.md)
+- [A node that does not lead calls its peers](bugs/calls-to-peers.md)
+- [A retirement that is lost with both disks](bugs/a-retirement-lost-with-both-disks.md)
+- [A leader took its own backlog for a cut path](bugs/slow-link-taken-for-a-cut.md)
+- [A retirement was confirmed before any disk had it](bugs/retirement-on-one-disk.md)
+- [A follower says `not_here_yet` at once for a stored transfer](bugs/a-follower-waits-for-no-download.md)
+- [A leader with no path to a distant peer never handed over](bugs/cut-leader-never-handed-over.md)
+- [The last node of a group stayed `closing` if it lacked a round](bugs/last-node-never-settled.md)
+- [The last follower never sent the `Settle` of an agreed end](bugs/follower-never-settled-an-agreed-end.md)
+
+### History and catching up
+
+- [What headers cannot show](bugs/what-old-headers-cannot-show.md)
+- [A burst's room in the log](bugs/a-bursts-room-in-the-log.md)
+- [A count with no leader, across restarts and pauses](bugs/a-leaderless-count-and-gaps.md)
+- [One peer could forge version 1 payers](bugs/unproven-payers.md)
+- [Catching up over a slow link fetched each reply many times](bugs/slow-link-got-each-reply-many-times.md)
+- [A node with `keep_days` lost its way to the final state](bugs/the-final-state-expired.md)
+- [Moving a group's nodes lost the history below a gap](bugs/a-move-lost-history-below-a-gap.md)
+- [A node stayed `closing` although history led to the final snapshot](bugs/final-state-from-late-history.md)
+- [An unset clock made a rebuilt member adopt a bare mount point](bugs/unset-clock-adopts-a-bare-mount.md)
+- [The last part was never stored, and stored parts were never checked](bugs/the-last-part.md)
+- [A store's archive ended before the final snapshot](bugs/the-last-part-had-no-certificate.md)
+- [Three faults of real object stores](bugs/stores-as-they-really-are.md)
+- [History that a peer or a follower had was called gone](bugs/follower-never-asked-peers.md)
+- [A new disk took a bare mount point for its store](bugs/a-new-disks-store.md)
+- [A late node of a group put undone rounds back into the store](bugs/undone-parts-came-back.md)
+- [One lost part hid all older ones](bugs/below-a-gap.md)
+- [Another head's history was served](bugs/another-heads-history.md)
+- [A rebuilt member said that no history was missing](bugs/history-called-whole-too-soon.md)
+- [The object store showed payments that were never saved](bugs/unsaved-rounds-in-the-store.md)
+- [Moving a group's nodes in turn lost its history](bugs/rolling-move-lost-history.md)
+- [A peer could strip the certificates from history](bugs/history-without-certificates.md)
+- [With `keep_days`, history started after the final snapshot](bugs/the-limit-passed-the-final-snapshot.md)
+- [Two ways in which history's writer ran away](bugs/history-writer-runaways.md)
+- [The log grew with the skipped transfers](bugs/skipped-transfers-in-every-segment.md)
+- [A restored node could not settle from its store, after a settlement on an old kit](bugs/a-stored-part-past-the-final-snapshot.md)
+- [After a settlement on an old kit, a sound node gave up all its history](bugs/undone-rounds-were-a-hole.md)
+- [Below a gap, a store's outage made a saved transfer `history_gone`](bugs/an-outage-below-a-gap.md)
+- [A lost history folder adopted a bare mount point](bugs/lost-history-folder-adopts-a-bare-mount.md)
+- [A transfer in a stored part below a gap was called gone](bugs/stored-part-below-a-gap-called-gone.md)
+- [A leader that was filling in made a peer call history gone](bugs/a-leader-speaks-for-its-mates.md)
+- [A group's node called undone parts lost](bugs/undone-parts-were-called-lost.md)
+- [An archive ran past the settlement in silence](bugs/archive-past-the-settlement.md)
+- [No new archive could be made above a gap](bugs/no-archive-above-a-gap.md)
+- [A wiped member was never repaired](bugs/catch-up-reply-too-large.md)
+- [A look-up in the object store waited for peers](bugs/stored-lookup-needed-a-peer.md)
+- [Feeds went past the snapshot that the head had settled on](bugs/history-past-the-final-snapshot.md)
+
+### Amendments and trades
+
+- [History that former members signed](bugs/former-members.md)
+- [Offers after the settlement](bugs/offers-after-the-settlement.md)
+- [One member made up a later manifest](bugs/a-made-up-manifest.md)
+
+### Changes of an account's key
+
+- [An address that was used again lost its endings](bugs/an-address-that-is-used-again.md)
+- [The feed skipped what an address took in before the cursor met it](bugs/a-place-for-each-address.md)
+- [A stranger took a new account's ids](bugs/strangers-and-unlisted-formers.md)
+- [A crowd of sweeps hid the old key](bugs/a-crowd-hid-the-old-key.md)
+- [A stranger halted a paying wallet through a former address](bugs/sweeps-to-an-idle-former.md)
+- [A wallet kept an old key, and the sweep's history was gone](bugs/an-old-key-behind-a-gap.md)
+- [A reused address was swept last, and its payments were not in the feed](bugs/a-reused-address-swept-last.md)
+- [The feed lost a reused address's payments at a return to an earlier key](bugs/a-return-to-an-earlier-key.md)
+- [A cancelled id was paid, as the sender of a sweep back was listed late](bugs/a-sweep-back-listed-late.md)
+- [A late sweep put payments behind a shop's cursor](bugs/a-late-sweep-put-payments-behind-the-cursor.md)
+- [The feed went wrong at a change of key](bugs/one-feed-for-an-account.md)
+- [More ways round a change of key](bugs/more-ways-round-a-change-of-key.md)
+- [`sweep` succeeded where it had not done its job](bugs/a-sweep-that-proved-nothing.md)
+- [Strangers blocked a sweep back](bugs/strangers-blocked-a-sweep-back.md)
+- [Strangers halted a standby through an unused account](bugs/a-crowd-halted-the-standby.md)
+- [A wallet with the old key served a false feed](bugs/the-old-keys-feed.md)
+- [A cancellation was written at a swept address, and the id was paid later](bugs/a-raced-cancellation-at-a-swept-address.md)
+- [A member hid an account's first spell](bugs/hidden-money-paid-an-id-twice.md)
+- [A wallet swept for ever after a gap](bugs/endless-sweeps-after-a-gap.md)
+- [A new key put every id in doubt](bugs/a-new-key-and-old-history.md)
+- [Reruns after a change of key](bugs/reruns-after-a-change-of-key.md)
+- [A command forgot `--former`](bugs/formers-outlast-the-cache.md)
+- [A stolen key turned `failed` into `saved`](bugs/a-stolen-key-changes-an-ending.md)
+- [An upgrade dropped a former address from the feed](bugs/an-upgrade-dropped-a-former-from-the-feed.md)
+- [Unpaid ids were kept from the next head](bugs/ids-that-the-old-key-had-taken.md)
+- [`send` swept to an address that had spent](bugs/sending-a-sweep-to-a-used-address.md)
+
+### The wallet and its ids
+
+- [Ids that leave their scope](bugs/an-ids-scope.md)
+- [Answers that only one journal knew of](bugs/what-only-a-journal-knew.md)
+- [One call had an order paid, and returned `failed`](bugs/a-wallet-call-crossed-heads.md)
+- [A listing hid entries that were older than history](bugs/entries-older-than-history.md)
+- [Payments came into the feed behind a reader's cursor](bugs/payments-behind-the-cursor.md)
+- [A token came back, and an ending did not last](bugs/a-token-came-back.md)
+- [The list of ended ids skipped those of a late address](bugs/ended-ids-behind-the-cursor.md)
+- [What a payer cannot know](bugs/what-a-payer-cannot-know.md)
+- [A partner in another head](bugs/partners-in-different-heads.md)
+- [A false height or listing stopped a wallet](bugs/false-heights-and-listings.md)
+- [One limited token held up a wallet's other accounts](bugs/one-caller-held-up-a-wallet.md)
+- [A member left incoming payments out, or repeated one](bugs/a-member-edited-incoming-payments.md)
+- [A standby waited for a partner that could not pay](bugs/a-partner-that-cannot-pay.md)
+- [A wallet in another head answered a client's lists](bugs/lists-from-another-head.md)
+- [Two wallets both gave way](bugs/both-wallets-gave-way.md)
+- [With no `ledger`, orders stayed pending for ever](bugs/a-wallet-needs-the-ledger.md)
+- [A settlement made a wallet give up its order](bugs/a-settlement-with-pruned-history.md)
+- [A standby behind a gap read nothing](bugs/a-standby-behind-a-gap.md)
+- [A command believed its member's manifest](bugs/ids-need-their-head-named.md)
+- [New money starved an account's payments](bugs/new-money-starved-payments.md)
+- [A wallet's reload kept its members' tokens](bugs/a-wallets-reload.md)
+- [Paying commands stayed at a node that could not save](bugs/a-wallet-and-a-groups-urls.md)
+- [A stray folder aborted the wallet](bugs/strays-in-a-wallets-cache.md)
+- [An ended id was pending again after a quick restart](bugs/pending-again-after-a-quick-restart.md)
+- [A payment with no id was made again in the next head](bugs/a-rerun-in-the-next-head.md)
+- [A wallet took the last head's cursor](bugs/a-wallets-cursors-name-their-head.md)
+- [`withdraw --id` failed at a cut-off node in every rerun](bugs/a-rerun-at-a-cut-off-node.md)
+- [The list skipped ids that failed after the settlement](bugs/listing-ids-after-the-settlement.md)
+- [One account's withdrawals held up every account's endings](bugs/endings-wait-by-account.md)
+
+### Deposits and withdrawals
+
+- [What a member took on trust from the ledger: its pace, its count of withdrawals, and nothing about the time](bugs/the-ledgers-time-and-withdrawals.md)
+- [Deposits at once, and deposits without a proof](bugs/deposits-at-once-and-without-proof.md)
+- [A prepared deposit was sent although a former address had used its id](bugs/prepared-deposit-and-a-former-address.md)
+- [One deposit id, offered from two journals at once, deposited twice](bugs/one-deposit-id-from-two-journals.md)
+- [A prepared deposit was made beside another with its id](bugs/prepared-deposit-made-twice.md)
+- [A run that followed a former address's deposit was blind to its own address](bugs/a-followed-deposit-hid-the-own-address.md)
+- [`deposit --id` paid twice if its journal was lost](bugs/deposit-id-with-a-lost-journal.md)
+- [A run that lost an id's race said "deposit again"](bugs/a-lost-race-said-deposit-again.md)
+- [A withdrawal to the stolen key](bugs/withdrawals-to-a-replaced-owner.md)
+- [`deposit` believed a false "refunded"](bugs/false-refund-of-a-deposit.md)
+- [`deposit` paid any fee to take a deposit back](bugs/refund-at-any-fee.md)
+- [`claim` called a payout final that was not](bugs/claim-final-too-early.md)
+- [Readers of a deposit used up a node's open files](bugs/deposit-polls-used-up-files.md)
+- [Dust hid every later refund from the nodes](bugs/dust-hides-refunds.md)
+- [Withdrawals that stayed open](bugs/following-a-withdrawal.md)
+- [A withdrawal stopped being final when it was spent](bugs/spent-withdrawal-not-final.md)
+- [Dead approvals kept deposits out of an idle head](bugs/dead-approvals.md)
+- [A deposit was prepared from another head's address](bugs/deposit-prepared-for-another-head.md)
+- [A withdrawal was final with no number](bugs/a-withdrawals-number-at-an-unlisted-address.md)
+- [Final withdrawals and refunded deposits were shown as under way](bugs/money-shown-as-under-way.md)
+
+### Commands, clients and statements
+
+- [Payment files: shapes, not spellings](bugs/shapes-not-spellings-in-payment-files.md)
+- [No command replaces a file that it did not write](bugs/no-command-replaces-anothers-file.md)
+- [A member's word on the time binds no later seal](bugs/clock-word-binds-no-later-seal.md)
+- [Statements overlapped after two pauses of the ledger](bugs/two-pauses-overlap-statements.md)
+- [Records that are never short in silence](bugs/whole-records.md)
+- [A guess about the clocks moved a period's end](bugs/a-guess-moved-a-periods-end.md)
+- [A password in a URL was shown](bugs/a-password-in-a-url.md)
+- [Statements overlapped after a stall](bugs/stalls-and-leaps.md)
+- [`1,500` still paid the wrong sum](bugs/an-amount-split-into-other-cells.md)
+- [A node that was not upgraded yet skipped payments, given a new cursor](bugs/old-nodes-skipped-with-new-cursors.md)
+- [A statement by time came out short](bugs/the-end-of-a-period.md)
+- [One call of `submit` was refused, and paid](bugs/submit-refused-by-the-second-url.md)
+- [Clients stayed with a node that was cut off](bugs/clients-stayed-at-a-cut-off-node.md)
+- [A saved transfer was called expired by the next head](bugs/kept-transfer-rejected-in-the-next-head.md)
+- [An ended head's cursor skipped payments in the next](bugs/old-heads-cursor-skipped-payments.md)
+- [Doubtful lines that were paid or dropped](bugs/more-doubtful-lines.md)
+- [`pay` took another head's answer for its own](bugs/pay-believed-another-head.md)
+- [`deliver` took up to 50 s with a time-out of 2](bugs/deliver-overran-its-time.md)
+- [Edited statements passed `--verify`](bugs/edited-statements-verified.md)
+- [The clients resent after `history_gone`, and never asked the node that knew](bugs/clients-missed-history-gone.md)
+- [`pay` outwaited its time-out on one dead connection](bugs/pay-waited-on-a-dead-connection.md)
+- [A damaged reply made `deliver` raise or hang](bugs/damaged-replies-made-deliver-raise.md)
+- [References became dates in a spreadsheet](bugs/references-that-look-like-values.md)
+- [`--resume` made a new payment when it found none to resume](bugs/resume-made-a-new-payment.md)
+- [A file's check passed over ids that were used alone](bugs/rows-that-were-paid-alone.md)
+- [Commands exited 0 when their result was lost](bugs/lost-result-exits-0.md)
+- [`--timeout` did not cover a command's first request](bugs/a-commands-first-request.md)
+- [A resent batch never got past its rate limit](bugs/resent-batches-and-rate-limits.md)
+
+### Status, limits and connections
+
+- [Only the first address of a peer's name was dialled](bugs/only-a-names-first-address.md)
+- [A limited token learned of others' entries, and spent where it was not listed](bugs/limited-token-saw-and-spent-others-entries.md)
+- [An intermediate certificate expired with no warning](bugs/intermediate-certificate-expired-unwarned.md)
+- [Room for handshakes](bugs/room-for-handshakes.md)
+- [The status miscounted missing snapshots](bugs/missing-snapshots-miscounted.md)
+- [Empty frames starved a node's other clients](bugs/idle-frames-starved-a-node.md)
+- [Memory grew with skipped transfers](bugs/memory-of-skipped-transfers.md)
+- [A few status requests froze a node whose mount hung](bugs/status-froze-on-a-hung-mount.md)
+- [One old connection hid that no new one could be made](bugs/old-connection-hides-no-new-ones.md)
+- [The page called a leaderless group "Recovering", and a head with a countdown "Saving"](bugs/pages-said-more-than-was-known.md)
+- [With `keep_days`, a filling disk raised no alert](bugs/age-limit-hid-a-filling-disk.md)
+- [A node that was cut from its mates failed reads late, and blamed the other members](bugs/cut-off-node-blamed-its-peers.md)
+- [Every offer failed, and nothing said so](bugs/failed-offers-unreported.md)
+- [Pings filled a node's memory](bugs/websocket-pings-filled-memory.md)
+- [Each reload gave a token another rate limit](bugs/reload-multiplied-rate-limits.md)
+- [Reads at an idle group waited for a timer](bugs/reads-at-an-idle-group.md)
+- [A SIGHUP just after a start ended a service](bugs/hangup-during-a-start.md)
+- [A slow object store hid a filling disk](bugs/slow-store-hid-a-filling-disk.md)
+- [Slack showed though only the leader could reach a peer](bugs/slack-with-no-path-to-a-peer.md)
+- [The status showed whole history that the node could not reach](bugs/status-hid-parts-out-of-reach.md)
+- [The overview called a saving group stopped](bugs/overview-believed-a-cut-off-node.md)
+- [Slack showed while the followers could not reach each other](bugs/slack-with-a-link-missing.md)
+- [A settled node named an amount that was never paid](bugs/settled-node-showed-unpaid-amount.md)
+- [A node that started with no ledger said false things](bugs/status-with-no-ledger.md)
+- [An idle head noticed silence after 24 s](bugs/idle-silence-noticed-late.md)
+- [A node with `sync_delay_file` met its own lock](bugs/a-node-met-its-own-lock.md)
+- [A peer's ignored messages took 1.7 GiB](bugs/ignored-messages-take-memory.md)
+- [A peer withheld checkpoints and deposits, and was never named](bugs/withheld-proposal-names-nobody.md)
+- [Some routes took unknown query parameters](bugs/stray-query-parameters.md)
+- [A frozen leader was shown beside its successor](bugs/two-leaders-in-a-status.md)
+- [A stall named nobody](bugs/useless-hold-names-nobody.md)
+
+### Tests and docs that were wrong
+
+- [Allowances that hid faults](bugs/allowances-that-hid-faults.md)
+- [The docs contradicted each other in eight places](bugs/docs-contradicted-each-other.md)
+- [The simulator's operator refuelled only once](bugs/the-simulators-operator-refuelled-only-once.md)
+- [Overloaded groups that failed two checks](bugs/overloaded-groups.md)
+- [Three checks excused `unknown` after `pending` too readily](bugs/checks-of-unknown-after-pending.md)
+- [The simulator's operator missed two refuellings](bugs/the-simulators-operator-missed-two-refuellings.md)
+- [The audit let a rival pair go with no winner](bugs/rivals-with-no-winner.md)

@@ -1,16 +1,0 @@
-# Overloaded groups that failed two checks
-
-**Found by** the load driver and the checker, in earlier runs: rule 5, and `head_recovers`.
-
-Rule 5 was [the driver's](driver.md): it took a resend's `unknown` for the end of a `pending` copy. It now [counts copies](checks-of-unknown-after-pending.md).
-
-We could not make `head_recovers` fail again. Five groups shared two busy cores, were offered four and ten times what they saved, and had leaders killed,
-frozen, cut off and changed. Waits reached 50 s. Each run recovered, with one election more than its faults, and broke no rule of the audit. So did
-release 0.6.0 at the higher rate, so these runs do not show that anything was mended.
-
-Two bugs that were found since could each have caused it, and both are fixed: [a backlog that kept a group leaderless](backlog-kept-a-group-leaderless.md), and
-[a leader that took its own backlog for a cut path](slow-link-taken-for-a-cut.md).
-
-```sh
-taskset -c 0,1 scripts/failover.py target/release/headwater kill pause cut hand_over three --members 5 --entries 100000 --rate 30000 --gap 6 --overload
-```
