@@ -83,7 +83,7 @@ These verdicts come from reading the changes since `325add29`.
 | `group_closes.rs` | Stricter: its mutants are back, and its window is tighter. |
 | Receipts and certificates that only former members signed | Stricter, in all three languages. |
 | The simulator's receipts after an amendment | **Looser, with cause.** They may verify under the first manifest, as the server adds the descent. Only tests with processes demand the newest. |
-| The wallets' simulator's allowances | Most are tighter. **Two are looser:** a thief's payment may be shown under an id that had failed, and may give way to the true one. Both are now limits in [promises.md](../../docs/promises.md). |
+| The wallets' simulator's allowances | Most are tighter. **Two are looser:** a thief's payment may be shown under an id that had failed, and may give way to the true one. Both were first listed as limits, and are now [known issues](../../README.md#known-issues). |
 | `next_heads.rs` | **Changed on purpose.** A new order in a next head needs a date, so a caller that sends none no longer works there. Two mutants moved from seeds to a story. |
 | Disowning a sweep back | **The opposite ending, on purpose.** The id stays cancelled, which is the safe side. |
 | The benchmark's audit, for a leaver | Yes. Its total is compared among the other owners'. |

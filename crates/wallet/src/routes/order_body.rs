@@ -2,7 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroU64};
 
-use headwater_book::{Action, Kind, Order, Report, Request, State, Task};
+use headwater_book::{Action, Ending, Kind, Order, Report, Request, State, Task, Unpaid};
 use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_REFERENCE_BYTES};
@@ -105,10 +105,11 @@ impl ServiceState {
             let Some(to) = order.to.filter(|it| members.verifier.known_payee(*it).is_err()) else {
                 continue;
             };
-            // An id that has ended pays nothing more, so its resend is answered wherever its payee is.
+            // An id that ended in an earlier head pays nothing more, so its resend gets its report.
             let look = [Request::new(order.id.0.clone(), Action::Look)];
-            if let Ok(Report { state: State::Ended { .. }, .. }) =
+            if let Ok(Report { state: State::Ended { ending, .. }, head, .. }) =
                 self.settle(grant, &look, deadline).await?[0]
+                && (head.is_some() || ending == Ending::Unpaid(Unpaid::Settled))
             {
                 order.to = Some(to.plain().named(members.head));
                 continue;
