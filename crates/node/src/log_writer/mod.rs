@@ -107,7 +107,8 @@ impl LogWriter {
             && log.is_one_write(&records)
             && let Some(write) = log.begin_append(&std::mem::take(&mut records))
         {
-            tray.open().write = Some(write);
+            // A write that was given up for an error of the ring's own may have ended since.
+            *tray.open() = ring::Contents { write: Some(write), result: None };
             self.place = Place::Submitted(log);
         } else {
             self.lend(log, chore, records);

@@ -84,3 +84,19 @@ async fn where_the_kernel_refuses_the_thread_writes_and_the_member_hears_of_no_f
         assert_eq!(word_on_disk(&folder), word);
     }
 }
+
+#[tokio::test]
+async fn the_late_end_of_a_write_that_was_given_up_does_not_pass_for_the_next_ones() {
+    let (folder, tray) = (TempDir::new().unwrap(), Tray::default());
+    let mut writer = writer(&folder, &tray).await;
+    begin(&mut writer, 2);
+    tray.open().write.take().unwrap();
+    tray.open().result = Some(Err(io::Error::other("the ring itself has failed")));
+    assert!(matches!(end(&mut writer).await[..], [Event::LogFailed(_)]));
+    tray.open().result = Some(Ok(()));
+    writer.advance(writer.wake_at_us());
+    assert!(matches!(end(&mut writer).await[..], [Event::Durable { records: 2 }, _]));
+
+    begin(&mut writer, 3);
+    assert!(writer.poll_end(&mut Context::from_waker(std::task::Waker::noop())).is_pending());
+}
