@@ -5,13 +5,11 @@ import os
 from dataclasses import replace
 from pathlib import Path
 
-import pytest
-
 from ..checks import judge
 from ..client.codec import Json
 from ..harness.cluster import Plan
 from ..harness.run import plan_for, run
-from ..record import Record, load
+from ..record import load
 from ..summary import coverage
 
 FAULTS = ["kill_all", "pause", "partition", "ledger_cut", "old_disk", "empty_disk", "rot_log", "full_disk", "twin"]
@@ -24,14 +22,10 @@ def binary() -> Path:
     return path
 
 
-def recorded(folder: Path, plan: Plan) -> Record:
-    asyncio.run(run(binary(), folder, plan))
-    return load(folder)
-
-
 def checked(folder: Path, plan: Plan) -> Json:
     """What the run has covered."""
-    record = recorded(folder, plan)
+    asyncio.run(run(binary(), folder, plan))
+    record = load(folder)
     assert judge(record) == {}
     return coverage(record)
 
@@ -52,14 +46,6 @@ def test_trades_hold_while_a_firm_joins(tmp_path: Path) -> None:
     assert covered["trades"].keys() >= {"offer:saved", "reservation:saved"}
 
 
-class KnownIssue(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="known issue: a node has no earlier pages across a turn")
 def test_pages_need_no_finality_after_a_stalled_turn(tmp_path: Path) -> None:
     plan = replace(plan_for(6, 0, "stalled_turn", ["kill"]), members=2, traders=4, amends=True)
-    violations = judge(recorded(tmp_path, plan))
-    assert violations.keys() <= {"pages_need_no_finality"}
-    if violations:
-        raise KnownIssue(violations)
+    checked(tmp_path, plan)

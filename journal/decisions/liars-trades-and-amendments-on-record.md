@@ -30,7 +30,7 @@ The promises of the last record were checked as before. These checks are new, an
 | Security | A node ran any program that lay staged in its data folder, so a writable backup gave away its keys. | Reading | `6c41c836` |
 | Stall | A group stayed down if one machine failed within a second of a staged upgrade's switch. | A record | `c0bfb9e5` |
 | Stall | After a member replaced its fuel key, no upgrade could be staged, and one that was staged before was lost at a restart. It came with the fix for staged programs. | A record | `3be649d8` |
-| Delay | If a head stalls at an amendment's turn, outside owners are paid 12 blocks late. | A record | Open: `test_pages_need_no_finality_after_a_stalled_turn` |
+| Delay | If a head stalls at an amendment's turn, outside owners are paid 12 blocks late. | A record | The turn cleared the list by which a state undoes its last rounds' pages. It now joins its own round's item in that list. |
 
 Four of them have one shape: a reader checks signatures with care, but not whose they should be. Random lies found none of those, because each needs several answers that fit together.
 

@@ -212,7 +212,7 @@ impl Book {
             }
             is_same
         });
-        self.tree.begin_round(header.number, &touched, &self.owners.slots);
+        self.tree.remember(header.number, &touched, &self.owners.slots);
         // Only those that come or go need an order.
         touched.retain(|&(slot, _)| {
             let owner = &self.owners.slots[slot];

@@ -25,8 +25,6 @@ pub struct OwnerTree {
     changed: Vec<u32>,
     /// For the newest rounds, rising.
     undos: VecDeque<Undo>,
-    /// Leaves have gone outside any round, so the next one cannot be undone.
-    is_past_lost: bool,
 }
 
 fn owner_total(owner: &OwnerRecord) -> OwnerTotal {
@@ -63,7 +61,7 @@ impl OwnerTree {
         let last = self.leaves.len() - 1;
         let moved = self.leaves[last];
         if let Some(undo) = self.undos.back_mut() {
-            undo.leaves.push((last, owner_total(&owners[moved])));
+            undo.leaves.extend([leaf, last].map(|it| (it, owner_total(&owners[self.leaves[it]]))));
         }
         self.leaves[leaf] = moved;
         self.leaves.resize(last);

@@ -69,7 +69,7 @@ impl Pages {
         }
         let [old, new] = [&self.header, &round.header].map(|it| self.manifest.at(it.edition()));
         if old.edition() != new.edition() {
-            self.book.reseat(old, new);
+            self.book.reseat(round.header.number, old, new);
         }
         let mut credited = self.header.deposits.count;
         for event in &round.events {

@@ -35,7 +35,7 @@ impl State {
             if self.book.is_changed_by(old, new) {
                 self.image.iter().for_each(|image| image.detach());
             }
-            self.book.reseat(old, new);
+            self.book.reseat(self.header.number, old, new);
         }
     }
 

@@ -22,11 +22,10 @@ impl Book {
     }
 
     /// Call at the start of a round, with no image reading records that change.
-    /// A joiner gives up its leaves,
-    /// and a leaver gets its own when the round ends.
-    pub fn reseat(&mut self, old: &Manifest, new: &Manifest) {
+    /// A joiner gives up its leaves, and a leaver gets its own when the round ends.
+    pub fn reseat(&mut self, round: u64, old: &Manifest, new: &Manifest) {
         self.members = new.funds_keys();
-        self.tree.break_with_the_past();
+        self.tree.remember(round, &[], &self.owners.slots);
         for card in old.members.iter().chain(&new.members) {
             let member = new.member_funded_by(&card.keys.funds);
             for unit in new.units() {

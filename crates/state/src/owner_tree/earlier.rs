@@ -27,11 +27,9 @@ pub struct EarlierPages<'a> {
 }
 
 impl OwnerTree {
-    /// Call before the round moves any leaf. `changes` has what it added to each owner's total.
-    pub fn begin_round(&mut self, round: u64, changes: &[(u32, u64)], owners: &Slots<OwnerRecord>) {
-        if std::mem::take(&mut self.is_past_lost) {
-            return;
-        }
+    /// Call before each step of a round that moves leaves. `changes` has what the round has added to
+    /// each owner's total so far.
+    pub fn remember(&mut self, round: u64, changes: &[(u32, u64)], owners: &Slots<OwnerRecord>) {
         self.forget_below(round.saturating_sub(MAX_OPEN_ROUNDS));
         let changes = changes.iter().map(|&(slot, change)| (&owners[slot], change));
         let leaves =
@@ -39,13 +37,11 @@ impl OwnerTree {
                 let total = owner.total.get().wrapping_sub(change);
                 (owner.leaf.get(), OwnerTotal { total, ..owner_total(owner) })
             });
-        let undo = Undo { round, leaf_count: self.leaves.len(), leaves: leaves.collect() };
+        let begun = self.undos.pop_back_if(|undo| undo.round == round);
+        let mut undo =
+            begun.unwrap_or(Undo { round, leaf_count: self.leaves.len(), leaves: Vec::new() });
+        undo.leaves.extend(leaves);
         self.undos.push_back(undo);
-    }
-
-    pub fn break_with_the_past(&mut self) {
-        self.undos.clear();
-        self.is_past_lost = true;
     }
 
     pub fn forget_below(&mut self, round: u64) {

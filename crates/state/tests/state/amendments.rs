@@ -65,13 +65,17 @@ impl Story {
     }
 
     fn turn(&mut self) {
+        self.announce();
+        assert_eq!(self.pass_hidden_headers(), Some(Changing::Retiring));
+    }
+
+    fn announce(&mut self) {
         let next = self.next.hash();
         assert!(matches!(self.propose(MEMBERS, 5), Some(Changing::Agreed { .. })));
         assert_eq!(self.pass_hidden_headers(), Some(Changing::Announcing { next }));
         let other = EventKind::Announced { manifest: Hash::default() };
         assert_eq!(self.take_in(other), Some(Changing::Announcing { next }));
         self.take_in(EventKind::Announced { manifest: next });
-        assert_eq!(self.pass_hidden_headers(), Some(Changing::Retiring));
     }
 }
 
@@ -115,9 +119,25 @@ fn money_and_charges_follow_their_members_through_the_turn() {
     let page = state.page(0).unwrap();
     assert_eq!(page.owners, [(8, 80), (0, 5)].map(|it| OwnerTotal::new(key(it.0).public(), it.1)));
     assert!(page.belongs_to(&header.other_owners) && header.conserves_value());
-    assert!(state.earlier_pages(header.number - 1).is_none());
     assert_eq!([0, 1, 2].map(|lane| state.room_used_by(lane).entries), [2, 0, 0]);
     assert_eq!(state.records_left(2), 4800 / 16 / 3);
+}
+
+#[test]
+fn the_pages_from_before_the_turn_outlast_it() {
+    let mut story = Story::new();
+    story.announce();
+    while story.state.header().turns_to().is_none() {
+        story.run(|_| {});
+    }
+    let (last_old, old_page) = (story.state.header().number, story.state.page(0));
+    // The turn's own round pays the leaver, the joiner, and the owner that takes the joiner's leaf.
+    let paid = [0, JOINER, 8, 9].map(|owner| Entry::new(1, address(owner)));
+    assert_eq!(story.take_in(absorbed(0, 1, paid.to_vec()).kind), Some(Changing::Retiring));
+    let new_page = story.state.page(0);
+    story.take_in(absorbed(0, 2, paid.to_vec()).kind);
+    let page_at = |number| story.state.earlier_pages(number)?.page(0);
+    assert_eq!([last_old, last_old + 1].map(page_at), [old_page, new_page]);
 }
 
 #[test]
