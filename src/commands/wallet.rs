@@ -64,10 +64,13 @@ pub fn run(args: Args, out: Output) -> Result<()> {
                 _ => Past::In(after),
             };
             start_logging(out);
-            super::block_on(setup.init(past))?;
+            let outlook = super::block_on(setup.init(past))?;
             out.result(
-                &json!({ "journal": journal, "accounts": accounts, "head_addresses": named }),
-                format_args!("made a journal in {journal}{}", lines(&named)),
+                &json!({
+                    "journal": journal, "accounts": accounts, "head_addresses": named,
+                    "old_journal_is_stale": outlook.is_stale,
+                }),
+                format_args!("made a journal in {journal}{}{outlook}", lines(&named)),
             );
             Ok(())
         }

@@ -11,9 +11,9 @@ use headwater_format::{Account, AppliedRound, HeadId, HeaderRef, TransferId};
 use headwater_reconcile::{Archive, Chain, Lineage};
 use headwater_store::{Party, movements};
 
-use crate::doubled;
 use crate::questions::{spends_in, sweeps_in};
 use crate::verifier::{links_in, place_after};
+use crate::{Records, doubled};
 
 const FILE: &str = "archives";
 
@@ -109,6 +109,29 @@ impl Reader {
         let spends = spends_in(found);
         let is_last = through == self.settled;
         Ok(Event::Spends(Spends { spends, swept_in, through, is_last, ..Spends::default() }))
+    }
+
+    /// Each account's last key and book, as far as the archive shows them.
+    pub fn records(&self) -> Result<Records> {
+        let (mut records, mut next) = (Records::new(), 1);
+        let mut note = |account, key: Option<_>, book: Option<_>| {
+            let record = records.entry(account).or_insert_with(|| Account::initial(&account));
+            (record.key, record.book) = (key.unwrap_or(record.key), book.or(record.book));
+        };
+        while next <= self.settled {
+            for round in self.rounds(next)? {
+                for body in round.transfers.iter().map(|it| &it.transfer.body) {
+                    if let Some(link) = body.link() {
+                        note(link.book, None, Some(link.book));
+                        note(link.from.account(), None, Some(link.book));
+                    } else if let Some(rekey) = body.rekey() {
+                        note(rekey.account, Some(rekey.key), rekey.book);
+                    }
+                }
+                next = round.header.number + 1;
+            }
+        }
+        Ok(records)
     }
 
     /// Checked, and never empty. They start at `first`, or where the archive does.

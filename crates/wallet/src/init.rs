@@ -1,12 +1,13 @@
 //! A new journal. Ids belong to a book, so one that starts a book must know what came before it.
 
+use std::collections::BTreeSet;
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_book::{Note, Scope, Source};
 use headwater_files::fingerprint;
-use headwater_format::HeadId;
-use headwater_format::HeaderRef;
+use headwater_format::{Address, HeadId, HeaderRef};
 use headwater_reconcile::Archive;
 use tokio::sync::watch;
 use tracing::warn;
@@ -15,6 +16,7 @@ use crate::archives::{self, Archived};
 use crate::journal::Contents;
 use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
+use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
 use crate::{Journal, Node, Setup, Time, keys};
 
@@ -28,15 +30,115 @@ pub enum Past {
     In(Vec<PathBuf>),
 }
 
+/// What the operator must know of a new journal. It prints as a line for each point.
+#[derive(Clone, Copy)]
+pub struct Outlook {
+    pub needs_dates: bool,
+    /// It lacks the end of the earlier head's book.
+    pub is_stale: bool,
+}
+
+impl fmt::Display for Outlook {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        if self.needs_dates {
+            write!(out, "\nin this head, every new order needs a `created_at`")?;
+        }
+        if self.is_stale {
+            write!(
+                out,
+                "\nthe old journal ends BEFORE its head's settlement, so older ids that it lacks get \
+                 410 `pruned`. To have them answered, make the journal again before you start the \
+                 wallet, from one that has seen the settlement or with the old head's archive"
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// All that a new journal begins with.
+#[derive(Default)]
+pub(crate) struct Legacy {
+    /// All of one head. The one that has read most is last.
+    journals: Vec<OldJournal>,
+    /// The snapshot on which their head has settled, unless it is this head.
+    settled: Option<u64>,
+    archived: Vec<Archived>,
+    settled_ms: u64,
+}
+
+struct OldJournal {
+    folder: PathBuf,
+    contents: Contents,
+    accounts: BTreeSet<Address>,
+    is_whole: bool,
+    /// It would have the new journal fail ids by their date.
+    ends_ids: bool,
+}
+
+impl Legacy {
+    pub fn heads(&self) -> BTreeSet<HeadId> {
+        let journals = self.journals.iter().filter(|it| it.ends_ids).map(|it| it.contents.head);
+        journals.chain(self.archived.iter().map(|it| it.head)).collect()
+    }
+
+    fn archive_of(&self, head: HeadId) -> Option<&Archived> {
+        self.archived.iter().find(|it| it.head == head)
+    }
+
+    /// Whether the end of the old book is in none of its parts.
+    pub fn is_stale(&self) -> bool {
+        let lacks_end =
+            |it: &OldJournal| !it.is_whole && self.archive_of(it.contents.head).is_none();
+        self.settled.is_some() && self.journals.last().is_some_and(lacks_end)
+    }
+
+    /// Those whose books it has, if the file lists these.
+    pub fn accounts(&self, listed: Vec<Address>) -> Vec<Address> {
+        let archived = listed.into_iter().filter(|_| !self.archived.is_empty());
+        self.journals.iter().flat_map(|it| &it.accounts).copied().chain(archived).collect()
+    }
+
+    pub fn folders(&self) -> impl Iterator<Item = &PathBuf> {
+        self.journals.iter().map(|it| &it.folder).chain(self.archived.iter().map(|it| &it.folder))
+    }
+}
+
 impl Setup {
-    pub async fn init(&self, past: Past) -> Result<()> {
+    pub async fn init(&self, past: Past) -> Result<Outlook> {
         Journal::check_is_free(&self.journal)?;
-        let folders = match past {
-            Past::Unsaid => self.require_book().await.map(|()| Vec::new())?,
-            Past::Nowhere => Vec::new(),
-            Past::In(folders) => folders,
+        let legacy = match past {
+            Past::Unsaid => self.require_book().await.map(|()| Legacy::default())?,
+            Past::Nowhere => Legacy::default(),
+            Past::In(folders) => self.legacy_in(&folders, None).await?,
         };
-        let (mut earlier, mut archived, mut settled_ms) = (Vec::new(), Vec::new(), 0);
+        self.make_journal(legacy)
+    }
+
+    /// `known` is a head that the folders must cover, with its records.
+    pub(crate) async fn legacy_in(
+        &self,
+        folders: &[PathBuf],
+        known: Option<(HeadId, &Records)>,
+    ) -> Result<Legacy> {
+        let legacy = self.read_legacy(folders).await?;
+        if let Some((head, _)) = known.filter(|it| !legacy.heads().contains(&it.0)) {
+            bail!("--after is not a journal of the old head, {}", fingerprint(head));
+        }
+        for head in legacy.heads() {
+            let journals = legacy.journals.iter().filter(|it| it.contents.head == head);
+            let journals = journals.map(|it| (it.folder.as_path(), &it.accounts)).collect();
+            let archive = legacy.archive_of(head);
+            let given = Given { journals, has_archive: archive.is_some() };
+            let known = known.filter(|it| it.0 == head).map(|it| it.1);
+            let must_read = known.is_none() && !self.signers.values().all(|it| given.knows(it));
+            let read = archive.filter(|_| must_read).map(|it| it.open()?.records()).transpose()?;
+            self.require_all_ids(&given, known.or(read.as_ref()))?;
+        }
+        Ok(legacy)
+    }
+
+    async fn read_legacy(&self, folders: &[PathBuf]) -> Result<Legacy> {
+        let (mut journals, mut archived, mut settled_ms) = (Vec::new(), Vec::new(), 0);
         let mut settlement_of = async |head| {
             let Settlement { header, time_ms } = self.settlement_of(head).await?;
             let time_ms = time_ms.unwrap_or(Time::now().0.max(header.highest_time_ms()));
@@ -44,14 +146,14 @@ impl Setup {
             anyhow::Ok((header.reference(), time_ms))
         };
         let (mut old_head, mut settled) = (None, None);
-        for folder in &folders {
+        for folder in folders {
             let name = || format!("--after {}", folder.display());
             if Journal::check_exists(folder).is_err() {
                 archived.push(self.archived(folder, &mut settlement_of).await.with_context(name)?);
                 continue;
             }
-            let Contents { head, cache, tasks, .. } =
-                Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            let contents = Journal::read_earlier(folder, &self.listed()).with_context(name)?;
+            let (head, cache) = (contents.head, &contents.cache);
             ensure!(
                 old_head.replace(head).is_none_or(|it| it == head && it != self.head),
                 "--after takes several journals only if all are of one earlier head: give the newest"
@@ -61,8 +163,7 @@ impl Setup {
                 true => None,
                 false if self.verifier.ledger()?.head(head).await?.is_none() => {
                     warn!(
-                        "the old journal's head is not on this ledger, so what the journal lacks of \
-                         it counts as gone: orders need a `created_at`. Run no wallet there again"
+                        "the old journal's head is not on this ledger: run no wallet there again"
                     );
                     Some(u64::MAX)
                 }
@@ -73,36 +174,54 @@ impl Setup {
                     .await
                     .with_context(name)?;
             }
-            earlier.push((cache.reach()?, folder, cache, tasks));
+            let (reach, coverage) = (cache.reach()?, cache.coverage(settled)?);
+            let journal = OldJournal {
+                folder: folder.canonicalize()?,
+                contents,
+                accounts: coverage.addresses,
+                is_whole: coverage.is_whole,
+                ends_ids: settled.is_some() || coverage.follows_a_head,
+            };
+            journals.push((reach, journal));
         }
         if settled == Some(u64::MAX) {
             settled_ms = Time::now().0;
         }
-        if settled_ms > 0 {
-            warn!(
-                "in this head, every new order needs a `created_at`: only that tells it from one that \
-                 failed when the head before settled"
-            );
-        }
-        earlier.sort_by(|a, b| a.0.cmp(&b.0));
-        Journal::create(&self.journal, self.head, |folder, cache| {
-            let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
-            for (_, old_folder, old, its_tasks) in earlier {
-                SubAccounts::inherit(old_folder, folder, self.head)?;
-                tasks.extend(cache.inherit(self.head, &old, its_tasks, settled)?);
+        journals.sort_by(|a, b| a.0.cmp(&b.0));
+        let mut journals = Vec::from_iter(journals.into_iter().map(|it| it.1));
+        let is_whole = journals.last().is_some_and(|it| it.is_whole);
+        for OldJournal { folder, accounts, .. } in &mut journals {
+            // A cache also has accounts that went to another wallet. One that was lost has none,
+            // which does no harm where all ids are in doubt.
+            let last = keys::remembered(folder);
+            if !last.is_empty() {
+                *accounts =
+                    last.into_values().filter(|it| !is_whole || accounts.contains(it)).collect();
             }
-            cache.note_earlier_settlement(settled_ms)?;
-            for &Archived { head, .. } in &archived {
+        }
+        Ok(Legacy { journals, settled, archived, settled_ms })
+    }
+
+    pub(crate) fn make_journal(&self, legacy: Legacy) -> Result<Outlook> {
+        let outlook = Outlook { needs_dates: legacy.settled_ms > 0, is_stale: legacy.is_stale() };
+        Journal::create(&self.journal, self.head, |folder, cache| {
+            self.note_past(folder, &legacy)?;
+            let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
+            for OldJournal { folder: old_folder, contents: old, .. } in legacy.journals {
+                SubAccounts::inherit(&old_folder, folder, self.head)?;
+                tasks.extend(cache.inherit(self.head, &old.cache, old.tasks, legacy.settled)?);
+            }
+            cache.note_earlier_settlement(legacy.settled_ms)?;
+            for &Archived { head, .. } in &legacy.archived {
                 for account in self.listed() {
                     cache.list_source(Source::Memos(Scope { head, account }))?;
                     cache.list_source(Source::Book(Scope { head, account }))?;
                 }
             }
-            archives::write(folder, &archived)?;
-            let heads = Vec::from_iter(archived.iter().map(|it| it.head).chain(old_head));
-            self.note_past(folder, heads, &folders)?;
+            archives::write(folder, &legacy.archived)?;
             Ok(tasks)
-        })
+        })?;
+        Ok(outlook)
     }
 
     /// A new key in the file would otherwise make a new account, with none of the old one's customers.

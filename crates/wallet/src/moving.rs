@@ -1,68 +1,79 @@
 //! What a new journal keeps for `wallet move`, so that the command can be run again.
 
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
-use headwater_files::fingerprint;
+use anyhow::{Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Address, HeadId};
 
-use crate::{Journal, Past, Setup, doubled, keys};
+use crate::init::Legacy;
+use crate::{Journal, Outlook, Records, Setup, doubled, keys};
 
-/// In a journal: its head, and the earlier heads and the accounts whose ids it was given.
-const FOLLOWS_FILE: &str = "follows";
+const PAST_FILE: &str = "past";
 const LOADS_FILE: &str = "loads";
 
+/// What a journal was made from.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Origin {
+    head: HeadId,
+    earlier_heads: Vec<HeadId>,
+    folders: Vec<Vec<u8>>,
+    /// Those whose books it was given.
+    accounts: Vec<Address>,
+    is_stale: bool,
+}
+
 impl Setup {
-    pub(crate) fn note_past(
-        &self,
-        journal: &Path,
-        heads: Vec<HeadId>,
-        folders: &[PathBuf],
-    ) -> Result<()> {
-        doubled::write(&journal.join(FOLLOWS_FILE), &(self.head, heads, self.accounts_in(folders)))
+    pub(crate) fn note_past(&self, journal: &Path, legacy: &Legacy) -> Result<()> {
+        doubled::write(&journal.join(PAST_FILE), &self.origin(legacy))
     }
 
-    /// An archive has every account's ids, but only the listed ones are read.
-    fn accounts_in(&self, folders: &[PathBuf]) -> Vec<Address> {
-        let accounts = |folder: &PathBuf| match Journal::check_exists(folder) {
-            Ok(()) => keys::remembered(folder).into_values().collect(),
-            Err(_) => self.listed(),
-        };
-        folders.iter().flat_map(accounts).collect()
+    fn origin(&self, legacy: &Legacy) -> Origin {
+        Origin {
+            head: self.head,
+            earlier_heads: Vec::from_iter(legacy.heads()),
+            folders: legacy.folders().map(|it| it.as_os_str().as_bytes().into()).collect(),
+            accounts: legacy.accounts(self.listed()),
+            is_stale: legacy.is_stale(),
+        }
     }
 
-    /// As [`Self::init`] after `folders`, and safe to repeat. A journal that lacks one of the `books`
-    /// that the accounts had in `old_head` would call paid ids failed, so it is refused.
+    /// As [`Self::init`] after `folders`, and safe to repeat. If they have more than the journal was
+    /// made from, it is made again, unless a wallet has put orders of its own there.
     pub async fn follow(
         &self,
-        old_head: HeadId,
-        books: &[Address],
-        folders: Vec<PathBuf>,
-    ) -> Result<()> {
-        if Journal::check_exists(&self.journal).is_err() {
-            let given = self.accounts_in(&folders);
-            if let Some(book) = books.iter().find(|it| !given.contains(it)) {
-                bail!(
-                    "in the old head, this wallet kept its ids in the book of {book}: give that \
-                     wallet's journal as --after, or list that `address` and give an --archive"
+        (old_head, records): (HeadId, &Records),
+        folders: &[PathBuf],
+    ) -> Result<Outlook> {
+        let legacy = self.legacy_in(folders, Some((old_head, records))).await?;
+        if Journal::check_exists(&self.journal).is_ok() {
+            let (name, new) = (self.journal.display(), self.origin(&legacy));
+            let old: Option<Origin> = doubled::read_if_there(&self.journal.join(PAST_FILE))?;
+            let follows =
+                |it: &Origin| it.head == self.head && it.earlier_heads.contains(&old_head);
+            let Some(old) = old.filter(follows) else {
+                anyhow::bail!(
+                    "the journal {name} was not made to follow the old head, so ids could be paid \
+                     again: name a new `journal` in the wallet's file"
                 );
+            };
+            let mut books = self.listed().into_iter().filter_map(|it| records.get(&it)?.book);
+            if new.folders.iter().all(|it| old.folders.contains(it))
+                && books.all(|it| old.accounts.contains(&it))
+                && (new.is_stale || !old.is_stale)
+            {
+                return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
             }
-            self.init(Past::In(folders)).await?;
+            ensure!(
+                keys::remembered(&self.journal).is_empty(),
+                "the journal {name} was made from less than is given now, and a wallet has run on \
+                 it: stop that, name a new `journal` in its file, and run this again. Callers must \
+                 then send again what is not final"
+            );
+            Journal::unmake(&self.journal)?;
         }
-        let follows: Option<(HeadId, Vec<HeadId>, Vec<Address>)> =
-            doubled::read_if_there(&self.journal.join(FOLLOWS_FILE))?;
-        ensure!(
-            follows.is_some_and(|(head, earlier, given)| {
-                head == self.head
-                    && earlier.contains(&old_head)
-                    && books.iter().all(|it| given.contains(it))
-            }),
-            "the journal {} was not made to follow these accounts in head {}, so ids could be paid \
-             again: name a new `journal` in the wallet's file, and give their journals as --after",
-            self.journal.display(),
-            fingerprint(old_head)
-        );
-        Ok(())
+        self.make_journal(legacy)
     }
 
     /// Each load is the accounts that share a deposit. Once noted it stays as it is, so a change to

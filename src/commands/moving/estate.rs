@@ -1,24 +1,23 @@
 //! What an owner had in a head that has settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use headwater_claim::final_state;
 use headwater_files::{ExitKit, KIT_FILE, fingerprint};
-use headwater_format::{Account, Address, Asset, Entry, HeadId, Manifest, PublicKey};
+use headwater_format::{Address, Asset, Entry, HeadId, Manifest, PublicKey};
 use headwater_reconcile::Archive;
-use headwater_wallet::Verifier;
+use headwater_wallet::{Records, Verifier};
 
 use crate::output::Output;
 
 pub struct Estate {
     pub manifest: Manifest,
     pub snapshot: u64,
-    /// Those that the wallet's accounts were bound to.
-    pub books: Vec<Address>,
     sums: BTreeMap<(Address, Asset), u64>,
-    records: BTreeMap<Address, Account>,
+    /// Of every owner that the wallet lists.
+    pub records: Records,
 }
 
 impl Estate {
@@ -60,20 +59,9 @@ impl Estate {
         for entry in spendable.chain(offers.iter().map(|it| it.entry)) {
             *sums.entry((entry.address, entry.asset)).or_default() += entry.amount;
         }
-        for account in listed.iter().filter(|it| it.account.is_some() && state.record(it).is_none())
-        {
-            let is_meant = |(address, record): &(Address, Account)| {
-                record.key == account.account && !listed.contains(address)
-            };
-            if let Some((meant, _)) = state.records_of(account.owner).find(is_meant) {
-                anyhow::bail!(
-                    "an account's key was that of {meant} in the old head: give that as its `address`"
-                );
-            }
-        }
-        let books = listed.iter().filter_map(|it| state.record(it)?.book).collect();
-        let records = state.records_of(owner).collect();
-        Ok(Self { manifest, snapshot: last.number, books, sums, records })
+        let owners = BTreeSet::from_iter(listed.iter().map(|it| it.owner));
+        let records = owners.into_iter().flat_map(|it| state.records_of(it)).collect();
+        Ok(Self { manifest, snapshot: last.number, sums, records })
     }
 
     /// One for each address and asset. An open offer counts as its maker's.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use headwater_files::read_key;
 use headwater_format::{Address, Amounts, Asset, Entry, PublicKey, Rekey, SecretKey, Sum};
-use headwater_wallet::Setup;
+use headwater_wallet::{Outlook, Setup};
 use serde_json::json;
 
 use super::client::{HEAD_TIMEOUT, LEDGER_TIMEOUT, Member, journal_beside, within};
@@ -59,6 +59,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
             unit.code
         );
     }
+    let folders = [args.after, Vec::from_iter(args.archive)].concat();
+    let outlook = setup.follow((old_head, &estate.records), &folders).await?;
     let mut unmoved = Vec::new();
     for &account in &accounts {
         // Until then its first key is good again, though that may have been stolen.
@@ -66,9 +68,6 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
         unmoved.extend((!within(HEAD_TIMEOUT, asking).await?).then_some(account));
     }
-    setup
-        .follow(old_head, &estate.books, [args.after, Vec::from_iter(args.archive)].concat())
-        .await?;
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
     let ledger_patience = Duration::from_secs(args.timeout.into());
@@ -90,7 +89,7 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         }
     }
     let names = [own, others].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));
-    report(&estate, &[accounts, loads.concat()].concat(), names, out);
+    report(&estate, &[accounts, loads.concat()].concat(), names, outlook, out);
     Ok(())
 }
 
@@ -98,7 +97,13 @@ fn total(balances: &[Entry]) -> Amounts {
     balances.iter().map(Entry::value).collect()
 }
 
-fn report(estate: &Estate, moved: &[Address], [own, others]: [Vec<String>; 2], out: Output) {
+fn report(
+    estate: &Estate,
+    moved: &[Address],
+    [own, others]: [Vec<String>; 2],
+    outlook: Outlook,
+    out: Output,
+) {
     let [carried, rest] = [true, false].map(|is| estate.balances(|it| moved.contains(it) == is));
     let [(amount, assets), (rest_amount, rest_assets)] = [total(&carried), total(&rest)]
         .map(|sums| (sums.of(Asset::COIN), estate.manifest.other_sums(&sums)));
@@ -119,8 +124,9 @@ fn report(estate: &Estate, moved: &[Address], [own, others]: [Vec<String>; 2], o
         "earlier_head": estate.head(), "snapshot": snapshot, "accounts": own, "not_moved": others,
         "balances": count, "amount": amount.to_string(), "assets": assets,
         "at_other_addresses": { "amount": rest_amount.to_string(), "assets": rest_assets },
+        "old_journal_is_stale": outlook.is_stale,
     });
-    out.result(&value, text);
+    out.result(&value, format_args!("{text}{outlook}"));
 }
 
 /// Does nothing if the owner has set a key in this head, which would be a newer one.

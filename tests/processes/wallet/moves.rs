@@ -60,6 +60,10 @@ impl Firm {
 
     async fn close(&self, head: usize) {
         self.net.client(in_head(head)).unwrap().close(self.head(head)).await.unwrap();
+        self.wait_until_settled(head).await;
+    }
+
+    async fn wait_until_settled(&self, head: usize) {
         let is_settled = || async {
             let header = self.net.ledger_client().settled_header(self.head(head)).await?;
             header.ok_or(anyhow::anyhow!("the head has not settled"))
@@ -214,4 +218,84 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
         firm.run_in(2, &format!("pay {to} 1 --key funds.key")).unwrap();
     }
     assert_eq!(firm.balances_in(2).await[&(Asset::COIN, 0)], FUNDS + 2);
+}
+
+/// Its wallet has the accounts `desk`, whose book it is, and `till`, which has paid "wage" and got a
+/// new key. Another wallet has the account `spare`. Both saw the settlement, but `behind` did not.
+async fn settled_firm() -> (Firm, Value, Value) {
+    let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
+    let (owner, folder) = (firm.account.owner, firm.folder.path().to_owned());
+    let [till, _, newest, _] = ["till", "spare", "newest", "unused"].map(|name| {
+        let key = SecretKey::generate();
+        write_key(&folder.join(format!("{name}.key")), &key).unwrap();
+        key.public()
+    });
+    let till = Address::new(owner, Some(till));
+    firm.net.pay(member(0), Output::new(300, till)).await.unwrap();
+    let mut other = firm.config.clone();
+    other["accounts"] = json!({ "desk": { "key": "../spare.key", "owner": owner } });
+    firm.config["accounts"]["till"] = json!({ "key": "../till.key", "address": till });
+    let firm = firm.started().await;
+    firm.serve("behind", &firm.config, init).await.process.stop().await.unwrap();
+    let (other, mut order) = (firm.serve("other", &other, init).await, firm.order("wage", 250));
+    assert_eq!(other.pay("own", 1).await["code"], "insufficient_funds");
+    (order["account"], order["created_at"]) = (json!("till"), json!(Time::now()));
+    let paid = ended(&firm, "/v1/payments", order.clone()).await;
+    firm.run_in(0, &format!("rekey {till} --new-key {newest} --key {}", firm.owner_key())).unwrap();
+    firm.end().await;
+    let mut late = firm.order("late", 7);
+    late["account"] = json!("desk");
+    for wallet in [&*firm, &other] {
+        wallet.status_when(|it| it["condition"] == "settled").await;
+        assert_eq!(ended(wallet, "/v1/payments", late.clone()).await["code"], "head_settled");
+        wallet.process.stop().await.unwrap();
+    }
+    firm.wait_until_settled(0).await;
+    firm.run_in(0, &format!("archive save {}", folder.join("archive").display())).unwrap();
+    (firm, order, paid)
+}
+
+#[tokio::test]
+async fn no_journal_is_made_that_would_call_a_paid_id_failed() {
+    let (firm, order, paid) = settled_firm().await;
+    let account =
+        |key: &str| json!({ "key": format!("../{key}.key"), "owner": firm.account.owner });
+    let slips = [
+        (json!({ "till": account("till") }), "other/journal", "journal of another wallet"),
+        (json!({ "till": account("till"), "x": account("spare") }), "other/journal", "its ids"),
+        (json!({ "till": account("till") }), "archive", "kept its ids in the book of"),
+        (json!({ "till": account("newest") }), "archive", "give that as its `address`"),
+        (json!({ "till": account("unused") }), "archive", "none of these accounts had a book"),
+    ];
+    let (mut config, command) = (firm.config_in(1), firm.move_from(0, "first"));
+    for (number, (accounts, after, refusal)) in slips.into_iter().enumerate() {
+        config["accounts"] = accounts;
+        let home = firm.home_with(&format!("slip-{number}"), &config);
+        assert_fails(&home, &format!("wallet init --after ../{after}"), refusal);
+        assert_fails(&home, &command.replace("first/journal", after), refusal);
+    }
+
+    // The archive shows that the added account had no ids.
+    let mut config = firm.config_in(1);
+    config["accounts"]["new"] = account("unused");
+    let after =
+        |home: &Path| _ = run(home, "wallet init --after ../first/journal --after ../archive");
+    let wallet = firm.serve("next", &config, after).await;
+    assert_eq!(ended(&wallet, "/v1/payments", order).await["transfer"], paid["transfer"]);
+}
+
+#[tokio::test]
+async fn a_stale_journal_is_named_and_a_second_run_takes_a_better_one() {
+    let (firm, order, paid) = settled_firm().await;
+    let mut config = firm.config_in(1);
+    config["accounts"]["till"]["key"] = json!("../newest.key");
+    let moving = |home: &Path| {
+        for (journal, is_stale) in [("behind", true), ("behind", true), ("first", false)] {
+            assert_eq!(run(home, &firm.move_from(0, journal))["old_journal_is_stale"], is_stale);
+        }
+    };
+    let wallet = firm.serve("next", &config, moving).await;
+    assert_eq!(ended(&wallet, "/v1/payments", order).await["transfer"], paid["transfer"]);
+    let with_more = format!("{} --archive ../archive", firm.move_from(0, "first"));
+    assert_fails(&wallet.home, &with_more, "a wallet has run on it");
 }

@@ -1,16 +1,41 @@
 //! Beginning a journal with the ids of another, as in the next head.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 
-use headwater_format::{HeadId, encode};
+use headwater_format::{Address, HeadId, encode};
 use headwater_mutants::mutant;
 
 use super::{Cache, FAILED, HEARSAY, RECORD, Rows, for_each_record};
 use crate::memory::{Memory, Progress};
 use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
+/// What a cache can tell a journal that follows it.
+pub struct Coverage {
+    /// Those that it has read in its head.
+    pub addresses: BTreeSet<Address>,
+    /// It has their ids up to the settlement.
+    pub is_whole: bool,
+    pub follows_a_head: bool,
+}
+
 impl<R: Rows> Cache<R> {
+    /// `settled` is the snapshot on which its head has settled.
+    pub fn coverage(&self, settled: Option<u64>) -> io::Result<Coverage> {
+        let (its, sources) = (self.memory()?.unwrap_or_default(), self.sources()?);
+        // A journal of an older release has no book, and shows only by its memos how far it has got.
+        let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;
+        let has_read_memos =
+            sources.iter().next().is_some() && sources.iter().all(|it| has_read(it.1));
+        let scopes = sources.iter().filter_map(|it| it.0.scope());
+        Ok(Coverage {
+            addresses: scopes.filter(|it| it.head == its.head).map(|it| it.account).collect(),
+            is_whole: its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay),
+            follows_a_head: its.earlier_settled_ms > 0,
+        })
+    }
+
     /// Orders the caches of one head by how much of it they have read.
     pub fn reach(&self) -> io::Result<impl Ord + use<R>> {
         let sources = self.sources()?;
@@ -108,12 +133,7 @@ impl<R: Rows> Cache<R> {
         for task in tasks.iter().filter(|it| is_next_head && it.verdict == Some(Unpaid::Settled)) {
             self.set_created_at_ms(task.key, task.created_at_ms.unwrap_or(0))?;
         }
-        // A journal of an older release has no book, and shows only by its memos how far it has got.
-        let sources = old.sources()?;
-        let has_read = |it: &Progress| Some(it.through.max(it.memos.known_through)) >= settled;
-        let has_read_memos =
-            sources.iter().next().is_some() && sources.iter().all(|it| has_read(it.1));
-        let is_whole = its.has_ended || (its.book.is_none() && has_read_memos && !its.has_hearsay);
+        let (sources, is_whole) = (old.sources()?, old.coverage(settled)?.is_whole);
         for (source, progress) in sources.iter() {
             let mut progress = progress.clone();
             let is_own = matches!(source, Source::Book(it) if it.head == its.head && Some(it.account) == its.book);

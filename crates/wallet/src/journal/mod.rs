@@ -101,6 +101,17 @@ impl Journal {
         Ok(move_folder(&orders, &folder.join(ORDERS_FILE))?)
     }
 
+    /// Leaves it as if [`Self::create`] had been interrupted.
+    pub(crate) fn unmake(folder: &Path) -> Result<()> {
+        let _lock = try_lock(folder)?.with_context(|| in_use(folder))?;
+        let draft = folder.join(DRAFT_FOLDER);
+        fs::create_dir_all(&draft)?;
+        for name in [ORDERS_FILE, CACHE_FOLDER].iter().filter(|it| folder.join(it).exists()) {
+            fs::rename(folder.join(name), draft.join(name))?;
+        }
+        Ok(())
+    }
+
     /// Fails if there is none. It opens nothing, so a wallet may be running.
     pub(crate) fn check_exists(folder: &Path) -> Result<()> {
         ensure!(
