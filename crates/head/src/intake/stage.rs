@@ -112,6 +112,7 @@ impl Turn {
             }
         }
         intake.logged.makers.follow(self.uncertified, intake.outcomes.ended());
+        intake.logged.watch_makers_of_earlier(out);
         if std::mem::replace(state, progress.state) != progress.state {
             intake.on_better_state(progress, evidence, out);
         }

@@ -26,13 +26,14 @@ pub(in crate::intake) struct Makers {
     strays: VecDeque<(u64, Bytes)>,
     /// Those that the log lacks, by what they make. It is worked out only in a stall.
     unlogged: Option<HashMap<EntryId, Checked>>,
+    has_new_rounds: bool,
 }
 
 impl Makers {
     /// `ended` counts the transfers that have ever left the lane.
     pub fn follow(&mut self, uncertified: Vec<Arc<Round>>, ended: u64) {
         if !self.uncertified.iter().map(Arc::as_ptr).eq(uncertified.iter().map(Arc::as_ptr)) {
-            (self.uncertified, self.unlogged) = (uncertified, None);
+            (self.uncertified, self.unlogged, self.has_new_rounds) = (uncertified, None, true);
         }
         while self.strays.pop_front_if(|(entered, _)| *entered <= ended).is_some() {}
     }
@@ -81,6 +82,18 @@ impl Logged {
         for chunk in Chunk::pack(makers.iter().map(Vec::as_slice)) {
             self.append(&chunk, out);
             self.insert(&chunk, super::recall(&chunk), &[], None);
+        }
+    }
+
+    /// Release 0.7 logged no makers. Those of its transfers are in the rounds that it left open.
+    pub(in crate::intake) fn watch_makers_of_earlier(&mut self, out: &mut Outbox) {
+        let may_have_any = self.earlier_at_start > 0 && self.refusable != Some(Vec::new());
+        if std::mem::take(&mut self.makers.has_new_rounds) && may_have_any {
+            let earlier = self.transfers.values().filter(|it| it.earlier.is_some());
+            let earlier: Vec<_> = earlier.map(|it| it.checked.clone()).collect();
+            if !earlier.is_empty() && !mutant("watch-no-earlier-makers") {
+                self.watch_makers_of(&earlier, out);
+            }
         }
     }
 

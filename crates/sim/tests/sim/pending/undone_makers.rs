@@ -4,6 +4,23 @@ use super::*;
 
 /// Returns the maker, which expires after `blocks`, and its child, which is `pending` at node 0.
 fn child_of_an_undone_maker(blocks: u64) -> Verdict<(World, Transfer, Transfer)> {
+    child_on_disk(blocks, |world, _| world.nodes[0].disk.copy())
+}
+
+/// Release 0.7 logged only the child.
+fn earlier_disk(world: &World, child: &Transfer) -> FakeDisk {
+    let Record::Pending { chunks, .. } = record_of(std::slice::from_ref(child)) else {
+        unreachable!()
+    };
+    let copy = world.nodes[0].disk.copy();
+    append(world, &copy, &[Record::Refusable(None), Record::Pending { replaces: true, chunks }]);
+    copy
+}
+
+fn child_on_disk(
+    blocks: u64,
+    back_up: fn(&World, &Transfer) -> FakeDisk,
+) -> Verdict<(World, Transfer, Transfer)> {
     let mut world = funded()?;
     let (first, _) = parent_and_child(&mut world);
     world.answer_to(0, &first)?;
@@ -16,7 +33,7 @@ fn child_of_an_undone_maker(blocks: u64) -> Verdict<(World, Transfer, Transfer)>
     world.send_transfer(2, &maker);
     world.run_us(100_000)?;
     send_until_pending(&mut world, 0, &child)?;
-    let with_child = world.nodes[0].disk.copy();
+    let with_child = back_up(&world, &child);
 
     let losses = [0, 2].map(|node| Fault::LoseData { node, damage: Damage::OldCopy });
     losses.into_iter().try_for_each(|loss| world.inject(loss))?;
@@ -54,6 +71,16 @@ fn a_child_is_rejected_once_another_member_has_rejected_its_maker() {
         let (mut world, maker, child) = child_of_an_undone_maker(20)?;
         world.run_blocks(30)?;
         assert_eq!(world.answer_to(1, &maker)?, Answer::Rejected(Rejection::Expired));
+        ends_as(world, &child, |it| it == NEVER_MADE)
+    });
+}
+
+#[test]
+fn so_is_one_that_an_earlier_release_logged() {
+    assert_script_catches("watch-no-earlier-makers", || {
+        let (mut world, _, child) = child_on_disk(20, earlier_disk)?;
+        world.run_blocks(30)?;
+        world.trade(1)?;
         ends_as(world, &child, |it| it == NEVER_MADE)
     });
 }
