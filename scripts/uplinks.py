@@ -96,6 +96,7 @@ def main() -> None:
     parser.add_argument("--leader-share", type=float, help="of the time in which one leader runs")
     parser.add_argument("--node-cores", type=int, default=0, help="that each node has to itself")
     parser.add_argument("--spare-mates", action="store_true", help="cap no link within a group")
+    parser.add_argument("--download", action="store_true", help="cap downloads, and not uploads")
     parser.add_argument("options", nargs="*", help="for `headwater bench`")
     args = parser.parse_intermixed_args()
     enter_namespace()
@@ -105,7 +106,7 @@ def main() -> None:
         slow_at_s = time.monotonic() + LEAD_S + RAMP_S + CALM_S
         until_s = slow_at_s - CALM_S + args.seconds
         pin(nodes, args.node_cores)
-        uplinks = Uplinks(nodes, args.mbit, args.spare_mates)
+        uplinks = Uplinks(nodes, args.mbit, args.spare_mates, args.download)
         while time.monotonic() < slow_at_s:
             uplinks.sort_sockets()
             time.sleep(0.25)

@@ -6,14 +6,15 @@
 //! the processor time that the leader has been getting, and sends the other follower twice as many
 //! bytes a second. Only if its own pings stay prompt meanwhile is the leader slow.
 //!
-//! The way to other firms may be another, so peers say how long the leader's messages wait on it. If
-//! that is where it lags, or there is no third node, the follower sends its bytes to the peers.
+//! The way to other firms may be another, so the leader also knows how long messages wait on that. If
+//! it lags there, or there is no third node, the follower sends its bytes to the peers, and has them
+//! send back twice what the leader gets.
 //! `journal/decisions/a-slow-leader.md` has the measurements.
 
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use headwater_head::Member;
+use headwater_head::{MAX_BALLAST_BYTES, Member};
 use headwater_mutants::mutant;
 
 use crate::Effect;
@@ -34,15 +35,19 @@ const WAIT_FRACTION: u64 = 4;
 const AUDITION_PINGS: u64 = AUDITION_US / LAG_PING_US;
 /// Each ping to a peer is a call of its own.
 const AUDITION_CALLS: u64 = 5;
-/// A leader that sends so much in the time of one ping has no thin link.
-const MOST_BALLAST_BYTES: u64 = 2 << 20;
+/// A thread that gets this share of the time has a core to itself, as even an idle machine takes some.
+pub const CORE_PERCENT: u64 = 80;
 
 /// What a process has used since it started.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Usage {
     pub processor_us: u64,
     pub voting_thread_us: u64,
+    /// How long that thread was ready, and had no core.
+    pub queued_us: u64,
     pub sent_bytes: u64,
+    /// From peers. The replica counts these itself.
+    pub received_bytes: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +72,7 @@ pub(crate) enum Probe {
 pub(crate) struct Work {
     processor_us: u64,
     bytes: u64,
+    received_bytes: u64,
     is_toward_peers: bool,
 }
 
@@ -75,7 +81,7 @@ struct Streak {
     periods: u32,
     /// The lowest of their means.
     wait_us: u64,
-    /// In one of them, only peers found it late.
+    /// In one of them, only the way to or from peers was slow.
     is_toward_peers: bool,
     /// At the end of the first, and when that was.
     used: Option<(Usage, u64)>,
@@ -160,17 +166,22 @@ impl Lag {
         let (sent_bytes, since_us) = self.sent[0];
         let lately = now.sent_bytes.saturating_sub(sent_bytes) * WORK_FACTOR * AUDITION_US
             / (now_us - since_us).max(1);
+        // On a crowded core, a thread that spins gets more than one that sleeps, and is no better off.
+        let is_crowded = 2 * scaled(|it| it.queued_us) > scaled(|it| it.voting_thread_us);
+        let least_us = if is_crowded { AUDITION_US * CORE_PERCENT / 100 } else { 0 };
         let work = Work {
-            processor_us: scaled(|it| it.processor_us),
+            processor_us: scaled(|it| it.processor_us).max(least_us),
             bytes: scaled(|it| it.sent_bytes).max(lately),
+            received_bytes: if streak.is_toward_peers { scaled(|it| it.received_bytes) } else { 0 },
             is_toward_peers: streak.is_toward_peers,
         };
         let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
-            && work.bytes <= AUDITION_PINGS * MOST_BALLAST_BYTES;
+            && work.bytes.max(work.received_bytes) <= AUDITION_CALLS * MAX_BALLAST_BYTES;
         // Each audition adds to the load.
         let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
             now_us < at_us + AUDITION_AGAIN_US
                 && last.bytes <= WORK_FACTOR * work.bytes
+                && last.received_bytes <= WORK_FACTOR * scaled(|it| it.received_bytes)
                 && last.processor_us <= WORK_FACTOR * work.processor_us
         });
         (is_possible && !is_repeat).then(|| self.asked.insert((work, now_us, streak.wait_us)).0)
@@ -185,6 +196,8 @@ impl Lag {
 pub(crate) struct Audition {
     pub leader: Seat,
     pub is_toward_peers: bool,
+    /// For each reply of a peer.
+    pub wanted_bytes: u64,
     pings: u64,
     began_us: u64,
     ballast_bytes: u64,
@@ -205,6 +218,7 @@ impl Audition {
         Self {
             leader,
             is_toward_peers,
+            wanted_bytes: if is_light { 0 } else { work.received_bytes / pings },
             pings,
             began_us: out.now_us(),
             ballast_bytes,
@@ -252,17 +266,36 @@ impl Audition {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_follower_must_match_a_leader_whose_sockets_take_their_bytes_in_bursts() {
+    /// What a leader that always lags asks for, if it has used so much after each period.
+    fn auditions(usage: impl Fn(u64) -> Usage) -> Vec<Work> {
         let (mut lag, out) = (Lag::default(), &mut Dispatch::default());
         let mut asked = Vec::new();
         for period in 0..100_u64 {
             out.set_time(period * LAG_PERIOD_US);
             lag.end_period(period.min(1) * 1_000_000, out);
-            // 5 MB/s.
-            let usage = Usage { sent_bytes: period.div_ceil(4) * 6_000_000, ..Usage::default() };
-            asked.extend(lag.on_used(usage, out.now_us()).map(|work| work.bytes));
+            asked.extend(lag.on_used(usage(period), out.now_us()));
         }
-        assert!(asked.len() > 1 && asked.iter().all(|&it| it > 5 * AUDITION_US), "{asked:?}");
+        assert!(asked.len() > 1);
+        asked
+    }
+
+    #[test]
+    fn a_follower_must_match_a_leader_whose_sockets_take_their_bytes_in_bursts() {
+        // 5 MB/s.
+        let asked =
+            auditions(|it| Usage { sent_bytes: it.div_ceil(4) * 6_000_000, ..<_>::default() });
+        assert!(asked.iter().all(|it| it.bytes > 5 * AUDITION_US), "{asked:?}");
+    }
+
+    #[test]
+    fn only_a_follower_with_a_free_core_beats_a_leader_on_a_crowded_one() {
+        for (queued_percent, needed_percent) in [(1, 20), (30, CORE_PERCENT)] {
+            let asked = auditions(|period| {
+                let share = |percent| period * LAG_PERIOD_US * percent / 100;
+                let (processor_us, queued_us) = (share(10), share(queued_percent));
+                Usage { processor_us, voting_thread_us: processor_us, queued_us, ..<_>::default() }
+            });
+            assert!(asked.iter().all(|it| it.processor_us == AUDITION_US * needed_percent / 100));
+        }
     }
 }

@@ -32,7 +32,7 @@ mod timing;
 mod trailer;
 
 pub use self::core::Core;
-pub use audition::Usage;
+pub use audition::{CORE_PERCENT, Usage};
 pub use consensus::Position;
 pub use interface::{Config, Effect, Event, Message};
 pub use notice::Notice;

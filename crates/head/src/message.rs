@@ -18,6 +18,8 @@ use crate::incarnation::{Incarnation, Succession};
 
 /// Room for a fetched round in which every member's parcel is full.
 pub const MAX_MESSAGE_BYTES: usize = 64 * 1024 * 1024;
+/// For one [`Message::Ballast`]. A leader that needs more to be outdone has no thin link.
+pub const MAX_BALLAST_BYTES: u64 = 8 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -80,7 +82,7 @@ pub enum Message {
     Retires(Vec<Retirement>),
     /// Those of the receiver's group. It opens each greeting, and each call.
     Retired(Vec<Retirement>),
-    /// The receiver's transfers are arriving, so a ping of its may be waiting behind them.
+    /// The receiver's messages are arriving, so a ping of its may be waiting behind them.
     Hearing {
         /// How long its last ping did. The receiver sends the next.
         queued_us: u32,
@@ -100,10 +102,12 @@ pub enum Message {
     },
     /// The sender is to join, and has caught up with the head.
     Level,
-    /// A ping in a call, with which a group's follower tries what its link can carry.
+    /// A ping in a call, with which a group's follower tries what its link can carry, or the reply.
     Ballast {
         due_us: u64,
         bytes: Vec<u8>,
+        /// How many the reply is to have.
+        wanted: u64,
     },
 }
 
@@ -135,6 +139,11 @@ impl Message {
             Self::Signature { header, .. } => Some(*header),
             _ => None,
         }
+    }
+
+    /// Whether rounds are made of such messages.
+    pub(crate) fn is_traffic(&self) -> bool {
+        matches!(self, Self::Beat(_) | Self::Chunk(_) | Self::Parcel { .. } | Self::Slice(_))
     }
 
     /// Whether it needs no order with any other message. Others may then overtake it, and a pause

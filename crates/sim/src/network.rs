@@ -149,7 +149,7 @@ impl World {
             let bytes = encode(message);
             let longest = &mut self.nodes[from].longest_to_peer;
             *longest = bytes.len().max(*longest);
-            let span_us = self.upload_to_peer(from, bytes.len());
+            let span_us = self.carry_to_peer(from, to, bytes.len());
             let leaves_us = span_us.end;
             self.show_arriving(link, span_us, PARTIAL_READ_US);
             match leaves_us {

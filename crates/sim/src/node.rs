@@ -107,6 +107,9 @@ pub struct Node {
     /// Bytes a second toward other members, and until when that link is taken.
     pub bandwidth_to_peers: Option<u64>,
     pub(crate) sending_until_us: u64,
+    /// Likewise from them.
+    pub bandwidth_from_peers: Option<u64>,
+    pub(crate) receiving_until_us: u64,
     /// Sends and appends until it crashes, and whether it then loses power.
     pub(crate) fuse: Option<(u64, bool)>,
     /// It loses power once its disk has tried more writes than this.
@@ -170,6 +173,8 @@ impl Node {
             bandwidth: None,
             bandwidth_to_peers: None,
             sending_until_us: 0,
+            bandwidth_from_peers: None,
+            receiving_until_us: 0,
             fuse: None,
             last_write: None,
             troubled_until_us: 0,

@@ -19,7 +19,8 @@ impl Replica {
             && let Some((number, due_us, ballast)) = audition.take_ping(&mut self.out)
         {
             if audition.is_toward_peers {
-                let ping = Message::Ballast { due_us, bytes: ballast };
+                let ping =
+                    Message::Ballast { due_us, bytes: ballast, wanted: audition.wanted_bytes };
                 self.call(self.probes.peer_in_turn(number), Some(ping));
             } else {
                 let ping = Body::Probe(Probe::Ping { due_us, ballast });
@@ -29,6 +30,7 @@ impl Replica {
     }
 
     pub(super) fn on_used(&mut self, usage: Usage) {
+        let usage = Usage { received_bytes: self.member.received_bytes(), ..usage };
         let leader = self.consensus.as_ref().filter(|_| self.stage.is_leading());
         let is_sound = |_, trouble: Option<_>| trouble.is_none();
         if let Some(seat) = leader.and_then(|it| best(it, &self.mates, is_sound))

@@ -98,7 +98,9 @@ impl Replica {
         let paths = self.probes.0.iter_mut().filter(|path| path.peer == peer);
         paths.for_each(|path| path.reached_us = Some(self.now.mono_us));
         match (message, &mut self.audition) {
-            (head::Message::Pong(due_us), Some(it)) => it.on_pong(due_us, self.now.mono_us),
+            (head::Message::Ballast { due_us, .. }, Some(it)) => {
+                it.on_pong(due_us, self.now.mono_us)
+            }
             (message, _) => self.tell(GroupNews::FromPeer { peer, message }),
         }
     }

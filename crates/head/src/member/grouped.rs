@@ -304,9 +304,14 @@ impl Member {
         }
     }
 
-    /// How long this leader's messages wait on their way, by the word of the peer that gets them soonest.
+    /// How long messages wait between this leader and its peers, in the slower direction.
     pub fn queued_us(&self) -> u64 {
         self.role.voter().map_or(0, |it| it.stalls.silence.queued_us(self.keeper.out.now_us()))
+    }
+
+    /// What peers have sent it for rounds in this term.
+    pub fn received_bytes(&self) -> u64 {
+        self.role.voter().map_or(0, |it| it.stalls.silence.received_bytes)
     }
 
     pub fn condition(&self) -> Condition {

@@ -1,6 +1,8 @@
 //! How long a peer's messages wait on their way here, without comparing clocks. A round trip would
 //! not do, as it cannot tell whose link is full. Nothing here affects safety.
 
+use crate::timing::HEARING_US;
+
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u64 = 4_096;
 
@@ -18,6 +20,12 @@ impl Queue {
         let least = self.least.map_or(ahead, drifted).min(ahead);
         self.least = Some((least, now_us));
         self.wait_us = u32::try_from(ahead - least).unwrap_or(u32::MAX).into();
+    }
+
+    /// None once the next ping is overdue, as the traffic has then ended.
+    pub fn recent_wait_us(&self, now_us: u64) -> Option<u64> {
+        let (_, at_us) = self.least?;
+        (now_us < at_us + self.wait_us + 2 * HEARING_US).then_some(self.wait_us)
     }
 }
 

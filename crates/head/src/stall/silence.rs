@@ -12,12 +12,14 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::timing::{HEARING_US, KNOCK_GAP_US, PONG_US, QUIET_US, UNLINKED_US};
 
+const QUEUE_GROWTH: u64 = 3;
+
 #[derive(Default, Clone)]
 struct Path {
     link: Option<LinkId>,
     /// When the ping went that is still unanswered.
     asked_us: Option<u64>,
-    /// When the peer last said that this member's transfers are arriving, and when it was last told so.
+    /// When the peer last said that this member's messages are arriving, and when it was last told so.
     heard_by_us: u64,
     told_us: u64,
     /// How long it said that this member's messages wait on their way, and how long its own do.
@@ -30,15 +32,25 @@ struct Path {
     knock_at_us: u64,
 }
 
+impl Path {
+    /// The pong waits behind all that the peer has sent, and that queue may still be growing.
+    fn pong_due_us(&self) -> Option<u64> {
+        let queue_us = (QUEUE_GROWTH * self.inbound.wait_us).min(UNLINKED_US);
+        let since_us = self.asked_us?.max(self.heard_by_us);
+        Some(since_us + PONG_US + self.round_trip_us.unwrap_or(PONG_US) + queue_us)
+    }
+}
+
 pub(crate) struct Silence {
     /// In the manifest's order.
     paths: Vec<Path>,
     silent: u16,
+    pub received_bytes: u64,
 }
 
 impl Silence {
     pub fn new(members: usize) -> Self {
-        Self { paths: vec![Path::default(); members], silent: 0 }
+        Self { paths: vec![Path::default(); members], silent: 0, received_bytes: 0 }
     }
 
     /// By bit: the peers that leave a ping unanswered, or have long had no link.
@@ -53,9 +65,10 @@ impl Silence {
     }
 
     /// On a slow link a group's leader would take its own backlog for a cut path.
-    pub fn on_transfers(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
+    pub fn on_traffic(&mut self, peer: usize, bytes: usize, links: &Links, out: &mut Outbox) {
+        self.received_bytes += bytes as u64;
         let path = &mut self.paths[peer];
-        if links.is_group(peer) && path.told_us + HEARING_US <= out.now_us() {
+        if path.told_us + HEARING_US <= out.now_us() {
             path.told_us = out.now_us();
             links.send(peer, Message::Hearing { queued_us: path.inbound.wait_us as u32 }, out);
         }
@@ -69,13 +82,13 @@ impl Silence {
         (self.paths[peer].heard_by_us, self.paths[peer].queued_us) = (now_us, queued_us.into());
     }
 
-    /// How long this member's messages have lately waited on their way to any peer, at the least.
+    /// How long messages have lately waited on their way to every peer, or on their way from every peer.
     pub fn queued_us(&self, now_us: u64) -> u64 {
-        let lately = self
-            .paths
-            .iter()
-            .filter(|it| it.link.is_some() && now_us < it.heard_by_us + UNLINKED_US);
-        lately.map(|it| it.queued_us).min().unwrap_or(0)
+        let linked = || self.paths.iter().filter(|it| it.link.is_some());
+        let lately = linked().filter(|it| now_us < it.heard_by_us + UNLINKED_US);
+        let inbound = linked().map(|it| it.inbound.recent_wait_us(now_us)).min().flatten();
+        let inbound = inbound.filter(|_| !mutant("lag-only-outward"));
+        lately.map(|it| it.queued_us).min().max(inbound).unwrap_or(0)
     }
 
     pub fn ask(&mut self, peer: usize, links: &Links, out: &mut Outbox) {
@@ -97,9 +110,7 @@ impl Silence {
         }
         let path = &mut self.paths[peer];
         let due_us = match link {
-            Some(_) => (path.asked_us).map(|it| {
-                it.max(path.heard_by_us) + PONG_US + path.round_trip_us.unwrap_or(PONG_US)
-            }),
+            Some(_) => path.pong_due_us(),
             None => Some(*path.unlinked_by_us.get_or_insert(out.now_us() + UNLINKED_US)),
         };
         let is_silent = due_us.is_some_and(|due_us| out.reached_or_wake(due_us));
@@ -132,7 +143,7 @@ mod tests {
         (0..5_000_000).step_by(20_000).any(|mono_us| {
             out.set_now(Now { mono_us, ..Now::default() });
             if do_bytes_arrive {
-                peers.on_transfers(1, &links, out);
+                peers.on_traffic(1, 1, &links, out);
             }
             let is_told =
                 |it: &Effect| matches!(it, Effect::Send { message: Message::Hearing { .. }, .. });

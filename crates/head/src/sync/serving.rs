@@ -14,7 +14,7 @@ use crate::config::LinkId;
 use crate::interface::Effect;
 use crate::jobs::Task;
 use crate::links::Links;
-use crate::message::{Fetch, Found, Message, Offence};
+use crate::message::{Fetch, Found, MAX_BALLAST_BYTES, Message, Offence};
 use crate::notice::Notice;
 use crate::outbox::Outbox;
 
@@ -52,8 +52,10 @@ impl Serving {
         match (self.guests.on_asked(link), message) {
             (Some(peer), Message::Fetch(asked))
                 if self.on_fetch(Some(peer), link, asked, out).is_ok() => {}
-            (Some(_), Message::Ballast { due_us, .. }) => {
-                out.push(Effect::Send { links: vec![link], message: Message::Pong(due_us) })
+            (Some(_), Message::Ballast { due_us, wanted: wanted @ ..=MAX_BALLAST_BYTES, .. }) => {
+                let message =
+                    Message::Ballast { due_us, bytes: vec![0; wanted as usize], wanted: 0 };
+                out.push(Effect::Send { links: vec![link], message })
             }
             _ => self.guests.send_away(link, out),
         }

@@ -1,24 +1,28 @@
 //! Measures what this process uses, and tries whether it could get more.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
+use std::{fs, thread};
 
-use headwater_group::Usage;
+use headwater_group::{CORE_PERCENT, Usage};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::clock::mono_us;
 use crate::link::SENT_BYTES;
-
-/// Each thread is asked for at most this share of a core, as even an idle machine takes some away.
-const CORE_PERCENT: u64 = 80;
 
 /// Call it on the voting thread.
 pub fn usage() -> Usage {
     Usage {
         processor_us: read_us(ClockId::ProcessCPUTime),
         voting_thread_us: read_us(ClockId::ThreadCPUTime),
+        queued_us: queued_us().unwrap_or(0),
         sent_bytes: SENT_BYTES.load(Relaxed),
+        ..Usage::default()
     }
+}
+
+fn queued_us() -> Option<u64> {
+    let counts = fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(counts.split(' ').nth(1)?.parse::<u64>().ok()? / 1_000)
 }
 
 fn read_us(clock: ClockId) -> u64 {

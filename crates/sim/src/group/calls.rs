@@ -56,13 +56,15 @@ impl World {
         }
         self.paths
             .reach_if(matches!(answer, Message::Served { .. }), "group: a follower asked a peer");
+        let arrives_us = delay_us + self.carry_to_peer(far, caller, encoded_len(&answer)).end;
         let called = AnyEvent::Called { peer: self.nodes[far].member, message: answer };
-        self.schedule(caller, delay_us, Task::Group(called));
-        let leaves_us = self.upload_to_peer(caller, message.as_ref().map_or(0, encoded_len)).end;
+        self.schedule(caller, arrives_us, Task::Group(called));
+        let leaves_us =
+            self.carry_to_peer(caller, far, message.as_ref().map_or(0, encoded_len)).end;
         let next = message.map_or(Event::LinkDown { link }, |message| {
             self.calls.open.insert(link, Call { caller, run, message: None });
             Event::Message { link, message }
         });
-        self.schedule(far, leaves_us + 2 * delay_us, Task::Event(next));
+        self.schedule(far, arrives_us + leaves_us + delay_us, Task::Event(next));
     }
 }

@@ -11,12 +11,17 @@ use crate::world::{Action, World};
 const SIGN_OF_LIFE_US: usize = 250_000;
 
 impl World {
-    /// From when until when, counted from now, so many bytes will be leaving.
-    pub(crate) fn upload_to_peer(&mut self, node: usize, bytes: usize) -> Range<u64> {
-        let (now_us, this) = (self.now_us(), &mut self.nodes[node]);
+    /// From when until when, counted from now, so many bytes will be on their way.
+    pub(crate) fn carry_to_peer(&mut self, from: usize, to: usize, bytes: usize) -> Range<u64> {
+        let (now_us, this) = (self.now_us(), &mut self.nodes[from]);
         this.usage.sent_bytes += bytes as u64;
-        this.bandwidth_to_peers
-            .map_or(0..0, |it| queue(&mut this.sending_until_us, now_us, bytes, it))
+        let span = |until_us: &mut _, limit: Option<_>| {
+            limit.map_or(0..0, |it| queue(until_us, now_us, bytes, it))
+        };
+        let up = span(&mut this.sending_until_us, this.bandwidth_to_peers);
+        let far = &mut self.nodes[to];
+        let down = span(&mut far.receiving_until_us, far.bandwidth_from_peers);
+        up.start.max(down.start)..up.end.max(down.end)
     }
 
     pub(crate) fn show_arriving(&mut self, link: LinkId, span_us: Range<u64>, gap_us: usize) {

@@ -70,6 +70,16 @@ fn so_does_one_whose_link_is_thin_only_toward_other_firms() {
 }
 
 #[test]
+fn so_does_one_whose_link_is_thin_only_from_other_firms() {
+    assert_script_catches("lag-only-outward", || {
+        hands_over_once(NodeTrouble::Slow, |world, leader| {
+            world.nodes[leader].bandwidth_from_peers = Some(THIN_WAY_OUT);
+            Vec::new()
+        })
+    });
+}
+
+#[test]
 fn so_does_the_leader_of_a_pair() -> Verdict {
     for is_starved in [false, true] {
         let (mut world, leader, [partner, gone]) = grouped(setup())?;
@@ -124,6 +134,16 @@ fn nor_from_a_thin_way_out_that_all_have_or_that_the_peers_have() {
         })?;
         keeps_its_leader(|world, nodes| {
             nodes.iter().for_each(|&it| world.nodes[it].bandwidth_to_peers = Some(THIN_WAY_OUT));
+            Vec::new()
+        })
+    });
+}
+
+#[test]
+fn nor_from_a_thin_way_in_that_all_have() {
+    assert_script_catches("audition-without-the-load", || {
+        keeps_its_leader(|world, nodes| {
+            nodes.iter().for_each(|&it| world.nodes[it].bandwidth_from_peers = Some(THIN_WAY_OUT));
             Vec::new()
         })
     });
