@@ -183,12 +183,6 @@ impl Header {
         }
     }
 
-    /// Names what the round applied. `record` gives its [`crate::record_hash`].
-    pub fn set_applied(&mut self, ids: Vec<Hash>, record: impl FnOnce() -> Hash) {
-        self.transfer_count = ids.len() as u32;
-        self.set_roots(self.root_over(ids), self.record().map_or_else(Hash::default, |_| record()));
-    }
-
     /// Its `transfers_root`, if its round applied the transfers with these ids.
     pub fn root_over(&self, ids: Vec<Hash>) -> Hash {
         merkle::root(self.transfer_leaves(ids))

@@ -38,7 +38,7 @@ pub fn certificates() -> Vec<Certificate> {
             *landmarks = vec![Hash([6; 32]); 2 * edition as usize];
             *changing = step.map(Box::new);
         }
-        header.set_applied(vec![Hash(ID.0)], Hash::default);
+        set_applied(&mut header, vec![Hash(ID.0)], Hash::default());
         let signatures = keys(edition).map(|key| header.signed_by(&key)).into();
         Certificate { header, signatures, unpaid: unpaid() }
     };

@@ -105,7 +105,7 @@ pub fn header_v2() -> Header {
     let (manifest, record) = (header().manifest_hash(), Hash::default());
     let mut header =
         Header { version: HeaderVersion::V2 { manifest, record, time_fall: None }, ..header() };
-    header.set_applied(leaves(5), || Hash([0x99; 32]));
+    set_applied(&mut header, leaves(5), Hash([0x99; 32]));
     header
 }
 
@@ -154,4 +154,9 @@ fn seal_round(is_v2: bool) -> RoundInputs {
         .map(|kind| HeadEvent { height: 42, kind })
         .into();
     inputs
+}
+
+pub fn set_applied(header: &mut Header, ids: Vec<Hash>, record: Hash) {
+    header.transfer_count = ids.len() as u32;
+    header.set_roots(header.root_over(ids), record);
 }

@@ -27,12 +27,12 @@ struct Chain {
 
 impl Chain {
     fn new(mut header: Header, last: u64) -> Self {
-        header.set_applied(applied(), || Hash([0x99; 32]));
+        set_applied(&mut header, applied(), Hash([0x99; 32]));
         let mut headers = vec![header.clone()];
         while header.number < last {
             let number = header.number + 1;
             header.begin_round(&RoundInputs { number, ..round(true) }, 2);
-            header.set_applied(Vec::new(), Hash::default);
+            set_applied(&mut header, Vec::new(), Hash::default());
             headers.push(header.clone());
         }
         Self { headers, uncertified: Vec::new() }

@@ -47,7 +47,7 @@ fn time_stands_still_for_clocks_a_little_behind_and_always_in_version_1() {
 fn knowing_all_but_one_members_salt_does_not_let_one_test_a_guess() {
     let summary = |inputs| {
         let mut header = next(&header(), inputs, 0);
-        header.set_applied(leaves(1), Hash::default);
+        set_applied(&mut header, leaves(1), Hash::default());
         header.summary().unwrap()
     };
     let mut guess = round(true);

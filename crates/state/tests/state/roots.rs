@@ -88,7 +88,8 @@ fn a_heavy_rounds_header_names_all_that_it_applied() {
     let [_, Round { header, inputs, results }] = payments(&manifest(1 << 20, 1), 2_000);
     let transfers: Vec<Transfer> = inputs.transfers().map(|it| decode(it).unwrap()).collect();
     let witnesses = transfers.iter().map(|it| &it.witnesses[..]);
-    let mut expected = header.clone();
-    expected.set_applied(results.applied_ids(), || record_hash(&[], &results.debits, witnesses));
+    let mut expected = Header { transfer_count: 2_000, ..header.clone() };
+    let record = record_hash(&[], &results.debits, witnesses);
+    expected.set_roots(header.root_over(results.applied_ids()), record);
     assert_eq!((header, results.debits.len()), (expected, 2_000));
 }

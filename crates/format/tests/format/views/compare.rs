@@ -16,8 +16,8 @@ pub fn compare(bytes: &[u8]) {
         assert_eq!(seen.is_plain(), body.operation.is_none());
         assert_eq!(seen.rekey().as_ref(), body.rekey());
         assert_eq!(
-            seen.link().map(|it| (it.book, it.from, it.note)),
-            body.link().map(|it| (it.book, it.from, &it.note[..]))
+            seen.link().map(|it| (it.book, it.from, it.note, it.takes())),
+            body.link().map(|it| (it.book, it.from, &it.note[..], it.takes.as_deref().copied()))
         );
         assert_eq!([seen.outputs.len(), seen.outputs.iter().count()], [body.outputs.len(); 2]);
         for (seen, it) in seen.outputs.iter().zip(&body.outputs) {
