@@ -1,8 +1,11 @@
-//! What clients send: WebSocket frames, JSON bodies and addresses.
+//! What clients and nodes send each other: WebSocket frames, JSON bodies and addresses.
 #![no_main]
 
 use bytes::Bytes;
-use headwater_api::{ClientFrame, Confirmation, HexTransfer, PaymentsQuery, submit_frames};
+use headwater_api::{
+    Approval, ClientFrame, Confirmation, HexTransfer, Links, Mentions, OpenOffers, PaymentsQuery,
+    SavedBalance, submit_frames,
+};
 use headwater_format::{AccountReceipt, Address, Receipt, Transfer, decode, encode};
 
 fn check_json(bytes: &[u8]) {
@@ -19,6 +22,11 @@ fn check_json(bytes: &[u8]) {
     let _ = serde_json::from_slice::<HexTransfer>(bytes);
     let _ = serde_json::from_slice::<Confirmation>(bytes);
     let _ = serde_json::from_slice::<PaymentsQuery>(bytes);
+    let _ = serde_json::from_slice::<Approval>(bytes);
+    let _ = serde_json::from_slice::<Links>(bytes);
+    let _ = serde_json::from_slice::<Mentions>(bytes);
+    let _ = serde_json::from_slice::<OpenOffers>(bytes);
+    let _ = serde_json::from_slice::<SavedBalance>(bytes);
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {

@@ -10,10 +10,14 @@ use headwater_store::{Chosen, Disk, FakeDisk, Record, StoreConfig, Verdicts, ope
 
 const CONFIG: StoreConfig = StoreConfig { history_bytes: 1 << 20, segment_bytes: 1 << 13 };
 
+/// An earlier release's form of a record is written back in the present one.
+fn check_record(bytes: &[u8]) {
+    let Ok(written) = decode::<Record>(bytes).map(|it| encode(&it)) else { return };
+    assert_eq!(encode(&decode::<Record>(&written).unwrap()), written);
+}
+
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    if let Ok(record) = decode::<Record>(bytes) {
-        assert_eq!(encode(&record), bytes);
-    }
+    check_record(bytes);
 
     let (disk, head) = (FakeDisk::new(0), HEAD.manifest.head_id());
     let (mut log, db, _) = open(Arc::new(disk.clone()), head, CONFIG).unwrap();
@@ -44,6 +48,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         log.append(&[Record::Round(round.clone()), Record::Certified(certificate)]).unwrap();
         rounds.push(round);
     }
+    // In a file, the checksum would keep these edits from the decoder.
+    let mut lean = encode(&Record::Round(rounds[0].clone()));
+    edit(&mut lean, bytes);
+    check_record(&lean);
+    check_record(&[&lean[..lean.len() - size_of::<u32>()], bytes].concat());
     db.upkeep(0).unwrap();
     drop((log, db));
 

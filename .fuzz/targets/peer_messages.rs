@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use headwater_format::{Header, encode};
+use headwater_format::{Header, decode, encode};
 use headwater_fuzz::HEAD;
 use headwater_head::{Config, Effect, Event, Incarnation, Member, Message, Now, Request, Tuning};
 use headwater_marks::Reply;
@@ -22,6 +22,8 @@ fn next_event(bytes: &mut &[u8], link: u64) -> Option<Event> {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    assert_eq!(Message::decode_shared(&bytes.to_vec().into()).ok(), decode(bytes).ok());
+
     let Some((has_tower, mut bytes)) = bytes.split_first() else { return };
     let (manifest, head) = (HEAD.manifest.clone(), HEAD.manifest.head_id());
     let first = Arc::new(HEAD.sign(Header::first(&manifest), Vec::new()));
