@@ -15,6 +15,7 @@ from .cluster import Cluster, Node
 from .service import Service, Stuck, until
 
 LINK_OPENING = b"headwater-link"
+SHORTEST_START_S, LONGEST_START_S = 0.004, 0.5
 
 
 async def stage_next_release(cluster: Cluster, rng: random.Random) -> tuple[Path, str]:
@@ -48,11 +49,20 @@ class Upgrade:
             await self.cluster.until_saving()
             await self.cluster.until_it_saves_more(self.cluster.members[0], "after a step of the upgrade")
 
+    async def _start_new(self, service: Service) -> None:
+        """Its first starts are killed, each later than the last, so that some die while they convert the folder."""
+        service.command = [self.cluster.new_binary, *service.command[1:]]
+        lifetime_s = SHORTEST_START_S
+        while (lifetime_s := lifetime_s * self.rng.uniform(1.1, 1.9)) < LONGEST_START_S:
+            await service.start()
+            await asyncio.sleep(lifetime_s)
+            await service.stop(signal.SIGKILL)
+        await service.start()
+
     async def _restart(self, service: Service, holdings: Callable[[], Awaitable[Json]]) -> None:
         before = after = await holdings()
         await service.stop(self.rng.choice([signal.SIGTERM, signal.SIGKILL]))
-        service.command = [self.cluster.new_binary, *service.command[1:]]
-        await service.start()
+        await self._start_new(service)
 
         async def has_loaded() -> bool:
             nonlocal after
@@ -104,9 +114,8 @@ class Upgrade:
         for service in self.cluster.wallets:
             async with service.turn:
                 await service.stop()
-                service.command = [self.cluster.new_binary, *service.command[1:]]
                 self.cluster.give_ledger_to(service)
-                await service.start()
+                await self._start_new(service)
         self.cluster.recorder.write("upgrade", process="wallet", before={}, after={})
         self.cluster.recorder.write("wallets_are_new")
 
