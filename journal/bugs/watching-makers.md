@@ -16,6 +16,9 @@ those too. One that is rejected takes its descendants with it, as before. One th
 
 A watched maker is kept in the usual `Pending` record, with a suffix after its bytes. So groups copy it, and nothing that reads the log can decode it as a transfer by mistake.
 
+**A log of 0.7.0** has only the child. Its makers are then in the rounds that the old release left open, so the new one logs them as soon as it has loaded those rounds (mutant `watch-no-earlier-makers`).
+If 0.7.0 had already dropped or skipped the maker, the new release is not told which transfer that was. The child then waits until it expires or the head settles, and is never paid wrongly.
+
 **What still waits, rightly.** A child whose maker could yet be saved stays `pending`, as anybody may send that maker again.
 
 **Tests.** The two that were expected to fail put a child into a log by hand, for a maker that the member had never seen. No rule can pass that, and no member can get there. They now make two members lose a round that

@@ -62,9 +62,22 @@ A follower easily doubles such a lull, and the rule that repeats an audition whe
 "Measure a lagging leader's processor time over three seconds too" gave 0 of 71, which is too few to tell apart. But a leader that ran for a fifth of the time then stayed for 6.3 s in one run
 on busy cores, where 1.6 s had been measured, so we took it out. A needless hand-over costs under 0.1 s on a calm head, and that node is not chosen again for slowness within 30 s.
 
+Luck was the wrong guess. A leader often sleeps until its peers answer, so on a crowded core it uses less than its fair share, while a thread that spins gets all of its own.
+The leader now also reads how long its voting thread has waited for a core. If that is over half of the time that it ran, the follower must get 80% of a core, which no crowded one gives.
+The price is that a crowded leader is no longer replaced by a follower that is only less crowded.
+
+## A download that is thin only from other firms
+
+`Hearing` now goes both ways wherever one side is a group, and also for beats. So each peer pings a leader every 100 ms, and the leader times those pings as peers time its own.
+It lags if they are late from every peer, and the follower's calls then ask for twice the bytes that the leader receives. Counting beats also covers a thin upload of a member with no transfers of its own.
+
+We thought of going by the latest peer, which would also see a router that queues each flow apart. But then every group would add an audition to the load of any peer whose upload is full.
+
+The test for "no hand-over if all three have that download" failed for another reason. A pong waited behind the peer's other messages, so the path seemed cut, and a follower's empty link reached the peer at once.
+The simulated group changed its leader every 3 s. A pong now gets three times the measured queue longer, and 2 s at most.
+
 ## What is left
 
-- A download that is thin only from other firms shows in `lateness`, but causes no hand-over. Nor does a thin upload of a member that has no transfers of its own.
-- Nodes that compete for one overloaded processor now and then hand over for nothing.
+- A thin link that delays only some peers shows in `lateness`, but causes no audition.
 - A slower processor that gets as much time is not noticed.
 - A slow leader hands over its queue too, so the longest wait is near the time to the hand-over.
