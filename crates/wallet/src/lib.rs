@@ -18,6 +18,7 @@ mod journal;
 mod keys;
 mod lapses;
 mod link;
+mod mates;
 mod moving;
 mod nodes;
 mod partner;

@@ -14,12 +14,13 @@ use headwater_client::StreamSender;
 use headwater_client::api::{Condition, ServerFrame};
 use headwater_format::{Answer, TransferId};
 use headwater_http::retry::Backoff;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use crate::core::Handle;
+use crate::mates::{Mate, first_to_do_better};
 use crate::questions::Caught;
 use crate::report::NEEDS_LEDGER;
 use crate::verifier::Lie;
@@ -41,6 +42,8 @@ const SIGNING_THREADS: usize = 8;
 pub struct LinkState {
     /// The index of the member in use.
     pub member: Option<usize>,
+    /// The same, or that of the one being tried.
+    pub turn: usize,
     pub condition: Option<Condition>,
     pub saved: u64,
     pub ledger_height: Option<u64>,
@@ -54,9 +57,20 @@ type Outgoing = mpsc::UnboundedReceiver<Vec<Unsigned>>;
 pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sender<LinkState>) {
     let mut complaints = vec![String::new(); core.members.count()];
     let mut backoff = Backoff::new(LONGEST_PAUSE);
-    for index in (0..complaints.len()).cycle() {
-        let Err(error) =
-            use_member(&core, index, &mut outgoing, &state, &mut complaints[index]).await;
+    loop {
+        let index = state.borrow().turn;
+        let (sound, mates) = (Notify::new(), core.members.mates_of(index));
+        let is_saving = |mate| {
+            core.members
+                .status_of(mate)
+                .map(|it| it.is_ok_and(|it| it.condition == Condition::Saving))
+        };
+        let using =
+            use_member(&core, (index, &sound), &mut outgoing, &state, &mut complaints[index]);
+        let error = tokio::select! {
+            Err(error) = using => error,
+            mate = first_to_do_better(&sound, &mates, is_saving) => mate.into(),
+        };
         let (why, client) = (format!("{error:#}"), core.members.client(index));
         // Its next turn is at another address of its name.
         client.move_on();
@@ -66,14 +80,22 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
         }
         let may_pass = !error.is::<Lie>()
             && error.downcast_ref().is_none_or(headwater_client::Error::is_transient);
-        state.send_replace(LinkState { complaint: Some((why, may_pass)), ..Default::default() });
-        backoff.wait().await;
+        let mate = error.downcast_ref().map(|&Mate(mate)| mate);
+        let turn = mate.unwrap_or((index + 1) % complaints.len());
+        state.send_replace(LinkState {
+            turn,
+            complaint: Some((why, may_pass)),
+            ..Default::default()
+        });
+        if mate.is_none() {
+            backoff.wait().await;
+        }
     }
 }
 
 async fn use_member(
     core: &Handle,
-    index: usize,
+    (index, sound): (usize, &Notify),
     outgoing: &mut Outgoing,
     state: &watch::Sender<LinkState>,
     complaint: &mut String,
@@ -124,8 +146,12 @@ async fn use_member(
             let is_sound = matches!(condition, Condition::Saving | Condition::Settled);
             let may_stay = is_sound || !has_others() || began.elapsed() < SHORTEST_TURN;
             ensure!(may_stay, "its condition is {condition:?}");
+            if is_sound {
+                sound.notify_one();
+            }
             state.send_replace(LinkState {
                 member: Some(index),
+                turn: index,
                 condition: Some(condition),
                 saved: status.saved,
                 ledger_height: status.ledger.as_ref().map(|it| it.height),

@@ -75,6 +75,14 @@ impl Members {
         self.remotes.borrow().nodes[index].clone()
     }
 
+    /// The other nodes of its group.
+    pub fn mates_of(&self, index: usize) -> Vec<usize> {
+        let nodes = &self.remotes.borrow().nodes;
+        (0..nodes.len())
+            .filter(|it| *it != index && nodes[*it].member == nodes[index].member)
+            .collect()
+    }
+
     /// Fails unless the member is in this head. Another head's history would show nothing paid.
     pub async fn status_of(&self, index: usize) -> Result<Status> {
         let patience = if self.count() > 1 { SHORT_STATUS_TIMEOUT } else { STATUS_TIMEOUT };
@@ -91,15 +99,17 @@ impl Members {
         ask: impl Fn(Node) -> Asking,
     ) -> Result<T> {
         let (mut link, mut errors) = (self.link.clone(), Vec::new());
-        let in_use = link.borrow().member;
-        for index in (0..self.count()).map(|it| (it + in_use.unwrap_or(0)) % self.count()) {
+        let LinkState { member: in_use, turn, .. } = *link.borrow();
+        for index in (0..self.count()).map(|it| (it + turn) % self.count()) {
             let asking = async {
                 if Some(index) != in_use {
                     self.status_of(index).await?;
                 }
                 ask(self.node(index)).await
             };
-            let is_left = |it: &LinkState| Some(index) == in_use && it.member != in_use;
+            let is_left = |it: &LinkState| {
+                index == turn && (it.turn != turn || (in_use.is_some() && it.member != in_use))
+            };
             let answer = tokio::select! {
                 answer = asking => answer,
                 _ = link.wait_for(is_left) => Err(anyhow!("it has stopped answering")),
