@@ -643,7 +643,7 @@ components:
       type: object
       required: [kind, amount, balance, id, parties, reference, transfer, snapshot, time]
       properties:
-        kind: { enum: [deposit, received, paid, withdrawn, offered, returned] }
+        kind: { enum: [deposit, received, moved, paid, withdrawn, offered, returned] }
         amount: { $ref: "#/components/schemas/Amount" }
         balance: { $ref: "#/components/schemas/Balance", description: After this line. }
         id: { type: [string, "null"], description: "The payment id, if this wallet has been told it." }

@@ -28,7 +28,7 @@ export type SubAccountToken = z.output<typeof SubAccountToken>;
 export const StatementPage = z.object({
   lines: z.array(
     z.object({
-      kind: z.enum(["deposit", "received", "paid", "withdrawn"]),
+      kind: z.enum(["deposit", "received", "moved", "paid", "withdrawn", "offered", "returned"]),
       amount: Amount,
       balance: Amount.nullable(),
       id: z.string().nullable(),

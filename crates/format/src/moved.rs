@@ -11,6 +11,11 @@ impl Address {
         Self::new(owner, Some(PublicKey(hash_of("carrier", &()).0)))
     }
 
+    /// Whether money from these addresses is this one's balance from an earlier head.
+    pub fn is_carried_by(&self, from: &[Self]) -> bool {
+        matches!(from, [it] if it.owner == self.owner && it.account() == Self::carrier(it.owner))
+    }
+
     /// A `Rekey` of the result says that this account has moved here from the head with that tag.
     pub fn signpost(self, from: HeadTag) -> Self {
         let mut key = hash_of("signpost", &self.account()).0;

@@ -48,7 +48,8 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
                 MovementKind::Received { reference, from, is_change, .. }
                     if !payers.contains(&address) && !is_change =>
                 {
-                    line("received", from.clone(), change, reference);
+                    let kind = if address.is_carried_by(from) { "moved" } else { "received" };
+                    line(kind, from.clone(), change, reference);
                 }
                 MovementKind::Returned { reference, .. } => {
                     line("returned", vec![], change, reference)

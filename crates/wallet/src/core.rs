@@ -169,6 +169,8 @@ impl Core {
             outcome = work(handle.clone()) => Some(outcome),
         };
         let stopping = async {
+            // First, or the link would blame its member for the engine's end.
+            tasks.shutdown().await;
             let _ = handle.messages.send(Message::Stop).await;
             (&mut thread).await?
         };

@@ -24,6 +24,11 @@ pub fn remembered(journal: &Path) -> BTreeMap<String, Address> {
     doubled::read(&journal.join(FILE)).unwrap_or_default()
 }
 
+/// Whether a wallet has started on this journal.
+pub fn has_run(journal: &Path) -> bool {
+    journal.join(FILE).exists()
+}
+
 pub fn remember(journal: &Path, addresses: &BTreeMap<String, Address>) -> Result<()> {
     doubled::write(&journal.join(FILE), addresses)
 }

@@ -66,7 +66,7 @@ impl Setup {
                 return Ok(Outlook { needs_dates: true, is_stale: old.is_stale });
             }
             ensure!(
-                keys::remembered(&self.journal).is_empty(),
+                !keys::has_run(&self.journal),
                 "the journal {name} was made from less than is given now, and a wallet has run on \
                  it: stop that, name a new `journal` in its file, and run this again. Callers must \
                  then send again what is not final"

@@ -182,7 +182,9 @@ impl Order {
             return Ok(Continue(()));
         }
         out.result(&report, describe(stage));
-        bail!("the money is still on the main ledger: check `headwater status`, then deposit again")
+        bail!(
+            "the money is still on the main ledger: check `headwater status`, then run the same command again"
+        )
     }
 }
 

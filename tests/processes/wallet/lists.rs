@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use headwater_client::service::{BatchItem, Order, WalletService};
-use headwater_devnet::wait_for;
+use headwater_devnet::{Spec, wait_for};
 use headwater_files::{ExitKit, write_key};
 use headwater_format::{Address, Asset, BY_HAND_BLOCK_MS, Entry, SecretKey};
 use headwater_ledger::HeadStatus;
@@ -169,6 +169,21 @@ async fn lists_that_no_node_has_paid_are_claimed_from_their_reports_or_a_data_fo
     admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
     let mut reports = run(&folder, &(withdraw_file(&firm, &payees) + " --no-wait"));
     let last = reports["payments"][149]["snapshot"].as_u64().unwrap();
+    let claim = exit_with_no_node(&firm, last).await;
+    assert_eq!(on_ledger(&firm, |it| it.settled_height.is_some()).await.unpaid_lists, [0, 1]);
+
+    let entries = entries_in(&reports);
+    reports["payments"].as_array_mut().unwrap().pop();
+    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
+    let claimed = run(&folder, &format!("{claim} --lists reports.json"));
+    assert_eq!((&claimed["lists"], &claimed["unpaid_lists"]), (&json!([0]), &json!([1])));
+    run(&folder, &format!("{claim} --all --data {}", firm.net.data_folder(member(0)).display()));
+    assert_paid_once(&firm, &payees, &entries).await;
+}
+
+/// Settles on that snapshot. Returns the start of a command that claims.
+async fn exit_with_no_node(firm: &Firm, last: u64) -> String {
+    let (folder, admin) = (firm.net.folder(member(0)), firm.net.ledger_admin().unwrap());
     let certificate = firm.net.client(member(0)).unwrap().snapshot(last).await.unwrap();
     let manifest = firm.net.plan().manifests[0].clone();
     ExitKit { manifest, certificate }.write(&folder.join("kit.json")).unwrap();
@@ -183,14 +198,29 @@ async fn lists_that_no_node_has_paid_are_claimed_from_their_reports_or_a_data_fo
         &folder,
         &format!("exit kit.json --key head.key --fuel-key fuel.key --yes --ledger {ledger}"),
     );
-    assert_eq!(on_ledger(&firm, |it| it.settled_height.is_some()).await.unpaid_lists, [0, 1]);
+    format!("claim --key claim.key --ledger {ledger} --manifest manifest.json")
+}
 
-    let entries = entries_in(&reports);
-    reports["payments"].as_array_mut().unwrap().pop();
-    std::fs::write(folder.join("reports.json"), reports.to_string()).unwrap();
-    let claim = format!("claim --key claim.key --ledger {ledger} --manifest manifest.json");
-    let claimed = run(&folder, &format!("{claim} --lists reports.json"));
-    assert_eq!((&claimed["lists"], &claimed["unpaid_lists"]), (&json!([0]), &json!([1])));
-    run(&folder, &format!("{claim} --all --data {}", firm.net.data_folder(member(0)).display()));
-    assert_paid_once(&firm, &payees, &entries).await;
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_journal_follows_a_head_until_the_wallets_lists_are_paid_for_good() {
+    let firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await.started().await;
+    let (admin, payees) = (firm.net.ledger_admin().unwrap(), payees(100));
+    admin.set_block_ms(BY_HAND_BLOCK_MS).await.unwrap();
+    let (orders, path) = (batch("wage", &payees), "/v1/batches?wait_ms=0");
+    let saved =
+        firm.until(Method::POST, path, &orders, |it| all_have(it, "status", json!("saved"))).await;
+    let snapshots = saved["payments"].as_array().unwrap().iter().map(|it| it["snapshot"].as_u64());
+    firm.process.stop().await.unwrap();
+    let claim = exit_with_no_node(&firm, snapshots.max().flatten().unwrap()).await;
+    firm.wait_until_settled(0).await;
+
+    let (config, command) = (firm.config_in(1), "wallet init --after ../first/journal");
+    assert_fails(&firm.home_with("early", &config), command, "has yet to pay its head's lists");
+    let data = firm.net.data_folder(member(0));
+    run(&firm.net.folder(member(0)), &format!("{claim} --all --data {}", data.display()));
+    on_ledger(&firm, |it| it.final_unpaid_lists.is_empty()).await;
+    let next = firm.serve("next", &config, |home| _ = run(home, command)).await;
+    let paid =
+        next.until(Method::POST, path, &orders, |it| all_have(it, "final", json!(true))).await;
+    assert_paid_once(&firm, &payees, &entries_in(&paid)).await;
 }

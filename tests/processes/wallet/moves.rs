@@ -24,7 +24,7 @@ impl Firm {
         self.net.plan().manifests[head].head_id()
     }
 
-    fn config_in(&self, head: usize) -> Value {
+    pub(super) fn config_in(&self, head: usize) -> Value {
         let (mut config, folder) = (self.config.clone(), self.net.folder(in_head(head)));
         let url = self.net.plan().member(in_head(head)).api_url();
         config["manifest"] = json!(folder.join("manifest.json"));
@@ -32,7 +32,7 @@ impl Firm {
         config
     }
 
-    fn home_with(&self, name: &str, config: &Value) -> PathBuf {
+    pub(super) fn home_with(&self, name: &str, config: &Value) -> PathBuf {
         let home = self.folder.path().join(name);
         std::fs::create_dir(&home).unwrap();
         std::fs::write(home.join("wallet.toml"), toml::to_string(config).unwrap()).unwrap();
@@ -63,7 +63,7 @@ impl Firm {
         self.wait_until_settled(head).await;
     }
 
-    async fn wait_until_settled(&self, head: usize) {
+    pub(super) async fn wait_until_settled(&self, head: usize) {
         let is_settled = || async {
             let header = self.net.ledger_client().settled_header(self.head(head)).await?;
             header.ok_or(anyhow::anyhow!("the head has not settled"))
@@ -189,6 +189,13 @@ async fn customers_keep_their_balances_addresses_and_ids_once_a_member_is_gone()
     let feed = wallet.until(Method::GET, "/v1/incoming?sub=7", &Value::Null, has_all).await;
     let kinds = [0, 1, 2].map(|at| text(&feed["payments"][at]["kind"]));
     assert_eq!(kinds, ["sweep", "received", "received"]);
+    let page = wallet.call(Method::GET, "/v1/statement?sub=7", &Value::Null).await;
+    let printed = firm
+        .run_in(1, &format!("statement {} --manifest manifest.json", account.sub_account(7)))
+        .unwrap();
+    for lines in [&page["lines"], &printed["movements"]] {
+        assert_eq!([0, 1].map(|at| text(&lines[at]["kind"])), ["moved", "received"]);
+    }
 }
 
 #[tokio::test]

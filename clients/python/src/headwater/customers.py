@@ -35,7 +35,7 @@ class SubAccountToken(Model):
 
 
 class StatementLine(Model):
-    kind: Literal["deposit", "received", "paid", "withdrawn", "offered", "returned"]
+    kind: Literal["deposit", "received", "moved", "paid", "withdrawn", "offered", "returned"]
     amount: Amount
     balance: Amount | None
     id: str | None

@@ -95,17 +95,14 @@ impl Incoming {
             MovementKind::Received { entry, reference, from, is_change: false }
                 if !(has_memos && Memo::is_loan(amount, &reference)) =>
             {
-                // What a customer had at the former address was credited when it came in there.
+                // What a customer had at a former address, or in an earlier head, was credited there.
                 let is_former = |it: &Address| {
                     (it.number == address.number)
                         && formers.iter().any(|former| former.account() == it.account())
                 };
-                // So was what it had in an earlier head.
-                let is_carrier = |it: &Address| {
-                    it.owner == address.owner && it.account() == Address::carrier(it.owner)
-                };
                 let is_sweep = (has_memos && Memo::in_reference(&reference) == Some(Memo::Moved))
-                    || from.iter().all(|it| *it == address || is_former(it) || is_carrier(it));
+                    || from.iter().all(|it| *it == address || is_former(it))
+                    || address.is_carried_by(&from);
                 (if is_sweep { Kind::Sweep } else { Kind::Received }, entry, reference, from)
             }
             MovementKind::Offered { entry, reference, maker, offer } if maker != address => {

@@ -171,7 +171,8 @@ fn lines_of(movements: &[Movement]) -> Vec<Line> {
         let (kind, amount, parties, reference) = match &it.kind {
             MovementKind::Deposit { .. } => ("deposit", it.amount, Vec::new(), &[][..]),
             MovementKind::Received { reference, from, is_change: false, .. } => {
-                ("received", it.amount, from.clone(), &reference[..])
+                let kind = if it.address.is_carried_by(from) { "moved" } else { "received" };
+                (kind, it.amount, from.clone(), &reference[..])
             }
             MovementKind::Returned { reference, .. } => {
                 ("returned", it.amount, Vec::new(), &reference[..])
