@@ -78,6 +78,7 @@ def parse() -> argparse.Namespace:
     running.add_argument("--market", action="store_true", help="two more firms swap and reserve, in several assets")
     running.add_argument("--amend", action="store_true", help="members join, leave and get new keys")
     running.add_argument("--liar", type=Path, metavar="PROGRAM", help="member 1 lies, by this build of checker/liar")
+    running.add_argument("--liars", type=int, default=1, help="with --liar, so many members from 1 on lie at once")
     running.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="start on this, and upgrade under load")
     running.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
     commands.add_parser("check", help="check a kept run again").add_argument("folder", type=Path)
@@ -100,8 +101,8 @@ def parse() -> argparse.Namespace:
             parser.error("an older release takes no --market, --amend or --liar")
         if (arguments.liar or arguments.ending in LIARS_ENDINGS) and not (arguments.liar and arguments.liar.is_file()):
             parser.error("give --liar the program from `cargo build --release --example liar`")
-        if arguments.liar and arguments.groups and (arguments.members or 0) < arguments.groups + 2:
-            parser.error("--liar needs two --members that are no groups")
+        if arguments.liar and (arguments.members or 2) <= arguments.groups + arguments.liars:
+            parser.error("--liar needs one more of --members than there are liars and groups")
     return arguments
 
 
@@ -124,6 +125,7 @@ def plan_from(arguments: argparse.Namespace, seed: int) -> Plan:
         market=arguments.market,
         amends=arguments.amend or plan.ending == JOINERS_ENDING,
         liar_binary=arguments.liar and str(arguments.liar.resolve()),
+        liars=arguments.liars,
         old_binary=arguments.upgrade_from and str(arguments.upgrade_from),
     )
 

@@ -17,9 +17,6 @@ from .client.headers import header_hash
 
 Record = dict[str, list[Json]]
 
-# The member that lies, in a run that has one.
-LIAR = 1
-
 
 class Recorder:
     def __init__(self, folder: Path, name: str = "record", started: float | None = None) -> None:

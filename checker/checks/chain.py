@@ -7,7 +7,6 @@ from ..client.codec import Json
 from ..client.headers import header_hash, transfers_root
 from ..client.proofs import certificate_flaw, editions
 from ..client.receipts import chain_of, receipt_flaw, receipt_header
-from ..record import LIAR
 from .replay import FINAL_DEPTH, Highest, Truth
 
 TOWER = -1
@@ -85,7 +84,7 @@ def each_member_can_enforce(truth: Truth) -> Iterator[str]:
         if max(event["node"], 0) in truth.grouped and not event.get("is_members_best"):
             continue
         # A liar that fills its own lane signs behind its node's back.
-        if event["node"] == LIAR and any(each["t"] < event["t0"] for each in truth.record["smuggled"]):
+        if any(each["node"] == event["node"] and each["t"] < event["t0"] for each in truth.record["smuggled"]):
             continue
         # The settlement alone may save later snapshots than a watchtower was sent. By then there is nothing to enforce.
         if event["node"] == TOWER and any(final["t"] < event["t0"] for final in truth.record["settle_final"]):

@@ -13,7 +13,7 @@ import aiohttp
 from ..client.codec import COIN, Json, Key
 from ..client.proofs import head_id
 from ..client.transfers import Transfer, money
-from ..record import LIAR, Recorder
+from ..record import Recorder
 from .proxy import Proxy
 from .service import Port, Service, Stuck, child_environment, until
 
@@ -54,6 +54,7 @@ class Plan:
     market: bool = False
     amends: bool = False
     liar_binary: str | None = None
+    liars: int = 1
     old_binary: str | None = None
     hosts: list[str] = field(default_factory=list)
 
@@ -99,7 +100,9 @@ class Cluster:
         self.machines = list(self.members)
         self.leavers: list[Node] = []
         self.helpers: list[Service] = []
-        self.liar = self.members[LIAR] if plan.liar_binary else None
+        self.liars = self.members[1 : 1 + plan.liars] if plan.liar_binary else []
+        # The one that also lies to wallets, and closes.
+        self.liar = next(iter(self.liars), None)
         for member in self.members[plan.members - plan.groups :]:
             for name in GROUP_NAMES[1:]:
                 node = Node(
@@ -132,7 +135,7 @@ class Cluster:
     async def lay_links(self) -> None:
         """Those that are missing."""
         for a, b in itertools.permutations(self.machines, 2):
-            if (a.index, b.index) not in self.links and ({a, b} <= {*self.proxied} or self.liar in (a, b)):
+            if (a.index, b.index) not in self.links and ({a, b} <= {*self.proxied} or {a, b} & {*self.liars}):
                 self.links[a.index, b.index] = Proxy((b.group_port if a.member == b.member else b.peer_port).number)
         for node in self.machines:
             self.ledger_links.setdefault(node.index, Proxy(self.ledger.port.number))

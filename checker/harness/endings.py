@@ -40,7 +40,7 @@ class Ending:
         self.ledger, self.liar = cluster.ledger, liar
         steady = [member for member in cluster.members if not member.is_changing]
         candidates = {"tower": steady[:1], GROUP_ENDING: [member for member in steady if not member.is_lone][-1:]}
-        member = rng.choice(candidates.get(cluster.plan.ending, [it for it in steady if it is not cluster.liar]))
+        member = rng.choice(candidates.get(cluster.plan.ending, [it for it in steady if it not in cluster.liars]))
         self.cheat = next(other for other in steady if other is not member)
         self.others = [node for node in cluster.machines if node.member != member.index]
         # Of a group, only two nodes see the exit through.

@@ -457,7 +457,7 @@ class Faults:
 
     async def false_votes(self, _: Node) -> None:
         """Meanwhile a victim may lose power."""
-        async with self.liar.telling(self.rng.choice(FALSE_VOTES)) as victims:
+        async with self.liar.telling(*FALSE_VOTES) as victims:
             t0 = self.recorder.now()
             await asyncio.sleep(1)
             if self.rng.random() < 0.5:
@@ -467,7 +467,7 @@ class Faults:
             self.recorder.write("false_votes", t0=t0, victims=[node.index for node in victims])
 
     async def odd_messages(self, _: Node) -> None:
-        async with self.liar.telling(self.rng.choice(["split_beats", "old_votes", "false_blame"])):
+        async with self.liar.telling("split_beats", "old_votes", "false_blame"):
             await asyncio.sleep(3)
 
     async def false_recovery(self, _: Node) -> None:
