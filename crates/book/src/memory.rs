@@ -8,7 +8,7 @@ use headwater_format::{Address, HeadId, TransferId};
 
 use crate::old::Memos;
 use crate::payouts::Payouts;
-use crate::{IdHash, Scope, Source, Vouches};
+use crate::{IdHash, Scope, Source, Vouches, short_hash};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memory {
@@ -44,6 +44,39 @@ pub(crate) struct Position {
     pub snapshot: u64,
 }
 
+/// Where a link or a memo is. Those of one source are in order.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Spot {
+    /// A hash, as every record has one.
+    pub source: [u8; 12],
+    snapshot: u64,
+    /// Among its book's links in that snapshot.
+    index: u32,
+}
+
+impl Spot {
+    /// That of the source's next link, which is in `snapshot`.
+    pub fn next(self, snapshot: u64) -> Self {
+        Self { snapshot, index: if snapshot == self.snapshot { self.index + 1 } else { 0 }, ..self }
+    }
+
+    /// Before all of its source.
+    pub fn start(self) -> Self {
+        Self { source: self.source, ..Self::default() }
+    }
+}
+
+/// A link that adopts a source.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Intake {
+    pub spot: Spot,
+    /// It takes in nothing after this snapshot, or after that link.
+    pub through: u64,
+    pub last: Option<TransferId>,
+}
+
 /// What is known of one [`Source`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Progress {
@@ -51,6 +84,8 @@ pub(crate) struct Progress {
     pub is_listed: bool,
     /// The books that adopt it, each with its first and last link that does.
     pub adopted_by: BTreeMap<Scope, [TransferId; 2]>,
+    /// For each of those books, the first link that takes in all of it, if any does.
+    pub intakes: BTreeMap<Scope, Intake>,
     /// The time of its first adoption, by when all its ids had ended.
     pub adopted_ms: Option<u64>,
     /// No adoption takes in anything that was saved after this snapshot.
@@ -82,11 +117,32 @@ pub(crate) struct Progress {
     pub time_ms: u64,
     /// Only for a book: the last link that has been read.
     pub position: Position,
+    /// That link's, or else the source's start.
+    pub spot: Spot,
     /// Only for a book: the position and turn before the first links that are gone.
     pub whole: Option<(Position, u64)>,
     /// Only for memos: this journal has spent all that the address had under an older wallet.
     pub is_swept: bool,
     pub memos: Memos,
+}
+
+impl Progress {
+    pub fn new(source: Source) -> Self {
+        let spot = Spot { source: short_hash("wallet source", &source), ..Spot::default() };
+        Self { spot, ..Self::default() }
+    }
+
+    pub fn note_intake(&mut self, by: Scope, new: Intake) {
+        let known = self.intakes.get(&by).filter(|it| self.is_all_in(it));
+        if known.is_none_or(|it| new.spot < it.spot && self.is_all_in(&new)) {
+            self.intakes.insert(by, new);
+        }
+    }
+
+    fn is_all_in(&self, intake: &Intake) -> bool {
+        self.spot.snapshot <= intake.through
+            && intake.last.is_none_or(|it| it == self.position.last)
+    }
 }
 
 /// Each has a row of its own, as a wallet may have very many.
@@ -107,7 +163,7 @@ impl Sources {
 
     pub fn edit(&mut self, source: Source) -> &mut Progress {
         self.changed.insert(source);
-        self.all.entry(source).or_default()
+        self.all.entry(source).or_insert_with(|| Progress::new(source))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Source, &Progress)> {
@@ -116,6 +172,30 @@ impl Sources {
 
     pub fn take_changed(&mut self) -> impl Iterator<Item = (Source, &Progress)> {
         std::mem::take(&mut self.changed).into_iter().map(|source| (source, &self.all[&source]))
+    }
+
+    pub fn at(&self, spot: Spot) -> Option<(Source, &Progress)> {
+        self.iter().find(|it| it.1.spot.source == spot.source)
+    }
+
+    /// Whether the book of the link at `link` had the ending at `ending` before it: in an earlier link,
+    /// or through an earlier adoption. Books that were joined later did not.
+    pub fn is_before(&self, ending: Spot, link: Spot) -> bool {
+        let Some((source, _)) = self.at(ending) else { return false };
+        if ending.source == link.source {
+            return matches!(source, Source::Book(_)) && ending < link;
+        }
+        let (mut seen, mut unseen) = (BTreeSet::from([source]), vec![source]);
+        while let Some(progress) = unseen.pop().map(|it| &self[it]) {
+            for (by, intake) in progress.intakes.iter().filter(|it| progress.is_all_in(it.1)) {
+                if intake.spot.source != link.source {
+                    unseen.extend(Some(Source::Book(*by)).filter(|it| seen.insert(*it)));
+                } else if intake.spot < link {
+                    return true;
+                }
+            }
+        }
+        false
     }
 
     /// Whether a chain of adoptions that all `count` leads to `source` from one that `is_root`.

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{HeadId, TransferId, hash_of};
 use headwater_mutants::mutant;
 
+use crate::memory::Spot;
 use crate::old::LATE_RANK;
 use crate::{Order, SeriesId};
 
@@ -83,6 +84,11 @@ pub struct Record {
     pub(crate) origin: Origin,
     /// When it was read, the wallet lacked history up to this time, which may have an earlier ending.
     pub(crate) doubted_until_ms: Option<u64>,
+    pub(crate) spot: Spot,
+    /// While it is in doubt: the other endings of its id, at most one from each source.
+    pub(crate) rivals: Vec<Record>,
+    /// It is known to be its id's own, so it is told with no date.
+    pub(crate) is_confirmed: bool,
 }
 
 /// Where an ending stands in the book. Endings are not always read in that order, as history that
@@ -102,7 +108,53 @@ pub(crate) enum Origin {
 impl Record {
     pub(crate) fn new(ending: Ending, snapshot: Option<u64>, origin: Origin) -> Self {
         let (id, order, withdrawal, place, head, doubted_until_ms) = Default::default();
-        Self { id, order, ending, snapshot, withdrawal, place, head, origin, doubted_until_ms }
+        let (spot, rivals, is_confirmed) = Default::default();
+        Self {
+            id,
+            order,
+            ending,
+            snapshot,
+            withdrawal,
+            place,
+            head,
+            origin,
+            doubted_until_ms,
+            spot,
+            rivals,
+            is_confirmed,
+        }
+    }
+
+    pub(crate) fn confirmed(self) -> Self {
+        Self { doubted_until_ms: None, rivals: Vec::new(), is_confirmed: true, ..self }
+    }
+
+    /// Whether it has done what `order` asks, from any account.
+    pub(crate) fn pays(&self, order: &Order) -> bool {
+        let is_it = |it: &Order| it.output == order.output && it.takes == order.takes;
+        self.is_paid() && self.order.as_ref().is_some_and(is_it)
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.ending == Ending::Unpaid(Unpaid::Stopped)
+    }
+
+    /// Whether a sweep in history that is gone would put this memo's payment behind `rival`.
+    pub(crate) fn may_yield_to(&self, rival: &Self) -> bool {
+        self.is_paid() && self.is_timely_memo() && rival.is_timely_memo()
+    }
+
+    fn is_timely_memo(&self) -> bool {
+        matches!(self.origin, Origin::Memo { rank, .. } if rank < LATE_RANK)
+    }
+
+    /// For a journal of the next head, in which all of this head's endings share the first turn.
+    pub(crate) fn leave_head(&mut self, head: HeadId) {
+        self.head.get_or_insert(head);
+        if let Origin::Link { turn, .. } | Origin::Memo { turn, .. } = &mut self.origin {
+            *turn = 0;
+        }
+        self.rivals.iter_mut().for_each(|it| it.leave_head(head));
     }
 
     pub fn is_paid(&self) -> bool {
@@ -114,26 +166,52 @@ impl Record {
     }
 
     /// The first ending in the book stands. `other` was read after this one.
-    pub(crate) fn joined_with(self, other: Self) -> Self {
-        let (kept, other) = if other.precedes(&self) { (other, self) } else { (self, other) };
-        let id = kept.id.or(other.id);
-        if kept.ending != other.ending {
-            return Self { id, ..kept };
+    pub(crate) fn joined_with(mut self, mut other: Self) -> Self {
+        let mut rivals = std::mem::take(&mut self.rivals);
+        rivals.append(&mut other.rivals);
+        let is_read_again = |it: &Self| (it.spot, it.ending) == (other.spot, other.ending);
+        let is_same = is_read_again(&self);
+        rivals.retain(|it| !is_read_again(it));
+        if is_same && self.is_timely_memo() && !other.is_timely_memo() {
+            // The sweep before it has turned up.
+            return rivals
+                .into_iter()
+                .fold(Self { origin: other.origin, ..self }, Self::joined_with);
         }
-        Self {
-            id,
-            order: kept.order.or(other.order),
-            snapshot: kept.snapshot.or(other.snapshot),
-            withdrawal: kept.withdrawal.or(other.withdrawal),
-            doubted_until_ms: kept.doubted_until_ms.min(other.doubted_until_ms),
-            ..kept
+        let (mut kept, mut other) =
+            if other.precedes(&self) { (other, self) } else { (self, other) };
+        kept.id = kept.id.or(other.id.take());
+        if kept.ending == other.ending {
+            kept.order = kept.order.or_else(|| other.order.clone());
+            kept.snapshot = kept.snapshot.or(other.snapshot);
+            kept.withdrawal = kept.withdrawal.or(other.withdrawal);
+            kept.doubted_until_ms = kept.doubted_until_ms.min(other.doubted_until_ms);
+            kept.is_confirmed |= other.is_confirmed;
         }
+        if kept.doubted_until_ms.is_some() {
+            match rivals.iter_mut().find(|it| it.spot.source == other.spot.source) {
+                _ if is_same => {}
+                Some(rival) if other.spot < rival.spot => *rival = other,
+                Some(_) => {}
+                None => rivals.push(other),
+            }
+            kept.rivals = rivals;
+        }
+        kept
     }
 
     fn precedes(&self, known: &Self) -> bool {
         use Origin::{Link, Memo};
         match (self.origin, known.origin) {
             _ if mutant("wallet-takes-the-last-ending") => true,
+            // Its address may have been a thief's by then.
+            (Memo { .. }, Memo { .. })
+                if self.doubted_until_ms.is_some()
+                    && known.is_confirmed
+                    && known.is_timely_memo() =>
+            {
+                false
+            }
             (Memo { turn, rank }, Memo { turn: its_turn, rank: its_rank }) => {
                 let order = |turn, rank, snapshot| (rank >= LATE_RANK, turn, rank, snapshot);
                 order(turn, rank, self.snapshot) < order(its_turn, its_rank, known.snapshot)
@@ -145,21 +223,19 @@ impl Record {
             ) => {
                 let are_own =
                     [self, known].iter().all(|it| matches!(it.origin, Link { is_own: true, .. }));
-                let is_stopped = known.ending == Ending::Unpaid(Unpaid::Stopped);
                 let is_earlier = self.head == known.head && self.snapshot < known.snapshot;
                 // Two books that are joined may both have the id, and then money has moved.
                 let hides_payment = known.is_paid() && !self.is_paid();
                 !hides_payment
-                    && (turn < its || (turn == its && (are_own || is_stopped) && is_earlier))
+                    && (turn < its
+                        || (turn == its && (are_own || known.is_stopped()) && is_earlier))
             }
             // It comes last only if history cannot show it.
             (Origin::Journal, _) => true,
             // It failed in the head before.
             (Origin::Settlement, Link { .. }) => !known.is_paid(),
             // It was in doubt, and history has turned up.
-            (_, Origin::Settlement) => {
-                known.doubted_until_ms.is_some() || known.ending == Ending::Unpaid(Unpaid::Stopped)
-            }
+            (_, Origin::Settlement) => known.doubted_until_ms.is_some() || known.is_stopped(),
             _ => false,
         }
     }

@@ -17,11 +17,29 @@ pub struct Request {
     pub valid_until: Option<u64>,
     /// A new withdrawal may share a list with others.
     pub is_bulk: bool,
+    /// It takes no id, whatever its action.
+    pub only_asks: bool,
 }
 
 impl Request {
     pub fn new(id: String, action: Action) -> Self {
-        Self { id, action, created_at_ms: None, valid_until: None, is_bulk: false }
+        Self {
+            id,
+            action,
+            created_at_ms: None,
+            valid_until: None,
+            is_bulk: false,
+            only_asks: false,
+        }
+    }
+
+    /// A look that has this order, which can show that a payment is the caller's own.
+    pub fn to_look(&self) -> Self {
+        Self { only_asks: true, ..self.clone() }
+    }
+
+    pub fn is_look(&self) -> bool {
+        self.only_asks || self.action == Action::Look
     }
 }
 
@@ -145,7 +163,7 @@ pub enum Refusal {
     },
     /// The head has settled without the id, and the next head could not know that it had failed here.
     Settled,
-    /// The order has no date, so it may have failed in the head before, which settled at this time.
+    /// The id has no date, so it may have failed in the head before, which settled at this time.
     Undated {
         settled_ms: u64,
     },

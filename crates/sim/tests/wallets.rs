@@ -102,6 +102,7 @@ caught_by_seeds! {
     adopts_nothing: "wallet-adopts-nothing" breaks W1 | W2,
     bars_any_command: "wallet-bars-any-command" breaks W3,
     believes_a_thief: "wallet-believes-a-thief" breaks W1 | W2,
+    believes_payments_after_a_gap: "wallet-believes-payments-after-a-gap" breaks W2,
     believes_verdicts_after_a_gap: "wallet-believes-verdicts-after-a-gap" breaks W1 | W2,
     calls_withdrawals_final: "wallet-calls-withdrawals-final" breaks W1 | W2,
     cancels_in_doubt: "wallet-cancels-in-doubt" breaks W1 | W2,
@@ -118,6 +119,7 @@ caught_by_seeds! {
     ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2,
     ignores_failed_writes: "wallet-ignores-failed-writes" breaks W1 | W2,
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1 | W2,
+    keeps_a_late_ending: "wallet-keeps-a-late-ending" breaks W2,
     leaves_earmarks: "wallet-leaves-earmarks" breaks W1 | W2,
     lists_late: "wallet-lists-late" breaks W1,
     reads_one_of_a_list: "wallet-reads-one-of-a-list" breaks W1 | W2,
@@ -140,6 +142,7 @@ caught_by_seeds! {
     takes_the_last_ending: "wallet-takes-the-last-ending" breaks W1 | W2,
     tells_endings_early: "wallet-tells-endings-early" breaks W1 | W2,
     tells_old_funds: "wallet-tells-old-funds" breaks W2,
+    tells_undated_endings: "wallet-tells-undated-endings" breaks W2,
     tells_verdicts_unwritten: "wallet-tells-verdicts-unwritten" breaks W1 | W2,
     trusts_its_cache: "wallet-trusts-its-cache" breaks W1 | W2,
 }

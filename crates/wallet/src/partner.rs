@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use headwater_book::{Action, Event, IdHash, Place, Request, SeriesId, Standing, Task, Unpaid};
+use headwater_book::{Event, IdHash, Place, SeriesId, Standing, Task, Unpaid};
 use headwater_client::api::{ApiError, Condition, MAX_LIMIT};
 use headwater_format::{Address, HeadId};
 use headwater_http::retry::Retry;
@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use tracing::{error, info, warn};
 
+use crate::core::Wallet;
 use crate::incoming::Part;
 use crate::state::ServiceState;
 use crate::sub_accounts::Change;
@@ -212,7 +213,8 @@ async fn learn_sub_accounts(service: &Arc<ServiceState>) -> Option<()> {
     }
 }
 
-/// Gets the text of each id that the partner has ended, as the book has only its hash.
+/// Gets the text of each id that the partner has ended, as the book has only its hash. That also
+/// confirms the ending, for which this wallet might otherwise need the order or its date.
 async fn learn_ids(service: &ServiceState) -> Option<()> {
     let (mut first, mut retry) = (Place::FIRST, Retry::new("the partner's list", PATIENCE));
     loop {
@@ -220,12 +222,17 @@ async fn learn_ids(service: &ServiceState) -> Option<()> {
         let unnamed: Vec<_> =
             page.iter().filter(|(_, id, _)| id.is_none()).map(|it| it.0).collect();
         if let Some((oldest, newest)) = unnamed.first().zip(unnamed.last()) {
-            let ids = service.partner()?.ids(oldest.snapshot..=newest.snapshot).await;
+            let ids = service.partner()?.ended(oldest.snapshot..=newest.snapshot).await;
             let Some(mut ids) = retry.check(ids).await else { continue };
             let wanted: BTreeSet<_> = unnamed.iter().map(|place| place.key).collect();
-            ids.retain(|id| wanted.contains(&IdHash::of(id)));
-            let look = |id| Request::new(id, Action::Look);
-            service.core.request(ids.into_iter().map(look).collect()).await?;
+            ids.retain(|it| it.id.as_ref().is_some_and(|id| wanted.contains(&IdHash::of(id))));
+            let learn = move |wallet: &mut Wallet| {
+                let mut named = ids.iter().filter_map(|it| Some((it.id.as_ref()?, it)));
+                named.try_for_each(|(id, it)| {
+                    wallet.learn_from_partner(id, |ending| it.tells(ending))
+                })
+            };
+            service.core.inspect(learn).await?.ok()?;
         }
         first = page.last().map_or(first, |(last, ..)| last.next());
         if page.len() < MAX_LIMIT {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use headwater_book::{Ending, State};
 use headwater_client::api::{ApiError, ErrorBody, HEAD_HEADER, MAX_LIMIT};
 use headwater_format::{HeadId, TransferId};
 use headwater_http::failover::Cause;
@@ -17,6 +18,8 @@ use reqwest::{Method, Request, RequestBuilder};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
+
+use crate::report::describe;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Several times a full page, or the status of a wallet with the most accounts.
@@ -40,12 +43,24 @@ struct Listing {
 }
 
 #[derive(Deserialize)]
-struct Listed {
+pub(crate) struct Listed {
     #[serde(default)]
     payout: ListedPayout,
-    id: Option<String>,
+    pub id: Option<String>,
+    status: String,
+    code: Option<String>,
     transfer: Option<TransferId>,
     snapshot: Option<u64>,
+}
+
+impl Listed {
+    pub fn tells(&self, ending: Ending) -> bool {
+        let (status, code, _) = describe(&State::Ended { ending, snapshot: None, payout: None });
+        match ending {
+            Ending::Saved(transfer) => self.transfer == Some(transfer),
+            Ending::Unpaid(_) => (status, code) == (&self.status, self.code.as_deref()),
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -86,11 +101,7 @@ impl RemoteWallet {
     }
 
     /// Those that it knows to have ended in these snapshots, paid or not.
-    pub(crate) async fn ids(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<String>> {
-        Ok(self.ended(snapshots).await?.into_iter().filter_map(|it| it.id).collect())
-    }
-
-    async fn ended(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<Listed>> {
+    pub(crate) async fn ended(&self, snapshots: RangeInclusive<u64>) -> Result<Vec<Listed>> {
         let (mut ids, mut from) = (Vec::new(), snapshots.start().to_string());
         loop {
             let query = [("from", from), ("limit", MAX_LIMIT.to_string())];

@@ -136,7 +136,7 @@ impl PaymentJson {
 }
 
 /// A status, a code and a message.
-fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
+pub(crate) fn describe(state: &State) -> (&'static str, Option<&'static str>, String) {
     let failed = |code, why: &dyn fmt::Display| {
         ("failed", code, format!("nothing was paid, and a new try needs a new id: {why}"))
     };

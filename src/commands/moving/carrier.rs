@@ -40,7 +40,7 @@ impl Carrier<'_> {
             format!("move-{}", hash_of("carried", &(self.old_head, it.address, it.asset)))
         };
 
-        let looks = balances.iter().map(|it| Request::new(id(it), Action::Look));
+        let looks = balances.iter().map(|it| self.order(from, id(it), *it).to_look());
         let replies = self.run(looks.collect()).await?;
         let unpaid = balances.iter().zip(&replies).filter(|it| saved_by(it.1).is_none());
         let unpaid: Vec<_> = unpaid.map(|(entry, _)| (id(entry), *entry)).collect();
@@ -69,12 +69,16 @@ impl Carrier<'_> {
         Ok(())
     }
 
+    fn order(&self, from: Address, id: String, entry: Entry) -> Request {
+        let reference = format!("moved from head {:.16}", self.old_head.to_string()).into();
+        Request::new(
+            id,
+            Action::Pay(Order::new(from, format::Output { reference, ..entry.into() })),
+        )
+    }
+
     async fn pay(&self, from: Address, payments: Vec<(String, Entry)>) -> Result<()> {
-        let reference = format!("moved from head {:.16}", self.old_head.to_string());
-        let request = |(id, entry): &(String, Entry)| {
-            let output = format::Output { reference: reference.clone().into(), ..(*entry).into() };
-            Request::new(id.clone(), Action::Pay(Order::new(from, output)))
-        };
+        let request = |(id, entry): &(String, Entry)| self.order(from, id.clone(), *entry);
         let replies = self.run(payments.iter().map(request).collect()).await?;
         let mut unpaid = payments.iter().zip(&replies).filter(|it| saved_by(it.1).is_none());
         let Some(((id, first), reply)) = unpaid.next() else { return Ok(()) };

@@ -150,6 +150,7 @@ impl<'a> Batch<'a> {
                 format::Output { to_main_ledger: is_withdrawals, ..row.output(to, unit.asset) };
             let request = Request {
                 is_bulk: is_withdrawals,
+                only_asks: false,
                 ..payer.request(&row.id, Action::Pay(Order::new(from, output)))
             };
             match Journal::details_of(&folder, &row.id)? {

@@ -24,6 +24,7 @@ mod rust_client;
 mod scopes;
 mod stops;
 mod sub_accounts;
+mod thieves;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};

@@ -13,10 +13,10 @@ use super::firm::{FUNDS, Firm, Service, init};
 use super::sub_accounts::{assert_is_refused, customer, remove_token, with_copied_list};
 use crate::support::*;
 
-const NEXT: MemberId = MemberId { head: 1, member: 0 };
+pub const NEXT: MemberId = MemberId { head: 1, member: 0 };
 
 /// Has paid "wage" in its first head, and is stopped. The configuration is for the next head.
-async fn firm_of_two_heads() -> (Firm, Value, Value) {
+pub async fn firm_of_two_heads() -> (Firm, Value, Value) {
     let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
     firm.config["members"].as_array_mut().unwrap().pop();
     let (firm, file) = (firm.started().await, |net: &Net, name| net.folder(NEXT).join(name));
@@ -28,7 +28,7 @@ async fn firm_of_two_heads() -> (Firm, Value, Value) {
     (firm, config, paid)
 }
 
-async fn settle(firm: &Firm) {
+pub async fn settle(firm: &Firm) {
     firm.end().await;
     firm.net.wait_for_status(member(0), |it| it.condition == Condition::Settled).await;
 }
@@ -159,7 +159,7 @@ async fn asking_about_an_unknown_id_gets_no_ending_that_the_next_head_would_not_
 }
 
 /// Sends it until the wallet has a last word, or says that it will have none.
-async fn send_dated(wallet: &Service, id: &str, created_at: Option<Time>) -> Value {
+pub async fn send_dated(wallet: &Service, id: &str, created_at: Option<Time>) -> Value {
     let mut order = wallet.order(id, 7);
     order["created_at"] = json!(created_at);
     let is_over =

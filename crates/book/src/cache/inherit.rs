@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io;
 
-use headwater_format::{Address, HeadId, encode};
+use headwater_format::{Address, HeadId};
 use headwater_mutants::mutant;
 
-use super::{Cache, FAILED, HEARSAY, RECORD, Rows, for_each_record};
+use super::{Cache, HEARSAY, Rows, for_each_record};
 use crate::memory::{Memory, Progress};
 use crate::{Ending, IdHash, Origin, Record, Source, Task, Unpaid};
 
@@ -101,7 +101,7 @@ impl<R: Rows> Cache<R> {
                     let keeps_date = why == Unpaid::Settled && !mutant("wallet-hands-on-no-date");
                     let created_at_ms = old.created_at_ms(key)?.filter(|_| keeps_date);
                     if keeps_date && record.doubted_until_ms.is_none() {
-                        self.put(encode(&(RECORD, key, FAILED)), &record.order)?;
+                        self.set_failure(key, &record.order)?;
                     }
                     tasks.push(Task {
                         created_at_ms,
@@ -110,12 +110,7 @@ impl<R: Rows> Cache<R> {
                     continue;
                 }
                 if is_next_head {
-                    record.head.get_or_insert(its.head);
-                    if let Origin::Link { turn, .. } | Origin::Memo { turn, .. } =
-                        &mut record.origin
-                    {
-                        *turn = 0;
-                    }
+                    record.leave_head(its.head);
                 }
                 match is_hearsay {
                     true => self.add_hearsay(key, &record)?,

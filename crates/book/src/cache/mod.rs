@@ -224,12 +224,15 @@ impl<R: Rows> Cache<R> {
         self.put(encode(&(RECORD, key, CREATED)), &time_ms)
     }
 
-    pub(crate) fn has_failed_before(&self, key: IdHash) -> io::Result<bool> {
-        Ok(self.get(&encode(&(RECORD, key, FAILED)))?.is_some())
+    /// Some if the id is known to have failed in the head before, with its order if that is known too.
+    pub(crate) fn failure(&self, key: IdHash) -> io::Result<Option<Option<Order>>> {
+        self.get(&encode(&(RECORD, key, FAILED)))?.as_deref().map(parse).transpose()
     }
 
-    pub(crate) fn failed_order(&self, key: IdHash) -> io::Result<Option<Order>> {
-        self.get(&encode(&(RECORD, key, FAILED)))?.as_deref().map_or(Ok(None), parse)
+    /// The first order stays.
+    pub(crate) fn set_failure(&mut self, key: IdHash, order: &Option<Order>) -> io::Result<()> {
+        let first = self.failure(key)?.flatten();
+        self.put(encode(&(RECORD, key, FAILED)), &first.as_ref().or(order.as_ref()))
     }
 
     pub(crate) fn hearsay(&self, key: IdHash) -> io::Result<Option<Record>> {
@@ -253,24 +256,33 @@ impl<R: Rows> Cache<R> {
         records_after(&self.rows, last, &[HEARSAY])
     }
 
-    /// Joins it with what is known of the id. Returns the result, and whether the id is new.
-    pub(crate) fn add(&mut self, key: IdHash, record: Record) -> io::Result<(Record, bool)> {
+    /// What [`Self::add`] would keep.
+    pub(crate) fn joined(&self, key: IdHash, record: Record) -> io::Result<Record> {
+        // Only a bucket that was not checked can have a bad row.
+        let known = self.get(&record_row(key))?.and_then(|old| parse::<Record>(&old).ok());
+        Ok(known.into_iter().fold(record, |new, known| known.joined_with(new)))
+    }
+
+    /// Joins it with what is known of the id, and returns the result.
+    pub(crate) fn add(&mut self, key: IdHash, record: Record) -> io::Result<Record> {
+        let record = self.joined(key, record)?;
+        self.set(key, &record).map(|()| record)
+    }
+
+    pub(crate) fn set(&mut self, key: IdHash, record: &Record) -> io::Result<()> {
         let row = record_row(key);
         let old = self.get(&row)?;
-        // Only a bucket that was not checked can have a bad row.
-        let known = old.as_deref().and_then(|old| parse::<Record>(old).ok());
-        let record = known.clone().into_iter().fold(record, |new, known| known.joined_with(new));
-        if known.as_ref() != Some(&record) {
-            let place = Place::of(key, &record).row();
+        if old.as_ref().is_none_or(|old| *old != encode(record)) {
+            let place = Place::of(key, record).row();
             if record.head.is_none() && (old.is_none() || self.get(&place)?.is_none()) {
                 self.replace(place, None, &());
             }
             if self.sums.is_some() {
-                self.index(key, &record)?;
+                self.index(key, record)?;
             }
-            self.replace(row.into(), old, &record);
+            self.replace(row.into(), old, record);
         }
-        Ok((record, known.is_none()))
+        Ok(())
     }
 
     /// Up to `limit` written records from `first` on, through the snapshot `last`.
@@ -305,7 +317,7 @@ impl<R: Rows> Cache<R> {
     /// Has the book adopt these ids before the wallet pays. A source in another head must have settled.
     pub fn list_source(&mut self, source: Source) -> io::Result<()> {
         self.write(false)?;
-        let known = self.sources()?.get(source).cloned().unwrap_or_default();
+        let known = self.sources()?.edit(source).clone();
         self.set_progress(source, &Progress { is_listed: true, ..known })?;
         self.write(true)
     }

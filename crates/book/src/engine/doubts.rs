@@ -66,7 +66,9 @@ impl<R: Rows> Engine<R> {
         if self.knows_all() {
             until_ms = until_ms.min(self.gone_until_ms()?);
         }
-        (created_at_ms <= Some(until_ms)).then_some(until_ms)
+        // No date shows which of two addresses was the firm's.
+        let is_contested = record.rivals.iter().any(|it| record.may_yield_to(it));
+        (created_at_ms <= Some(until_ms) || is_contested).then_some(until_ms)
     }
 
     /// A source counts if the wallet lists it, or the book adopts it by links that are not disowned.

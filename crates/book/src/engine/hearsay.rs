@@ -55,6 +55,7 @@ impl<R: Rows> Engine<R> {
             Some(shown) if bears_out(&shown, &said) => Some(said),
             None if cannot_be_shown => Some(said),
             // What history shows may be a thief's.
+            Some(shown) if shown.rivals.iter().any(|it| bears_out(it, &said)) => Some(said),
             Some(_) if gone_through > 0 && said.snapshot <= Some(gone_through) => Some(said),
             shown => {
                 self.counts.corrected += 1;
@@ -64,7 +65,7 @@ impl<R: Rows> Engine<R> {
             }
         };
         if let Some(record) = record {
-            let record = self.cache.add(key, record)?.0;
+            let record = self.cache.add(key, record)?;
             self.memory.payouts.follow(&record);
         }
         Ok(())

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::reading::{Adoption, Frame};
 use super::{Engine, Stage};
-use crate::memory::Position;
+use crate::memory::{Position, Progress};
 use crate::*;
 
 impl<R: Rows> Engine<R> {
@@ -79,8 +79,8 @@ impl<R: Rows> Engine<R> {
         };
         (progress.position, progress.turn, progress.is_read) = (position, turn, false);
         (progress.through, progress.is_unfinished) = (position.snapshot.saturating_sub(1), true);
+        progress.spot = progress.spot.start();
         self.memory.has_ended = false;
-
         self.set_gone(source, None);
         true
     }
@@ -96,10 +96,11 @@ impl<R: Rows> Engine<R> {
         self.set_gone(source, known.max(Some(until_ms)));
     }
 
-    fn move_to(&mut self, source: Source, position: Position) {
+    fn move_to(&mut self, source: Source, position: Position) -> &mut Progress {
         let progress = self.sources.edit(source);
         (progress.position, progress.is_covered) = (position, false);
         progress.through = progress.through.max(position.snapshot.saturating_sub(1));
+        progress
     }
 
     /// False if it needs another page.
@@ -202,7 +203,9 @@ impl<R: Rows> Engine<R> {
     ) -> io::Result<()> {
         let (link, is_own) =
             (body.link().expect("the chain is checked"), Some(source) == self.book());
-        self.move_to(source, Position { last: id, snapshot });
+        let progress = self.move_to(source, Position { last: id, snapshot });
+        let spot = progress.spot.next(snapshot);
+        progress.spot = spot;
         if is_own && self.stage < Stage::Ready && self.owns(link.from) {
             self.preparation.bound.extend([link.book, link.from.account()]);
         }
@@ -227,6 +230,7 @@ impl<R: Rows> Engine<R> {
         let count = if mutant("wallet-reads-one-of-a-list") { 1 } else { keys.len() };
         for (at, key) in keys.into_iter().enumerate().take(count) {
             let mut record = Record::new(ending, Some(snapshot), Origin::Link { turn, is_own });
+            record.spot = spot;
             if record.is_paid() {
                 record.order = Order::done_by(body, at);
                 record.withdrawal = withdrawal.filter(|_| record.is_withdrawn());

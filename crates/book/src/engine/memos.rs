@@ -152,9 +152,10 @@ impl<R: Rows> Engine<R> {
             if ended.is_empty() {
                 ended.extend(self.hearsay_payment(of, spend)?);
             }
-            ended
-                .into_iter()
-                .try_for_each(|(key, record)| self.note_ending(source, key, record))?;
+            let spot = self.sources[source].spot.next(spend.snapshot);
+            for (key, record) in ended {
+                self.note_ending(source, key, Record { spot, ..record })?;
+            }
             self.note_held_entries(of, spend);
         }
         self.sources.edit(source).through = before.max(page.through);

@@ -5,6 +5,7 @@ mod adopting;
 mod answers;
 mod batches;
 mod doubts;
+mod endings;
 mod formers;
 mod hearsay;
 mod lines;

@@ -8,7 +8,7 @@ use headwater_format::{HeadId, TransferId};
 use headwater_mutants::mutant;
 
 use super::{Engine, Stage};
-use crate::memory::{Position, Progress};
+use crate::memory::{Intake, Position, Progress};
 use crate::old::LATE_RANK;
 use crate::*;
 
@@ -194,19 +194,19 @@ impl<R: Rows> Engine<R> {
     fn note_adoption(&mut self, source: Source, adoption: Adoption) {
         let Adoption { by, link, snapshot, time_ms, note } = adoption;
         let is_disowned = self.is_disowned(link);
+        let spot = self.sources[Source::Book(by)].spot.next(snapshot);
         let progress = self.sources.edit(source);
         let [_, last] = progress.adopted_by.entry(by).or_insert([link; 2]);
         *last = if is_disowned { *last } else { link };
         progress.adopted_ms =
             progress.adopted_ms.into_iter().chain((!is_disowned).then_some(time_ms)).min();
         let is_here = source.scope().is_some_and(|it| it.head == by.head);
-        progress.adopted_through =
-            progress.adopted_through.max(if is_here { snapshot } else { u64::MAX });
+        let through = if is_here { snapshot } else { u64::MAX };
+        progress.adopted_through = progress.adopted_through.max(through);
         let is_unread = !is_here && progress.through == 0;
-        progress.is_covered |= match note {
-            Some(Note::Book { last: Some(last), .. }) => last == progress.position.last,
-            _ => true,
-        };
+        let last = if let Some(Note::Book { last, .. }) = note { last } else { None };
+        progress.is_covered |= last.is_none_or(|it| it == progress.position.last);
+        progress.note_intake(by, Intake { spot, through, last });
         if let Some(Note::Memos { vouches, .. }) = note.filter(|_| !is_disowned) {
             let trusts = mutant("wallet-trusts-any-adopter");
             progress.vouched = progress.vouched.with(if trusts { Vouches::ALL } else { vouches });
@@ -325,14 +325,14 @@ impl<R: Rows> Engine<R> {
         let Progress { gone_until_ms, memos, .. } = &self.sources[source];
         let may_be_late = is_former && (gone_until_ms.is_some() || memos.gone_through > 0);
         record.doubted_until_ms = match record.origin {
-            _ if record.is_paid() => None,
+            _ if record.is_paid() && mutant("wallet-believes-payments-after-a-gap") => None,
             Origin::Memo { rank, .. } => (rank >= LATE_RANK || may_be_late).then_some(u64::MAX),
             _ if self.knows_all() => self.gone_until_ms(),
             _ => Some(u64::MAX),
         };
         // It may yet give way to one that is read later.
         if !self.knows_all() {
-            let record = self.cache.add(key, record)?.0;
+            let record = self.cache.add(key, record)?;
             self.memory.payouts.follow(&record);
             return Ok(());
         }

@@ -23,15 +23,17 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn report_record(&self, record: Record) -> Report {
         let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some();
-        let ending = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
-            true => Ending::Unpaid(Unpaid::Stopped),
-            false => record.ending,
+        let record = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
+            true => Record {
+                ending: Ending::Unpaid(Unpaid::Stopped),
+                // A payment's may be a thief's.
+                order: if record.is_paid() { None } else { record.order },
+                ..record
+            },
+            false => record,
         };
-        let state = State::Ended {
-            ending,
-            snapshot: record.snapshot,
-            payout: self.memory.payouts.of(&record),
-        };
+        let Record { ending, snapshot, .. } = record;
+        let state = State::Ended { ending, snapshot, payout: self.memory.payouts.of(&record) };
         Report { head: record.head, ..self.report(record.order, state) }
     }
 
@@ -105,7 +107,7 @@ impl<R: Rows> Engine<R> {
         let Some(last) = self.listed_through() else { return Ok(Vec::new()) };
         let found = self.cache.list(first, last, limit)?.into_iter();
         let row = |(place, it): (Place, Record)| {
-            Ok((place, it.id.clone(), self.report_record(self.as_told(place.key, it)?)))
+            self.as_listed(place.key, it).map(|(id, report)| (place, id, report))
         };
         found.map(row).collect()
     }

@@ -11,7 +11,7 @@ use headwater_mutants::mutant;
 use super::Engine;
 use crate::*;
 
-const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
+pub const FAILED: Ending = Ending::Unpaid(Unpaid::Settled);
 
 impl<R: Rows> Engine<R> {
     /// In the head that has settled: the next one would pay it.
@@ -48,11 +48,10 @@ impl<R: Rows> Engine<R> {
         created_at_ms.unwrap_or(undated) < self.memory.earlier_settled_ms
     }
 
-    /// It may as well be a new order, so its id stays free.
-    pub(super) fn refuse_undated(&self, task: &Task) -> Option<Refusal> {
-        let is_unknown = task.created_at_ms.is_none() && self.may_have_failed_before(None);
+    /// For an id with no date, which may as well be new as have failed.
+    pub(super) fn undated(&self) -> Option<Refusal> {
         let settled_ms = self.memory.earlier_settled_ms;
-        (is_unknown && task.verdict.is_none()).then_some(Refusal::Undated { settled_ms })
+        self.may_have_failed_before(None).then_some(Refusal::Undated { settled_ms })
     }
 
     pub(super) fn verdict_by_date(&self, task: &Task) -> Option<Unpaid> {
@@ -75,62 +74,13 @@ impl<R: Rows> Engine<R> {
         {
             return Ok(false);
         }
-        if self.cache.has_failed_before(key)? {
+        if self.cache.failure(key)?.is_some() {
             return Ok(true);
         }
-        let is_first = !shown.is_paid()
-            && shown.ending != Ending::Unpaid(Unpaid::Stopped)
-            && self.doubt_of(shown, created_at_ms).is_none();
+        let is_first = !shown.is_stopped() && self.doubt_of(shown, created_at_ms).is_none();
         let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
         Ok(first_ms.is_some()
             && self.may_have_failed_before(first_ms)
             && (is_first || self.doubt(first_ms).is_none()))
-    }
-
-    /// That failure stands against an unpaid ending of this head, which may be a thief's.
-    pub(super) fn earlier_failure(
-        &self,
-        key: IdHash,
-        shown: &Record,
-        created_at_ms: Option<u64>,
-    ) -> io::Result<Option<Record>> {
-        let is_late = !shown.is_paid()
-            && self.knows_all()
-            && self.follows_failure(key, shown, created_at_ms)?;
-        let (origin, doubted_until_ms) = (Origin::Settlement, None);
-        Ok(is_late.then(|| Record { ending: FAILED, origin, doubted_until_ms, ..shown.clone() }))
-    }
-
-    /// A failure that this journal has told gives way to no payment but one of that very order.
-    pub(super) fn as_told(&self, key: IdHash, shown: Record) -> io::Result<Record> {
-        let is_late = shown.is_paid() && self.follows_failure(key, &shown, None)?;
-        if !is_late || !self.cache.has_failed_before(key)? {
-            return Ok(shown);
-        }
-        let order = self.cache.failed_order(key)?;
-        let both = order.as_ref().zip(shown.order.as_ref());
-        if both.is_some_and(|(it, paid)| it.output == paid.output && it.takes == paid.takes) {
-            return Ok(shown);
-        }
-        Ok(Record { id: shown.id, order, ..Record::new(FAILED, None, Origin::Settlement) })
-    }
-
-    /// A payment for another order does not undo this order's failure.
-    pub(super) fn keep_failed(
-        &self,
-        key: IdHash,
-        request: &Request,
-        shown: Record,
-    ) -> io::Result<Reply> {
-        let order = request.action.order();
-        let shown = if order.is_some() { shown } else { self.as_told(key, shown)? };
-        let is_late =
-            shown.is_paid() && self.follows_failure(key, &shown, request.created_at_ms)?;
-        let reply = request.action.checked(Ok(self.report_record(shown)));
-        if reply.is_ok() || !is_late {
-            return Ok(reply);
-        }
-        let state = State::Ended { ending: FAILED, snapshot: None, payout: None };
-        Ok(Ok(Report { order: order.cloned(), former: None, head: None, state }))
     }
 }

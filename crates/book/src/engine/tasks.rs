@@ -5,8 +5,8 @@ use std::io;
 use headwater_mutants::mutant;
 
 use super::Engine;
+use super::endings::Claim;
 use super::lines::Line;
-
 use crate::*;
 
 /// An address that has fewer pending ids than this gets more, until all have twice the limit.
@@ -31,7 +31,7 @@ impl<R: Rows> Engine<R> {
     /// Does all but take a new id.
     pub(super) fn consider(&mut self, key: IdHash, request: &Request) -> io::Result<Outcome> {
         let reply = if self.open.contains_key(&key) {
-            if request.action == Action::Cancel {
+            if request.action == Action::Cancel && !request.is_look() {
                 self.cancel(key);
             }
             if self.is_surely_open(key)? {
@@ -45,18 +45,21 @@ impl<R: Rows> Engine<R> {
             Err(self.refusal_to_wait())
         } else if let Some(record) = self.cache.record(key)? {
             let created_at_ms = self.first_date(key, request)?;
-            let may_give_way =
-                !self.knows_all() && self.follows_failure(key, &record, created_at_ms)?;
-            match self.can_tell(&record) && !may_give_way {
+            match self.can_judge(key, &record, created_at_ms)? {
                 true => {
-                    let record = self.learn(key, record, &request.id, created_at_ms)?;
-                    self.keep_failed(key, request, record)?
+                    // A withdrawal to the owner may have been paid to an earlier one.
+                    let then =
+                        record.order.as_ref().and_then(|it| request.action.order_at(it.from));
+                    let order =
+                        then.as_ref().filter(|it| record.pays(it)).or(request.action.order());
+                    let claim = Claim { order, created_at_ms, binds: !request.is_look() };
+                    self.tell(key, &request.id, record, claim)?
                 }
                 false => Err(self.refusal_to_wait()),
             }
         } else {
             let task = self.task_for(key, request)?;
-            let is_look = request.action == Action::Look;
+            let is_look = request.is_look();
             match self.refuse(&task, is_look) {
                 None if is_look => {
                     Ok(self.report_record(self.settled_record(task, self.next_place())))
@@ -88,6 +91,7 @@ impl<R: Rows> Engine<R> {
     /// Until all is read, an ending may give way to an earlier one. One that was told with no doubt stays.
     fn can_tell(&self, record: &Record) -> bool {
         let is_old_payment = record.is_paid()
+            && record.doubted_until_ms.is_none()
             && matches!(record.origin, Origin::Memo { rank: 0, .. } | Origin::Journal);
         let is_sure = (record.id.is_some()
             && (record.doubted_until_ms.is_none() || mutant("wallet-tells-doubted-endings-early")))
@@ -95,6 +99,17 @@ impl<R: Rows> Engine<R> {
             || (is_old_payment && self.has_caught_up())
             || mutant("wallet-tells-endings-early");
         is_sure && self.knows_account_of(record.order.as_ref())
+    }
+
+    /// A failure in the head before may also give way, to an ending there.
+    fn can_judge(
+        &self,
+        key: IdHash,
+        record: &Record,
+        created_at_ms: Option<u64>,
+    ) -> io::Result<bool> {
+        Ok(self.can_tell(record)
+            && (self.knows_all() || !self.follows_failure(key, record, created_at_ms)?))
     }
 
     /// False if a caller may have been told that this pending id has ended.
@@ -112,33 +127,15 @@ impl<R: Rows> Engine<R> {
         self.has_caught_up() || order.is_none_or(|it| self.owns(self.present(it.from)))
     }
 
-    /// The book has only an id's hash. So the cache learns the id from whoever names it, and whether it
-    /// is too new for an earlier ending.
-    fn learn(
-        &mut self,
-        key: IdHash,
-        known: Record,
-        id: &str,
-        created_at_ms: Option<u64>,
-    ) -> io::Result<Record> {
-        // A crash can keep a record, and lose the memory that it is to be followed.
-        self.memory.payouts.follow(&known);
-        let doubted_until_ms = self.doubt_of(&known, created_at_ms);
-        let failure = self.earlier_failure(key, &known, created_at_ms)?;
-        if known.id.is_some() && doubted_until_ms == known.doubted_until_ms && failure.is_none() {
-            return Ok(known);
-        }
-        let record = failure.unwrap_or(Record { doubted_until_ms, ..known });
-        Ok(self.cache.add(key, Record { id: Some(id.into()), ..record })?.0)
-    }
-
     /// A task of the order log.
     pub(super) fn resume(&mut self, task: Task) -> io::Result<()> {
-        match self.cache.record(task.key)?.filter(|it| self.can_tell(it)) {
-            Some(record) => _ = self.learn(task.key, record, &task.id, task.created_at_ms)?,
+        match self.cache.record(task.key)? {
+            Some(record) if self.can_judge(task.key, &record, task.created_at_ms)? => {
+                _ = self.tell(task.key, &task.id, record, task.claim())?
+            }
             // Its caller was told to try again, so it would now replace something newer.
-            None if SeriesId::read(&task.id).is_some() => {}
-            None => self.keep(task),
+            _ if SeriesId::read(&task.id).is_some() => {}
+            _ => self.keep(task),
         }
         Ok(())
     }
@@ -187,7 +184,8 @@ impl<R: Rows> Engine<R> {
     /// For an id that is neither pending nor known to have ended.
     fn refuse(&self, task: &Task, is_look: bool) -> Option<Refusal> {
         let doubt = self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none());
-        let undated = self.refuse_undated(task);
+        let undated =
+            self.undated().filter(|_| task.created_at_ms.is_none() && task.verdict.is_none());
         let must_wait = match self.standing() {
             Standing::Current => self.needs_ledger() && self.is_command,
             Standing::CatchingUp => {
@@ -230,7 +228,7 @@ impl<R: Rows> Engine<R> {
         let key = task.key;
         if self.has_ended() {
             let record = self.fail_as_settled(task)?;
-            let record = self.cache.add(key, record)?.0;
+            let record = self.cache.add(key, record)?;
             return Ok(Ok(self.report_record(record)));
         }
         self.effects.tasks.push(task.clone());
@@ -257,7 +255,7 @@ impl<R: Rows> Engine<R> {
             let doubt =
                 self.doubt(task.created_at_ms).filter(|_| task.verdict.is_none() && is_current);
             if let Some(record) = self.cache.record(key)? {
-                if self.can_tell(&record) {
+                if self.can_judge(key, &record, task.created_at_ms)? {
                     self.end(key, record)?;
                 }
             } else if let Some(doubt) = doubt {
@@ -287,30 +285,26 @@ impl<R: Rows> Engine<R> {
     }
 
     /// The book shows this ending. Another wallet may have linked it for another order.
-    pub(super) fn end(&mut self, key: IdHash, mut record: Record) -> io::Result<()> {
-        let task = self.open.get(&key).map(|open| &open.task);
-        if let Some(task) = task {
-            record.id = Some(task.id.clone());
-            record.doubted_until_ms = self.doubt_of(&record, task.created_at_ms);
-            // The book has no order for such an id, and a resend must still match the one taken here.
-            if !record.is_paid() && record.order.is_none() {
-                record.order = task.order.clone();
-            }
-            record = self.earlier_failure(key, &record, task.created_at_ms)?.unwrap_or(record);
-        }
-        let is_pending = task.is_some();
-        let record = self.cache.add(key, record)?.0;
-        self.memory.payouts.follow(&record);
+    pub(super) fn end(&mut self, key: IdHash, record: Record) -> io::Result<()> {
+        let mut record = self.cache.joined(key, record)?;
         self.memory.told_early.remove(&key);
-        if is_pending && self.can_tell(&record) {
-            let record = self.as_told(key, record)?;
-            match record.ending {
+        let Some(task) = self.forget(key).map(|it| it.task) else {
+            self.memory.payouts.follow(&record);
+            return self.cache.set(key, &record);
+        };
+        // The book has no order for such an id, and a resend must still match the one taken here.
+        if !record.is_paid() && record.order.is_none() {
+            record.order = task.order.clone();
+        }
+        let reply = self.tell(key, &task.id, record, task.claim())?;
+        if let Ok(Report { state: State::Ended { ending, .. }, .. }) = reply {
+            match ending {
                 Ending::Saved(_) => self.counts.saved += 1,
                 Ending::Unpaid(Unpaid::Cancelled | Unpaid::Stopped) => self.counts.cancelled += 1,
                 Ending::Unpaid(_) => self.counts.failed += 1,
             }
-            self.decide(key, Ok(self.report_record(record)));
         }
+        self.effects.decided.push((key, reply));
         Ok(())
     }
 }

@@ -91,28 +91,20 @@ impl World {
     fn insist_on(&mut self, wallet: usize, id: &str) -> Verdict<bool> {
         let request = self.order_for(wallet, id, 0);
         let with = |action| Request { action, ..request.clone() };
-        let reply = match self.request(wallet, request.clone())? {
-            Some(Err(Refusal::HistoryGone { .. } | Refusal::Undated { .. })) => {
-                self.request(wallet, with(Action::Cancel))?
+        let mut reply = self.request(wallet, request.clone())?;
+        // A caller who has kept no date can only say that its order is old.
+        for created_at_ms in [request.created_at_ms, Some(0)] {
+            if let Some(Err(Refusal::HistoryGone { .. } | Refusal::Undated { .. })) = reply {
+                reply = self.request(wallet, Request { created_at_ms, ..with(Action::Cancel) })?;
             }
-            reply => reply,
-        };
+        }
         Ok(match reply {
             Some(Ok(report)) if report.state.is_final() => {
                 for look in [with(Action::Look), Request::new(id.into(), Action::Look)] {
                     let seen = self.engine(wallet).request(look).expect("its cache is whole");
-                    // A known issue, unless this journal told the failure in the head before.
-                    let is_loot = self.may_read_forged(wallet, id)
-                        && !self.wallets[wallet].disk.0.borrow().failed_before.contains(id)
-                        && matches!(
-                            report.state,
-                            State::Ended { ending: Ending::Unpaid(Unpaid::Settled), .. }
-                        )
-                        && matches!(seen.as_ref().map(|it| it.state), Ok(State::Ended { ending: Ending::Saved(it), .. })
-                            if self.invoices.all[id].loot.contains(&it));
                     require!(
                         W2,
-                        seen.as_ref() == Ok(&report) || is_loot,
+                        seen.as_ref() == Ok(&report),
                         "{id} is {report:?}, and a look gives {seen:?}"
                     );
                 }

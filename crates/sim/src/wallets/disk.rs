@@ -25,16 +25,9 @@ pub struct Disk {
     /// What its rows still have of those endings, and of the orders of the head before.
     pub told: BTreeMap<String, Ending>,
     pub inherited: BTreeSet<String>,
-    /// The ids that it had called `head_settled` when it was handed on.
-    pub failed_before: BTreeSet<String>,
-    /// Its rows lack nothing from before this time.
-    pub whole_ms: u64,
-    /// What they lack, and what they could after a power cut.
+    /// What its rows lack, and what they could after a power cut.
     pub gaps: Gaps,
     pub unsynced_gaps: Gaps,
-    /// Ids for which it has been shown a thief's payment, and those that it then lacked the history of.
-    pub shown_loot: BTreeSet<String>,
-    pub misled: BTreeSet<String>,
     /// A wallet has used it that does not list all accounts.
     pub is_narrow: bool,
     /// The sum of a cache that lacks nothing, once a wallet has run. No restart of the machine keeps it.
@@ -48,7 +41,7 @@ impl Disk {
     pub fn lose_power(&mut self, dice: &mut Dice) {
         let kept = dice.index(self.unsynced.len() + 1);
         if kept < self.unsynced.len() {
-            (self.told, self.whole_ms) = Default::default();
+            self.told.clear();
             self.gaps = self.unsynced_gaps.clone();
         }
         self.synced.extend(self.unsynced.drain(..).take(kept).flatten());
@@ -58,9 +51,7 @@ impl Disk {
 
     pub fn forget_rows(&mut self) {
         (self.rows, self.synced, self.unsynced) = Default::default();
-        (self.told, self.inherited, self.whole_ms, self.gaps, self.unsynced_gaps) =
-            Default::default();
-        (self.shown_loot, self.misled, self.failed_before) = Default::default();
+        (self.told, self.inherited, self.gaps, self.unsynced_gaps) = Default::default();
         self.seal = Some(None);
     }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use headwater_book::*;
-use headwater_format::TransferId;
 
 use super::world::World;
 
@@ -38,13 +37,6 @@ impl World {
         }
         let wallet = &mut self.wallets[wallet];
         let disk = &mut *wallet.disk.0.borrow_mut();
-        let is_shown = |loot: &TransferId| match answer {
-            Event::Links(page) => page.links.iter().any(|it| it.body.id() == *loot),
-            Event::Spends(page) => page.spends.iter().any(|it| it.transfer == *loot),
-            _ => false,
-        };
-        let robbed = self.invoices.all.iter().filter(|it| it.1.loot.iter().any(is_shown));
-        disk.shown_loot.extend(robbed.map(|it| it.0.clone()));
         for gaps in [&mut wallet.denied, &mut disk.gaps, &mut disk.unsynced_gaps] {
             gaps.widen(&gap);
         }
@@ -52,16 +44,8 @@ impl World {
 
     /// It asks for its gaps at each start, so it now lacks only what this run was denied.
     pub fn note_caught_up(&mut self, wallet: usize) {
-        self.note_misleadings(wallet);
         let wallet = &self.wallets[wallet];
         wallet.disk.0.borrow_mut().gaps = wallet.denied.clone();
-    }
-
-    /// A known issue: a thief's payment of an unpaid id, read behind a gap, stays when history turns up.
-    fn note_misleadings(&mut self, wallet: usize) {
-        let mut shown = self.wallets[wallet].disk.0.borrow().shown_loot.clone();
-        shown.retain(|id| self.may_read_forged(wallet, id));
-        self.wallets[wallet].disk.0.borrow_mut().misled.append(&mut shown);
     }
 
     /// Whether history that this wallet was denied reaches up to that time.
@@ -100,15 +84,5 @@ impl World {
             wallet.has_paid || (is_read && Some(it.time_ms) > denied_ms)
         };
         Some(all.filter(is_shown).map(|it| it.time_ms).max().unwrap_or(u64::MAX))
-    }
-
-    /// A thief's payment shows if it came first, or if the wallet was denied what shows it to be late:
-    /// the first ending, or the sweep away from the address of its memo.
-    pub fn may_read_forged(&self, wallet: usize, id: &str) -> bool {
-        let (it, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.borrow());
-        let is_denied = |time_ms| time_ms >= disk.whole_ms && self.lacks(wallet, Some(time_ms));
-        let mut proofs = it.ended_ms.into_iter().chain(it.earmarked_ms).chain(it.forged_after_ms);
-        let is_misled = it.paid.is_none() && disk.misled.contains(id);
-        !it.loot.is_empty() && (it.forged == Some(true) || is_misled || proofs.any(is_denied))
     }
 }

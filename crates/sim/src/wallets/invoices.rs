@@ -34,8 +34,8 @@ pub struct Invoice {
     is_promised: bool,
     /// The time of the header in which a link or a memo first ended it.
     pub ended_ms: Option<u64>,
-    /// The same for the memo without which an older wallet's payment names no id.
-    pub earmarked_ms: Option<u64>,
+    /// It was open when the head before settled.
+    pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
     /// The thief's payments under this id.
@@ -65,15 +65,9 @@ impl Invoice {
         self.end_in(head);
     }
 
-    /// No link shows that failure to be first.
-    pub fn shows_loot_after_failing(&self, ending: Ending) -> bool {
-        self.told == Some(Unpaid::Settled)
-            && matches!(ending, Ending::Saved(it) if self.loot.contains(&it))
-    }
-
-    /// It failed as its head settled, and a thief was first to link it in the next.
-    pub fn is_forestalled(&self) -> bool {
-        self.told == Some(Unpaid::Settled) && self.forged == Some(true)
+    /// A thief's ending is the id's own only if nothing came before it, not even a failure that no link shows.
+    pub fn is_thiefs(&self) -> bool {
+        self.forged == Some(true) && !self.has_failed_before
     }
 }
 
@@ -232,20 +226,11 @@ impl World {
         Ok(())
     }
 
-    /// Once history turns up, `stopped` can give way, and a thief's payment to the firm's own.
+    /// Only `stopped` can give way, once history turns up.
     fn check_stays(&mut self, wallet: usize, id: &str, ending: Ending) -> Verdict {
-        let disk = &mut *self.wallets[wallet].disk.0.borrow_mut();
-        let invoice = &self.invoices.all[id];
-        let is_thiefs = invoice.shows_loot_after_failing(ending)
-            || (invoice.is_forestalled() && ending != Ending::Unpaid(Unpaid::Settled));
-        // A known issue, unless this journal told the failure in the head before.
-        let is_excused = is_thiefs && !disk.failed_before.contains(id);
-        if !is_excused && let Some(told) = disk.told.insert(id.into(), ending) {
-            let is_loot = matches!(told, Ending::Saved(it) if invoice.loot.contains(&it));
-            let is_true =
-                invoice.paid.as_ref().is_some_and(|it| ending == Ending::Saved(it.transfer));
-            let stays =
-                told == ending || told == Ending::Unpaid(Unpaid::Stopped) || (is_loot && is_true);
+        if let Some(told) = self.wallets[wallet].disk.0.borrow_mut().told.insert(id.into(), ending)
+        {
+            let stays = told == ending || told == Ending::Unpaid(Unpaid::Stopped);
             require!(W2, stays, "{id} was {told:?} by this journal, and is {ending:?}");
         }
         Ok(())
@@ -291,7 +276,6 @@ impl World {
         });
         let (invoice, disk) = (&self.invoices.all[id], self.wallets[wallet].disk.0.clone());
         let may_lack = self.may_doubt(wallet, invoice.created_at_ms);
-        let is_forged = self.may_read_forged(wallet, id);
         match reply {
             Ok(Report { state: State::Pending(delay), .. }) => {
                 require!(
@@ -302,19 +286,17 @@ impl World {
                 let is_due = !matches!(delay, Delay::Barred(bar) if !self.is_founded(wallet, *bar));
                 require!(W3, is_due, "{id} waits for no reason: {delay:?}");
             }
-            Ok(report @ Report { state: State::Ended { ending, payout, .. }, order, .. }) => {
+            Ok(report @ Report { state: State::Ended { ending, payout, .. }, .. }) => {
+                let is_first_loot = invoice.is_thiefs()
+                    && matches!(ending, Ending::Saved(it) if invoice.loot.contains(it));
                 // A command's look at a settled head leaves nothing in its journal.
                 if !self.wallets[wallet].is_command || *ending != Ending::Unpaid(Unpaid::Settled) {
                     disk.borrow_mut().ended.insert(id.clone());
                     disk.borrow_mut().taken.insert(id.clone());
                     self.check_stays(wallet, id, *ending)?;
                 }
-                let is_loot = order.as_ref().is_some_and(|it| it.output.reference != id.as_bytes());
                 match *ending {
-                    Ending::Saved(transfer) if is_forged && is_loot => {
-                        let is_saved = self.heads().any(|it| it.saved_in.contains_key(&transfer));
-                        require!(W2, is_saved, "{id} is said to be saved by no transfer");
-                    }
+                    Ending::Saved(_) if is_first_loot => {}
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
@@ -378,10 +360,6 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
-        // A known issue: a thief's payment hides the first ending, so the wallet goes by the date.
-        let is_hidden = why == Unpaid::Settled
-            && self.last_head.as_ref().is_some_and(|it| created_at_ms < it.0.settled_ms)
-            && self.wallets[wallet].disk.0.borrow().misled.contains(id);
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
@@ -418,11 +396,9 @@ impl World {
             _ => (invoice.is_cancelled, "wallet: an order is cancelled"),
         };
         self.paths.reach(path);
-        require!(W2, is_true || invoice.forged == Some(true), "{id} is {why:?} for no reason");
-        // Nothing tells it from an id that is new in this head.
-        let may_differ = (invoice.is_forestalled() && !can_date) || is_hidden;
+        require!(W2, is_true || invoice.is_thiefs(), "{id} is {why:?} for no reason");
         let told = *invoice.told.get_or_insert(why);
-        require!(W2, told == why || may_differ, "{id} was {told:?}, and is {why:?}");
+        require!(W2, told == why, "{id} was {told:?}, and is {why:?}");
         Ok(())
     }
 }

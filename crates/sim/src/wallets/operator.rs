@@ -106,19 +106,16 @@ impl World {
         cache.note_earlier_settlement(settled_ms).expect("the disk takes every write");
         for invoice in self.invoices.all.values_mut().filter(|it| !it.has_ended()) {
             // Any wallet may have said so.
-            invoice.told = (invoice.created_at_ms < Some(settled_ms)).then_some(Unpaid::Settled);
+            invoice.has_failed_before = invoice.created_at_ms < Some(settled_ms);
+            invoice.told = invoice.has_failed_before.then_some(Unpaid::Settled);
         }
         if old_cache.is_some() {
-            let (Disk { told, taken, ended, whole_ms, gaps, shown_loot, misled, .. }, new) =
+            let (Disk { told, taken, ended, gaps, .. }, new) =
                 (old.copy(), &mut *disk.0.borrow_mut());
             // A power cut can lose an ending that no link shows.
             let is_kept = |id: &String| told.contains_key(id) || !ended.contains(id);
-            (new.shown_loot, new.misled) = (shown_loot, misled);
-            let failed = told.iter().filter(|it| *it.1 == Ending::Unpaid(Unpaid::Settled));
-            new.failed_before = failed.map(|it| it.0.clone()).collect();
             new.inherited = taken.into_iter().filter(is_kept).collect();
-            (new.told, new.whole_ms, new.unsynced_gaps, new.gaps) =
-                (told, whole_ms, gaps.clone(), gaps);
+            (new.told, new.unsynced_gaps, new.gaps) = (told, gaps.clone(), gaps);
         }
         self.last_head = Some((std::mem::replace(&mut self.head, next), has_archive));
         (self.first_disk, self.has_adopted) = (Some(disk.copy()), false);

@@ -152,8 +152,6 @@ impl World {
         let Some(split) = self.spend_all(from, earmarks, vec![piece], None)? else {
             return Ok(None);
         };
-        let invoice = self.invoices.all.get_mut(&*String::from_utf8_lossy(&output.reference));
-        invoice.expect("it is open").earmarked_ms = Some(self.head.time_ms(self.head.saved()));
         let entry = EntryId::of_output(split.id(), 0);
         earmarks.insert(entry, (key, hash));
         Ok(Some(witnessed(Body::new(vec![entry], vec![output.clone()]), [owner()])))

@@ -32,11 +32,9 @@ impl World {
             Refusal::Conflict(first) => {
                 self.paths.reach("wallet: an id has another order");
                 let first = invoices.at_origin(first);
-                let is_made = invoice.orders.contains(&first) || self.may_read_forged(wallet, id);
+                let is_made = invoice.orders.contains(&first)
+                    || (invoice.is_thiefs() && !invoice.loot.is_empty());
                 require!(W2, is_made, "{id} is said to have an order that nobody made");
-                let is_hidden = !invoice.orders.contains(&first) && invoice.is_forestalled();
-                let must_fail = is_hidden && !may_lack && self.can_date(wallet, request);
-                require!(W2, !must_fail, "{id} had failed, and is now a thief's");
                 let mut listed = self.wallets[wallet].signers.iter().map(|it| it.address);
                 let is_stale = listed.any(|it| invoices.present(invoices.origin(it)) != it);
                 // What is gone may be all that ties a former address to its account.
@@ -62,8 +60,19 @@ impl World {
             Refusal::Undated { settled_ms } => {
                 self.paths.reach("wallet: an order with no date is refused in the next head");
                 let truth = self.last_head.as_ref().and_then(|it| it.0.settled_ms);
-                let is_new = request.action.order().is_some() && request.created_at_ms.is_none();
-                is_new && truth == Some(*settled_ms)
+                // A look leaves no failure in the journal.
+                let is_sure = |it: &Ending| match it {
+                    Ending::Unpaid(Unpaid::Stopped) => false,
+                    Ending::Unpaid(Unpaid::Settled) => invoice.loot.is_empty(),
+                    _ => true,
+                };
+                require!(
+                    W2,
+                    !disk.told.get(id).is_some_and(is_sure),
+                    "{id} had ended, and needs a date"
+                );
+                let is_open = request.action.order().is_some() || invoice.has_ended();
+                is_open && request.created_at_ms.is_none() && truth == Some(*settled_ms)
             }
             Refusal::Barred(bar) => self.is_founded(wallet, *bar),
             Refusal::StandingBy => self.wallets[wallet].stands_by,
@@ -115,8 +124,7 @@ impl World {
             Notice::Dropped { id } => self.may_doubt(wallet, self.invoices.all[id].created_at_ms),
             Notice::Corrected(said) => {
                 let is_made_up = said.ending == Ending::Saved(Default::default());
-                let is_forged = said.id.as_ref().is_some_and(|id| self.may_read_forged(wallet, id));
-                require!(W2, is_made_up || is_forged, "a true ending is taken back: {said:?}");
+                require!(W2, is_made_up, "a true ending is taken back: {said:?}");
                 true
             }
             _ => true,

@@ -3,7 +3,7 @@
 mod adopters;
 mod crowds;
 mod endings;
-mod known_issues;
+mod firsts;
 mod market;
 mod payouts;
 mod reuses;
@@ -135,9 +135,9 @@ impl World {
         Ok(self.request(wallet, Request::new(id.into(), Action::Look))?.expect("it runs"))
     }
 
-    /// It takes an entry of the main account, under this id.
+    /// It takes an entry of the book's account, under this id.
     fn pay_as_thief(&mut self, id: &str) -> Verdict {
-        let book = self.address(MAIN);
+        let book = self.head.record(self.address(MAIN)).book.unwrap_or(self.address(MAIN));
         self.fund_now(book, 7)?;
         let (coin, last) = (self.head.coins(book)[0], self.head.record(book).last);
         let loot = vec![Output::new(coin.amount, outsider("thief"))];
@@ -148,6 +148,7 @@ impl World {
         assert!(self.run_now(&transfer)?);
         let invoice = self.invoices.all.get_mut(id).unwrap();
         (invoice.forged, invoice.loot) = (Some(is_first), vec![transfer.id()]);
+        invoice.end_in(&self.head);
         Ok(())
     }
 

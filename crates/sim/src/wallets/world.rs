@@ -392,15 +392,12 @@ impl World {
             wallet.signers.iter().map(|it| it.address).eq(self.signers.iter().map(|it| it.address));
         let book = engine.summary().book;
         let has_book = self.signers.iter().all(|it| self.head.record(it.address).book == book);
-        let Summary { standing, pending, read_through, .. } = engine.summary();
+        let Summary { standing, pending, .. } = engine.summary();
         let pays = standing == Standing::Current && !engine.is_settled();
         wallet.has_paid |= pays;
         if lists_all && has_book && pays {
             self.has_adopted = true;
             self.first_disk.take_if(|_| pending == 0 && !wallet.is_command);
-            if !self.lacks(index, None) && read_through <= self.head.saved() {
-                self.wallets[index].disk.0.borrow_mut().whole_ms = self.head.time_ms(read_through);
-            }
         }
         if notices.contains(&Notice::CaughtUp) {
             self.note_caught_up(index);

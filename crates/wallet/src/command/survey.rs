@@ -48,14 +48,10 @@ impl Command {
         let work = async |core: Handle| {
             let core = &core;
             caught_up(core, progress).await?;
-            let looks = orders.iter().map(|it| Request { action: Action::Look, ..it.clone() });
+            let looks = orders.iter().map(Request::to_look);
             let found = core.request(looks.collect()).await.context("the wallet stopped")?;
-            let found = (found.into_iter().zip(&keys))
-                .map(|(ticket, key)| claimed.refusal(key).map_or(ticket.reply, Err));
-            let replies: Vec<_> = orders
-                .iter()
-                .zip(found)
-                .map(|(order, reply)| order.action.checked(reply))
+            let replies: Vec<_> = (found.into_iter().zip(&keys))
+                .map(|(ticket, key)| claimed.refusal(key).map_or(ticket.reply, Err))
                 .collect();
             let is_free = |(index, _): &(usize, _)| replies[*index] == Err(Refusal::NotFound);
             let free = orders.iter().enumerate().filter(is_free);

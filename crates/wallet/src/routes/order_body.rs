@@ -106,7 +106,9 @@ impl ServiceState {
                 continue;
             };
             // An id that ended in an earlier head pays nothing more, so its resend gets its report.
-            let look = [Request::new(order.id.0.clone(), Action::Look)];
+            let created_at_ms = order.created_at.map(|it| it.0);
+            let look =
+                [Request { created_at_ms, ..Request::new(order.id.0.clone(), Action::Look) }];
             if let Ok(Report { state: State::Ended { ending, .. }, head, .. }) =
                 self.settle(grant, &look, deadline).await?[0]
                 && (head.is_some() || ending == Ending::Unpaid(Unpaid::Settled))
@@ -146,6 +148,7 @@ impl ServiceState {
             created_at_ms,
             valid_until: body.valid_until,
             is_bulk: body.bulk == Some(true),
+            only_asks: false,
         })
     }
 

@@ -216,11 +216,11 @@ impl ServiceState {
         }
         if matches!(refusal, Refusal::Conflict(_) | Refusal::HistoryGone { .. }) {
             // Finds the order to blame.
-            let looks = creatable.iter().map(|it| Request { action: Action::Look, ..it.clone() });
+            let looks = creatable.iter().map(Request::to_look);
             let found = self.core.request(looks.collect()).await.ok_or_else(stopping)?;
             for (order, Ticket { reply, .. }) in creatable.iter().zip(found) {
                 if reply != Err(Refusal::NotFound) {
-                    self.show(grant, order, order.action.checked(reply))?;
+                    self.show(grant, order, reply)?;
                 }
             }
         }
@@ -297,7 +297,7 @@ impl ServiceState {
         let mut open: Vec<_> = (0..requests.len()).collect();
         let allowed = |request: &Request| match self.may_create(grant, request) {
             true => request.clone(),
-            false => Request { action: Action::Look, ..request.clone() },
+            false => request.to_look(),
         };
         loop {
             let is_last = Instant::now() >= deadline;

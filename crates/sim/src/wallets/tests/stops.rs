@@ -138,7 +138,7 @@ fn a_standby_that_returns_after_history_has_gone_reads_on() -> Verdict {
     }
     world.start(0, Role::Standby, world.signers.clone());
     world.wait(5)?;
-    assert!(is_saved(&world.request(0, Request::new("rent".into(), Action::Look))?.unwrap()));
+    assert!(is_saved(&world.look_with_date(0, "rent")?));
     Ok(())
 }
 

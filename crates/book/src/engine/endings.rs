@@ -1,0 +1,172 @@
+//! Whether the ending that the book shows is an id's first.
+//!
+//! A thief with the book's key can end an id again. So an ending that follows something which this
+//! wallet cannot read, a gap or the last head's settlement, is told only once it is *confirmed*: the id
+//! was created after that, the payment is the caller's very order, or the partner has told it.
+
+use std::io;
+
+use headwater_mutants::mutant;
+
+use super::Engine;
+use super::settlements::FAILED;
+use crate::*;
+
+/// What a request or a pending order says of its id.
+#[derive(Clone, Copy, Default)]
+pub struct Claim<'a> {
+    pub order: Option<&'a Order>,
+    pub created_at_ms: Option<u64>,
+    /// It is no mere look, so later requests are held to its date.
+    pub binds: bool,
+}
+
+impl Task {
+    pub(super) fn claim(&self) -> Claim<'_> {
+        Claim { order: self.order.as_ref(), created_at_ms: self.created_at_ms, binds: true }
+    }
+}
+
+enum Finding {
+    /// The record is the answer. It reads `stopped` while it is in doubt.
+    Shown,
+    /// The record is a payment under an id that had failed in the head before, for this order.
+    Failed(Option<Order>),
+    NeedsDate(Refusal),
+}
+
+impl<R: Rows> Engine<R> {
+    /// The reply for an id that has ended. The book has only its hash, so the cache learns its text,
+    /// and all else that the claim shows.
+    pub(super) fn tell(
+        &mut self,
+        key: IdHash,
+        id: &str,
+        record: Record,
+        claim: Claim,
+    ) -> io::Result<Reply> {
+        let (mut record, finding) = self.judge(key, record, claim)?;
+        // A crash can keep a record, and lose the memory that it is to be followed.
+        self.memory.payouts.follow(&record);
+        if !matches!(finding, Finding::NeedsDate(_)) {
+            record.id.get_or_insert_with(|| id.into());
+        }
+        if claim.binds && !record.is_confirmed {
+            if let Finding::Failed(order) = &finding {
+                self.cache.set_failure(key, order)?;
+            } else if let Some(time_ms) = claim.created_at_ms {
+                self.cache.set_created_at_ms(key, time_ms)?;
+            }
+        }
+        self.cache.set(key, &record)?;
+        Ok(self.reply(record, finding))
+    }
+
+    /// An ending that only a date could confirm is listed with no id, as it may not be that id's.
+    pub(super) fn as_listed(
+        &self,
+        key: IdHash,
+        record: Record,
+    ) -> io::Result<(Option<String>, Report)> {
+        let (record, finding) = self.judge(key, record, Claim::default())?;
+        Ok(match self.reply(record.clone(), finding) {
+            Ok(report) => (record.id, report),
+            Err(_) => (None, self.report_record(record.confirmed())),
+        })
+    }
+
+    /// The partner lists this id, with the ending that `is_told`. It had the order or its date.
+    pub fn learn_from_partner(
+        &mut self,
+        id: &str,
+        is_told: impl Fn(Ending) -> bool,
+    ) -> io::Result<()> {
+        let key = IdHash::of(id);
+        if let Some(record) = self.cache.record(key)?.filter(|_| self.knows_all()) {
+            let is_sure = is_told(record.ending) && !record.is_stopped();
+            let record = if is_sure { record.confirmed() } else { record };
+            _ = self.tell(key, id, record, Claim::default())?;
+        }
+        Ok(())
+    }
+
+    fn reply(&self, record: Record, finding: Finding) -> Reply {
+        match finding {
+            Finding::Shown => Ok(self.report_record(record)),
+            Finding::Failed(order) => Ok(self
+                .report_record(Record { order, ..Record::new(FAILED, None, Origin::Settlement) })),
+            Finding::NeedsDate(refusal) => Err(refusal),
+        }
+    }
+
+    /// Also returns the record as it is to be kept.
+    fn judge(&self, key: IdHash, record: Record, claim: Claim) -> io::Result<(Record, Finding)> {
+        let mut record = self.first_ending(record);
+        let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
+        if let Some(at) = record.rivals.iter().position(|it| record.may_yield_to(it) && pays(it)) {
+            record = record.rivals.swap_remove(at);
+        }
+        // Whoever has signed it, the payee has the money.
+        if pays(&record) {
+            return Ok((record.confirmed(), Finding::Shown));
+        }
+        record.doubted_until_ms = self.doubt_of(&record, claim.created_at_ms);
+        if self.follows_failure(key, &record, claim.created_at_ms)? {
+            return self.judge_after_failure(key, record, claim);
+        }
+        let is_undated = !record.is_confirmed
+            && claim.created_at_ms.is_none()
+            && self.cache.created_at_ms(key)?.is_none();
+        let refusal = match record.doubted_until_ms.and(self.doubt(None)) {
+            // Nearly all such payments are the firm's own. Only a cancellation asks for `stopped`.
+            Some(gone) => {
+                let is_cancellation = claim.binds && claim.order.is_none();
+                (record.is_paid() && record.id.is_none() && !is_cancellation).then_some(gone)
+            }
+            None if record.head.is_some() || record.ending == FAILED => None,
+            None if record.is_stopped() && record.id.is_some() => None,
+            None => self.undated().filter(|_| !mutant("wallet-tells-undated-endings")),
+        };
+        Ok(match refusal.filter(|_| is_undated) {
+            Some(refusal) => (record, Finding::NeedsDate(refusal)),
+            None if record.doubted_until_ms.is_some() => (record, Finding::Shown),
+            None => (record.confirmed(), Finding::Shown),
+        })
+    }
+
+    /// The failure takes the place of an unpaid ending. A payment is kept, for the order that it pays.
+    fn judge_after_failure(
+        &self,
+        key: IdHash,
+        record: Record,
+        claim: Claim,
+    ) -> io::Result<(Record, Finding)> {
+        if !record.is_paid() {
+            let failure = Record { ending: FAILED, origin: Origin::Settlement, ..record };
+            return Ok((failure.confirmed(), Finding::Shown));
+        }
+        let finding = match self.cache.failure(key)? {
+            _ if claim.order.is_some() => Finding::Failed(claim.order.cloned()),
+            Some(Some(order)) if record.pays(&order) => Finding::Shown,
+            None if record.is_confirmed => Finding::Shown,
+            failure => Finding::Failed(failure.flatten()),
+        };
+        Ok((record, finding))
+    }
+
+    /// A rival that was read later may have been in the book before this link, or in the wallet's last head.
+    fn first_ending(&self, record: Record) -> Record {
+        let is_of_last_head = |it: &Record| {
+            it.head.is_some()
+                && record.head.is_none()
+                && self.sources.at(it.spot).is_some_and(|it| it.1.is_listed)
+        };
+        let earlier = (record.rivals.iter())
+            .filter(|it| self.sources.is_before(it.spot, record.spot) || is_of_last_head(it))
+            .filter(|_| !mutant("wallet-keeps-a-late-ending"));
+        match earlier.cloned().reduce(Record::joined_with) {
+            Some(first) => self.first_ending(Record { id: record.id, ..first }),
+            None => record,
+        }
+    }
+}

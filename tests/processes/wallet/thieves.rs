@@ -1,0 +1,117 @@
+//! A thief with the book's key ends an id again, where a wallet cannot see the first ending.
+
+use std::path::Path;
+
+use headwater_devnet::MemberId;
+use headwater_files::read_key;
+use headwater_format::{Link, Output};
+use headwater_wallet::Time;
+use headwater_wallet::engine::{IdHash, Note, Unpaid};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::firm::{Firm, Service, init};
+use super::liar::Lie;
+use super::lies::{firm_with_liar, pay};
+use super::next_heads::{NEXT, firm_of_two_heads, send_dated, settle};
+use crate::support::*;
+
+/// A payment takes the account's smallest entry.
+async fn link_as_thief(firm: &Firm, at: MemberId, note: Note) {
+    let (net, book) = (&firm.net, firm.account);
+    let client = net.client(at).unwrap();
+    let (mut inputs, mut outputs) = (vec![], vec![]);
+    if matches!(note, Note::Paid(_)) {
+        net.pay(at, Output::new(1, book)).await.unwrap();
+        let entries = client.entries(&book, Default::default()).await.unwrap().entries;
+        inputs.push(entries.iter().find(|it| it.amount == 1).unwrap().id);
+        outputs.push(Output::new(1, net.address(at)));
+    }
+    let last = client.account(&book).await.unwrap().account.record.map(|it| it.last);
+    let head = net.plan().manifests[at.head].head_id();
+    let link = Link::new(book, book, note.bytes());
+    let link = link.into_body(head, last.unwrap_or_default(), inputs, outputs);
+    let stolen = read_key(&firm.folder.path().join("desk.key")).unwrap();
+    net.save(at, &link.sign([&stolen])).await.unwrap();
+}
+
+/// The code or status that a `GET` ends with.
+async fn look(wallet: &Service, id: &str, created_at: Option<Time>) -> String {
+    let query = created_at.map(|it| format!("?created_at={it}")).unwrap_or_default();
+    let is_over = |it: &Value| it["final"] == true || it["error"]["code"] == "pruned";
+    let path = format!("/v1/payments/{id}{query}");
+    let it = wallet.until(Method::GET, &path, &Value::Null, is_over).await;
+    [&it["error"]["code"], &it["code"], &it["status"]]
+        .iter()
+        .find_map(|it| it.as_str())
+        .unwrap()
+        .into()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_behind_a_gap_is_saved_only_for_its_own_order_or_a_later_date() {
+    let (firm, liar) = firm_with_liar().await;
+    let firm = firm.started().await;
+    firm.cancel("rent").await;
+    assert_eq!(firm.pay("rent", 7).await["status"], "cancelled");
+    let first_kept = firm.net.send(0, 0, 1).await;
+    link_as_thief(&firm, member(0), Note::Paid(IdHash::of("rent"))).await;
+    let (wage, since) = (firm.pay("wage", 7).await, Some(Time::now()));
+    assert_eq!(send_dated(&firm, "water", since).await["status"], "saved");
+    firm.process.stop().await.unwrap();
+
+    liar.tell(Lie::Pruned(first_kept));
+    let mut config = firm.config.clone();
+    config["members"].as_array_mut().unwrap().pop();
+    let new = firm.serve("new", &config, init).await;
+    for id in ["rent", "wage", "water"] {
+        assert_eq!(look(&new, id, None).await, "pruned");
+    }
+    assert_eq!(new.pay("wage", 7).await, wage);
+    assert_eq!(look(&new, "water", since).await, "saved");
+    assert_eq!(send_dated(&new, "rent", None).await["error"]["code"], "pruned");
+    assert_eq!(new.cancel("rent").await["status"], "stopped");
+    for (id, status) in [("rent", "stopped"), ("wage", "saved"), ("water", "saved")] {
+        assert_eq!(look(&new, id, None).await, status);
+    }
+    assert_eq!(pay(&firm, &liar, "wage", "").unwrap()["id"], wage["transfer"]);
+    assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("--created-at"));
+
+    liar.tell(Lie::None);
+    new.process.stop().await.unwrap();
+    new.crash().await;
+    assert_eq!(look(&new, "rent", None).await, "cancelled");
+    assert!(pay(&firm, &liar, "rent", "").unwrap_err().contains("nothing was paid"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
+    let ((firm, mut config, _), before) = (firm_of_two_heads().await, Some(Time::now()));
+    let other = firm.serve("second", &firm.config, init).await;
+    settle(&firm).await;
+    for (wallet, id) in [(&*firm, "late"), (&other, "rent"), (&other, "water")] {
+        assert_eq!(wallet.pay(id, 7).await["code"], "head_settled");
+    }
+    firm.process.stop().await.unwrap();
+    link_as_thief(&firm, NEXT, Note::Paid(IdHash::of("rent"))).await;
+    link_as_thief(&firm, NEXT, Note::Unpaid(IdHash::of("water"), Unpaid::Cancelled)).await;
+
+    let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
+    let next = firm.serve("next", &config, after).await;
+    for id in ["rent", "water"] {
+        assert_eq!(look(&next, id, None).await, "pruned");
+        assert_eq!(send_dated(&next, id, None).await["error"]["code"], "pruned");
+        assert_eq!(look(&next, id, before).await, "head_settled");
+        assert_eq!(send_dated(&next, id, before).await["code"], "head_settled");
+        assert_eq!(look(&next, id, None).await, "head_settled");
+    }
+
+    // A standby needs no date for what its partner has paid.
+    assert_eq!(send_dated(&next, "new", Some(Time::now())).await["status"], "saved");
+    config["partner"] = json!({ "url": *next.url.lock().unwrap(), "token_file": "../token" });
+    let standby = firm.serve("standby", &config, after).await;
+    standby
+        .until(Method::GET, "/v1/payments/new", &Value::Null, |it| it["status"] == "saved")
+        .await;
+    assert_eq!(look(&standby, "rent", None).await, "pruned");
+}
