@@ -63,9 +63,9 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
-        4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 43_251, 54_184, 127_107, 150_045,
-        170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523, 717_131, 745_077, 2_074_397,
-        2_131_543, 3_053_812, 5_062_487,
+        4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 10_128, 23_194, 34_387, 43_251,
+        54_184, 127_107, 150_045, 170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523,
+        717_131, 745_077, 2_074_397, 2_131_543, 3_053_812, 5_062_487,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -105,7 +105,6 @@ caught_by_seeds! {
     believes_payments_after_a_gap: "wallet-believes-payments-after-a-gap" breaks W2,
     believes_verdicts_after_a_gap: "wallet-believes-verdicts-after-a-gap" breaks W1 | W2,
     calls_withdrawals_final: "wallet-calls-withdrawals-final" breaks W1 | W2,
-    cancels_in_doubt: "wallet-cancels-in-doubt" breaks W1 | W2,
     command_pays_for_a_service: "wallet-command-pays-for-a-service" breaks W1 | W2,
     disowns_nothing: "wallet-disowns-nothing" breaks W3,
     doubts_every_date: "wallet-doubts-every-date" breaks W3,

@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use headwater_client::api::ErrorCode;
+use headwater_client::service::{Order, OrderStatus, WalletService};
 use headwater_devnet::MemberId;
 use headwater_files::read_key;
 use headwater_format::{Link, Output};
@@ -68,7 +70,12 @@ async fn a_payment_behind_a_gap_is_saved_only_for_its_own_order_or_a_later_date(
         assert_eq!(look(&new, id, None).await, "pruned");
     }
     assert_eq!(new.pay("wage", 7).await, wage);
-    assert_eq!(look(&new, "water", since).await, "saved");
+    let (url, head) = (new.url.lock().unwrap().clone(), firm.net.plan().manifests[0].head_id());
+    let client = WalletService::new(&url, &new.token, None, head).unwrap();
+    let mut water = Order::new("water", 7, firm.payee);
+    assert_eq!(client.report(&water).await.unwrap_err().code(), Some(ErrorCode::Pruned));
+    water.created_at = since.map(|it| it.to_string());
+    assert_eq!(client.report(&water).await.unwrap().status, OrderStatus::Saved);
     assert_eq!(send_dated(&new, "rent", None).await["error"]["code"], "pruned");
     assert_eq!(new.cancel("rent").await["status"], "stopped");
     for (id, status) in [("rent", "stopped"), ("wage", "saved"), ("water", "saved")] {

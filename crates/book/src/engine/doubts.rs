@@ -63,12 +63,25 @@ impl<R: Rows> Engine<R> {
     /// Until when history may have an ending before this one, for an id of this date.
     pub(super) fn doubt_of(&self, record: &Record, created_at_ms: Option<u64>) -> Option<u64> {
         let mut until_ms = record.doubted_until_ms?;
-        if self.knows_all() {
+        if self.is_contested(record) {
+            return Some(until_ms);
+        } else if self.knows_all() {
             until_ms = until_ms.min(self.gone_until_ms()?);
         }
-        // No date shows which of two addresses was the firm's.
-        let is_contested = record.rivals.iter().any(|it| record.may_yield_to(it));
-        (created_at_ms <= Some(until_ms) || is_contested).then_some(until_ms)
+        (created_at_ms <= Some(until_ms)).then_some(until_ms)
+    }
+
+    /// Two memos end the id, and only a sweep that is gone could show that the payment is a thief's.
+    /// No date tells that, nor does an old journal that has all the endings of the gap.
+    pub(super) fn is_contested(&self, record: &Record) -> bool {
+        record.rivals.iter().any(|it| record.may_yield_to(it))
+            && self.sources.at(record.spot).is_some_and(|it| self.may_lack_sweep(it.0))
+    }
+
+    pub(super) fn may_lack_sweep(&self, source: Source) -> bool {
+        let Progress { gone_until_ms, memos, .. } = &self.sources[source];
+        (gone_until_ms.is_some() || memos.gone_through > 0)
+            && source.scope().is_some_and(|it| !self.owns(it.account))
     }
 
     /// A source counts if the wallet lists it, or the book adopts it by links that are not disowned.

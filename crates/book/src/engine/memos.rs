@@ -117,7 +117,14 @@ impl<R: Rows> Engine<R> {
             self.note_links_from(page.through + 1);
         }
         if self.frame().is_retry {
-            if page.gone_until_ms >= self.sources[source].gone_until_ms {
+            let known = &self.sources[source];
+            let has_no_more = match known.gone_until_ms {
+                None if self.may_lack_sweep(source) => {
+                    page.gone_until_ms.is_some() && page.through >= known.memos.gone_through
+                }
+                until_ms => page.gone_until_ms >= until_ms,
+            };
+            if has_no_more {
                 self.frame().is_done = true;
                 return Ok(());
             }

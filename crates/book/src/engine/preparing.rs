@@ -218,8 +218,11 @@ impl<R: Rows> Engine<R> {
             }
         }
         // Also those that do not count yet, as the link that adopts one may be still to read.
-        let lacking = self.sources.iter().filter(|it| it.1.gone_until_ms.is_some()).map(|it| it.0);
-        let gaps: BTreeSet<_> = lacking.filter(|it| it.scope().is_some()).collect();
+        let lacking = self
+            .sources
+            .iter()
+            .filter(|it| it.1.gone_until_ms.is_some() || self.may_lack_sweep(it.0));
+        let gaps: BTreeSet<_> = lacking.map(|it| it.0).filter(|it| it.scope().is_some()).collect();
         let gaps = &gaps & self.preparation.unasked_gaps.get_or_insert_with(|| gaps.clone());
         let is_due = |it: &Progress| {
             it.is_listed || (it.is_unfinished && !mutant("wallet-leaves-a-reading-unfinished"))

@@ -319,14 +319,12 @@ impl<R: Rows> Engine<R> {
         record.head = source.scope().map(|it| it.head).filter(|it| *it != self.head());
         let progress = self.sources.edit(source);
         progress.first_ending = progress.first_ending.into_iter().chain(record.snapshot).min();
-        // Its writer may have been a thief, who knew of an earlier ending. A sweep away may be gone.
-        let is_former = source.scope().is_some_and(|it| !self.owns(it.account));
-        // An old journal that makes up for a gap has its endings, but may lack its sweeps.
-        let Progress { gone_until_ms, memos, .. } = &self.sources[source];
-        let may_be_late = is_former && (gone_until_ms.is_some() || memos.gone_through > 0);
+        // Its writer may have been a thief, who knew of an earlier ending.
         record.doubted_until_ms = match record.origin {
             _ if record.is_paid() && mutant("wallet-believes-payments-after-a-gap") => None,
-            Origin::Memo { rank, .. } => (rank >= LATE_RANK || may_be_late).then_some(u64::MAX),
+            Origin::Memo { rank, .. } => {
+                (rank >= LATE_RANK || self.may_lack_sweep(source)).then_some(u64::MAX)
+            }
             _ if self.knows_all() => self.gone_until_ms(),
             _ => Some(u64::MAX),
         };

@@ -22,7 +22,8 @@ impl<R: Rows> Engine<R> {
     }
 
     pub(super) fn report_record(&self, record: Record) -> Report {
-        let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some();
+        let is_in_doubt = record.doubted_until_ms.and(self.gone_until_ms()).is_some()
+            || self.is_contested(&record);
         let record = match is_in_doubt && !mutant("wallet-believes-verdicts-after-a-gap") {
             true => Record {
                 ending: Ending::Unpaid(Unpaid::Stopped),

@@ -360,6 +360,9 @@ impl World {
             (self.may_doubt(wallet, created_at_ms), self.can_date(wallet, request));
         // A look need not give the date.
         let seems_old = self.may_doubt(wallet, created_at_ms.min(request.created_at_ms));
+        // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
+        let lacks_sweep =
+            self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
@@ -367,7 +370,7 @@ impl World {
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
-            let is_due = seems_old || is_first;
+            let is_due = seems_old || lacks_sweep || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;

@@ -26,6 +26,27 @@ fn an_order_that_was_refused_as_too_old_is_not_paid_with_a_new_date_after_a_rest
 }
 
 #[test]
+fn a_wallet_in_doubt_links_no_cancellation_that_a_better_informed_one_would_believe() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, false)?;
+        let former = world.move_account(&mut Past::default(), MAIN)?;
+        world.fund_now(former, 100)?;
+        let output = world.invoice("rent", 5);
+        let payment = world.earmark(&mut Past::default(), former, IdHash::of("rent"), &output)?;
+        world.invoices.all.get_mut("rent").unwrap().loose = payment.as_ref().map(|it| it.id());
+        world.lose_history();
+        world.upgrade()?;
+        world.serve(0)?;
+        let _ = world.cancel(0, "rent")?;
+        world.head.gone_through = 0;
+        world.serve(1)?;
+        let reply = world.pay(1, "rent", MAIN)?;
+        world.run_now(&payment.unwrap()).map(|_| reply)
+    };
+    assert_needs("wallet-cancels-in-doubt", Promise::W2, story, has_ended(Unpaid::Stopped));
+}
+
+#[test]
 fn an_order_keeps_its_details_when_another_wallet_cancels_its_id() -> Verdict {
     let mut world = World::scripted(0, true)?;
     world.serve(1)?;
