@@ -247,6 +247,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 ### Disks that fail or hang
 
 - [An I/O error is a slow disk](bugs/an-error-is-a-slow-disk.md)
+- [A stand-in that never left](bugs/a-stand-in-that-never-left.md)
 - [Read errors that lasted over 10 s at a start lost a payment](bugs/lasting-read-errors-at-a-start.md)
 - [A node that had not read its log spoke for its member](bugs/a-start-without-its-log.md)
 - [A lost disk revived a token, and a hung start ignored SIGTERM](bugs/a-revoked-token-and-a-hung-start.md)

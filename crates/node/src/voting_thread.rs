@@ -6,6 +6,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
@@ -36,6 +37,8 @@ struct Post {
     runtime: Runtime,
     /// Locked by whichever thread runs it.
     member: Mutex<Member>,
+    /// A thread that is back asks for the member only once, and may then wait long for a core.
+    is_on_errand: AtomicBool,
     is_wanted_back: Notify,
 }
 
@@ -52,9 +55,8 @@ pub fn run<T: Send + 'static, E: Errands>(
 ) -> io::Result<T> {
     let (end, ended) = channel();
     // No task waits for this thread, so nothing is to put off its writes.
-    let main = unconstrained(main).map(move |output| _ = end.send(output)).boxed().fuse();
-    let member = Mutex::new(Member { main, errands: 0 });
-    let post = Arc::new(Post { runtime, member, is_wanted_back: Notify::new() });
+    let main = unconstrained(main).map(move |output| _ = end.send(output));
+    let post = Arc::new(Post::new(runtime, main.boxed()));
     let (thread, voter) = (std::thread::Builder::new().name("voter".into()), post.clone());
     thread.stack_size(STACK_BYTES).spawn(move || voter.vote(errands()))?;
     let mut seen = None;
@@ -67,6 +69,11 @@ pub fn run<T: Send + 'static, E: Errands>(
 }
 
 impl Post {
+    fn new(runtime: Runtime, main: BoxFuture<'static, ()>) -> Self {
+        let member = Mutex::new(Member { main: main.fuse(), errands: 0 });
+        Self { runtime, member, is_on_errand: false.into(), is_wanted_back: Notify::new() }
+    }
+
     fn vote(&self, mut errands: impl Errands) {
         let _entered = self.runtime.enter();
         loop {
@@ -80,8 +87,10 @@ impl Post {
             }));
             let Some(errand) = errand else { return };
             member.errands += 1;
+            self.is_on_errand.store(true, SeqCst);
             drop(member);
             errands.run(errand);
+            self.is_on_errand.store(false, SeqCst);
         }
     }
 
@@ -95,7 +104,7 @@ impl Post {
     fn stand_in_if_stuck(&self, seen: &mut Option<u64>) {
         assert!(!self.member.is_poisoned(), "the thread that votes has panicked");
         let Ok(mut member) = self.member.try_lock() else { return };
-        if seen.replace(member.errands) == Some(member.errands) {
+        if seen.replace(member.errands) == Some(member.errands) && self.is_on_errand.load(SeqCst) {
             self.runtime.block_on(async {
                 tokio::select! { () = &mut member.main => {}, () = self.is_wanted_back.notified() => {} }
             });
@@ -130,6 +139,14 @@ mod tests {
         while (std::thread::current().name() == Some("voter")) != is_wanted {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+    }
+
+    #[test]
+    fn nobody_stands_in_for_a_thread_that_is_back_and_has_yet_to_get_the_lock() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (post, mut seen) = (Post::new(runtime, async {}.boxed()), None);
+        (0..2).for_each(|_| post.stand_in_if_stuck(&mut seen));
+        assert!(!post.take_back().main.is_terminated());
     }
 
     #[test]
