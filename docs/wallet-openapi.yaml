@@ -388,7 +388,7 @@ webhooks:
   incoming:
     post:
       summary: New money, posted in order until the answer is a 2xx
-      description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/wallet.md says.
+      description: Signed with the headers `webhook-id`, `webhook-timestamp` and `webhook-signature`, as docs/wallet-incoming.md says.
       security: []
       requestBody:
         content:

@@ -46,7 +46,22 @@ The command had believed the operator about the past, as `wallet init --after` m
 The tester also killed it while it made the journal, and every later run found the folder "not empty". A half-made journal is now made again.
 And a resend of an id that had paid the vanished firm got 400, as its `to` named the old head. It now gets its old report.
 
-`wallet init --after` by itself has no such state, so it still takes the operator's word.
+### One check for both commands
+
+`wallet init --after` has no settled state, so it went on taking the operator's word, and called paid ids `failed` after the same slips.
+The cause was that a journal which had seen the settlement counted as whole for *every* account, also for those that it never had.
+
+| Option | Verdict |
+|---|---|
+| Have `init` ask for the old node's folder too | A standby's machine has none, and a journal that had all the accounts needs none. |
+| Count an unknown account's book as history that is gone | It gives no wrong answer, but one new account would put every old id in doubt, and a slip would go unnoticed. |
+| A journal speaks only for the accounts that it had. For any other, the old head's records must show where its ids are. | Chosen. `move` has those from the state, and `init` gathers them from an archive's links and `Rekey`s. With neither, the account is refused. |
+
+Writing that down showed a third slip, which `move` also missed: an archive, a key that is new in this head, and no `address`. No record names such a key.
+So accounts that had no book at all are refused if their owner had one.
+
+The same tester found four more things, which are now mended. A stale journal was taken with no word. A second run with a better one changed nothing: it now makes the journal again, unless a wallet has run on it.
+Statements showed the balances as `received`, which a bookkeeper would count as income. And each run warned that it could not use its member, because the link outlived the engine.
 
 ## How long it takes
 
@@ -61,6 +76,7 @@ The goal was 30 blocks. The deposits take 13 of them, and run side by side. The 
 
 ## What is left
 
+- An account that is put into the file after the journal was made is taken to be new, as `--first` takes all. If it was another wallet's in the old head, its old ids are not known here.
 - The owner's key must be on a machine with a network. The deposits and the `Rekey`s could be signed offline, but the payments would need a hot key at the carrier.
 - Customers' tokens do not follow, because a token is good only by a link in this head's book.
 - No header covers single entries. So the balances are as good as the firm's own checkpoint, unless they come from an archive that starts at snapshot 1.

@@ -35,7 +35,7 @@ The first set ran on `8df48ff7`, after the last change to the protocol. Both set
 | The project's checker: 2 groups, partner wallets | Two nodes are left | 18 | 18,359 | 0 |
 
 On that build, 49,554 transfers were also sent once each to a failing group, and none that was `refused` was saved. Three whole lives of a head, with floods and rollbacks, paid out exactly.
-A pair of wallets took 7,828 ids under 22 faults, and paid none twice. Thirty of those got no final answer. A repeat left 71, all dated after the order to end, and all told to go to [the next head](../../docs/wallet.md#the-next-head), as documented.
+A pair of wallets took 7,828 ids under 22 faults, and paid none twice. Thirty of those got no final answer. A repeat left 71, all dated after the order to end, and all told to go to [the next head](../../docs/wallet-operations.md#the-next-head), as documented.
 
 **The final record** ran on `a76a10ac`, which has the fix.
 

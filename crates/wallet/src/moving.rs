@@ -67,7 +67,7 @@ impl Setup {
             }
             ensure!(
                 !keys::has_run(&self.journal),
-                "the journal {name} was made from less than is given now, and a wallet has run on \
+                "the journal {name} lacks some of what is given now, and a wallet has run on \
                  it: stop that, name a new `journal` in its file, and run this again. Callers must \
                  then send again what is not final"
             );
