@@ -87,7 +87,12 @@ impl Devnet {
 
     /// Members open their heads on the ledger by themselves.
     pub fn start_members(&self) -> Result<()> {
-        self.towers.iter().chain(self.members.values()).try_for_each(Process::start)
+        self.start_towers()?;
+        self.members.values().try_for_each(Process::start)
+    }
+
+    pub fn start_towers(&self) -> Result<()> {
+        self.towers.iter().try_for_each(Process::start)
     }
 
     pub async fn wait_until_all_saving(&self) -> Result<()> {

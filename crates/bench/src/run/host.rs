@@ -10,7 +10,7 @@ use headwater_devnet::MemberId;
 use headwater_ledger_net::{BY_HAND_BLOCK_MS, ConfigChange};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 
 use super::branch::Branch;
 use super::clients::Clients;
@@ -109,8 +109,11 @@ impl Host<'_> {
     ) -> Result<Ready> {
         let (stage, milestones, began) = (&self.stage, &self.milestones, Instant::now());
         let say = |what: &str| (self.progress)(&format!("{what} ({:.1?})", began.elapsed()));
-        let starter = Arc::clone(stage);
-        spawn_blocking(move || starter.devnet.start_members()).await??;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let turns = Arc::new(Semaphore::new(cores));
+        stage.devnet.start_towers()?;
+        let start = |head| setup::start(stage.clone(), head, turns.clone());
+        each(0..stage.workload.head_count(), start).await?;
         milestones.reach(Milestone::Up).await?;
         say(&format!("started {} nodes", stage.devnet.members().count()));
 
@@ -128,8 +131,6 @@ impl Host<'_> {
             // Loading is slow, and while blocks race a slow round would count as a long stall.
             milestones.wait_for(Milestone::Funded, &self.all_hosts).await?;
             say("heads are open and funded");
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            let turns = Arc::new(Semaphore::new(cores));
             let load = |head: setup::Funded| {
                 let branches = branches.remove(&head.head).unwrap_or_default();
                 setup::load(stage.clone(), head, branches, turns.clone())
@@ -163,7 +164,7 @@ impl Host<'_> {
         let hurry = async {
             loop {
                 tokio::time::sleep(SET_UP_BLOCK + SET_UP_BLOCK_PER_MEMBER * members).await;
-                if let Err(error) = stage.admin.mine(1).await {
+                if let Err(error) = ledger::patiently(|| stage.admin.mine(1)).await {
                     return error;
                 }
             }

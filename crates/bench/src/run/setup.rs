@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use headwater_client::api::Condition;
+use headwater_devnet::wait_for;
 use headwater_format::{Entry, TransferId};
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 
 use super::board::Board;
 use super::clients::Clients;
@@ -41,6 +42,20 @@ pub struct Funded {
     purse: Purse,
     deposits: Vec<(TransferId, DepositRecord)>,
     valid_from: u64,
+}
+
+/// Starts the head's nodes on this host, and keeps one of the `turns` until they answer. Thousands
+/// that made their files and links all at once would time each other out.
+pub async fn start(stage: Arc<Stage>, head: usize, turns: Arc<Semaphore>) -> Result<()> {
+    let _turn = turns.acquire().await?;
+    let nodes = Vec::from_iter(stage.devnet.machines().filter(|it| it.0.member.head == head));
+    block_in_place(|| nodes.iter().try_for_each(|it| it.1.start()))?;
+    for (id, process) in nodes {
+        let client = stage.devnet.machine_client(id)?;
+        let answer = wait_for(Some(process), || async { Ok(client.status().await?) }).await;
+        answer.with_context(|| format!("{} did not start", stage.devnet.plan().name(id)))?;
+    }
+    Ok(())
 }
 
 pub async fn fund(stage: Arc<Stage>, head: usize, plan: Plan) -> Result<Funded> {
