@@ -84,11 +84,12 @@ pub async fn send_traffic(firms: &Arc<Firms>, workload: &Workload, clock: Clock)
     let (traffic, timer) = (&firms.orders.all[..firms.orders.traffic], PreciseTimer::new()?);
     let batch_of = |it: &crate::workload::Phase| it.orders.as_ref().map_or(1, |it| it.batch);
     let (mut readers, mut calls) = (JoinSet::new(), JoinSet::new());
+    let funded = firms.last_snapshot();
     for firm in 0..firms.all.len() {
         readers.spawn(receiver::serve(firms.clone(), firm, clock));
         if let Some(first) = traffic.iter().find(|it| it.legs() > 1 && it.firm_of(1) == firm) {
             let batches = workload.phases.iter().map(batch_of).collect();
-            readers.spawn(take_offers(firms.clone(), firm, (first.due_us, batches), clock));
+            readers.spawn(take_offers(firms.clone(), firm, (funded, first.due_us), batches, clock));
         }
     }
     let sending = async {
@@ -207,11 +208,13 @@ pub async fn look_up_some(firms: &Firms, firm: usize) {
     }
 }
 
-/// A taker learns of offers only from its own wallet's feed. `batches` has each phase's size.
+/// A taker learns of offers only from its own wallet's feed. The set-up's payments end at the
+/// snapshot `funded`, and `batches` has each phase's size.
 async fn take_offers(
     firms: Arc<Firms>,
     firm: usize,
-    (first_us, batches): (u64, Vec<usize>),
+    (funded, first_us): (u64, u64),
+    batches: Vec<usize>,
     clock: Clock,
 ) {
     // Every offer is in a later snapshot than an order that was saved before the first was due.
@@ -221,7 +224,7 @@ async fn take_offers(
     let saved_before = |leg: Leg| leg.saved.filter(|_| leg.final_us < Some(first_us));
     let saved =
         firms.outcomes[..earlier].iter().rev().find_map(|it| saved_before(it.lock().legs[0]));
-    let (mut from, mut calls) = (saved.map_or(1, |it| it.0).to_string(), JoinSet::new());
+    let (mut from, mut calls) = (saved.map_or(funded + 1, |it| it.0).to_string(), JoinSet::new());
     loop {
         let query = "sub=all&all_assets=true&offers=true&wait_ms=1000";
         let path = format!("/v1/incoming?{query}&limit={MAX_LIMIT}&from={from}");
