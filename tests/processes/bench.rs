@@ -362,6 +362,7 @@ fn orders_through_wallets_pass_the_audit_through_a_kill_and_a_stale_close() {
     assert_eq!(report["violations"], json!([]));
     let phase = &report["heads"][0]["wallets"]["phases"][0];
     assert!(["saved_per_s", "posted_per_s"].iter().all(|it| phase[it].as_f64() > Some(0.0)));
+    assert!(report["heads"][0]["wallets"]["statement_lines"].as_u64() > Some(0));
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub struct RecoveryReport {
     pub recovery: Recovery,
 }
 
-/// Of the transfers that were due from a second before the fault until `AFTERMATH_S` after it.
+/// Of the transfers and orders due from a second before the fault until `AFTERMATH_S` after it.
 #[derive(Debug, Serialize)]
 pub struct FaultReport {
     pub kind: FaultKind,
@@ -77,13 +77,15 @@ pub struct FaultReport {
 }
 
 impl FaultReport {
-    fn new(fault: &Fault, seconds: &[Second]) -> Self {
+    fn new(fault: &Fault, seconds: &[Second], orders_ms: &[f64]) -> Self {
         let span = fault.at_s.floor() - 1.0..fault.at_s + fault.for_s + AFTERMATH_S;
         let seconds = (0..).zip(seconds).filter(|(at_s, _)| span.contains(&f64::from(*at_s)));
+        let orders = (0..).zip(orders_ms).filter(|(at_s, _)| span.contains(&f64::from(*at_s)));
+        let waits_ms = seconds.clone().map(|it| it.1.max_ms).chain(orders.map(|it| *it.1));
         Self {
             kind: fault.kind,
             at_s: fault.at_s,
-            longest_wait_ms: seconds.clone().map(|(_, second)| second.max_ms).fold(0.0, f64::max),
+            longest_wait_ms: waits_ms.fold(0.0, f64::max),
             refused: seconds.map(|(_, second)| second.refused).sum(),
         }
     }
@@ -144,6 +146,9 @@ impl Report {
             (has_all && saved > 0).then(|| bytes as f64 / saved as f64)
         };
         let busiest_upload = record.upload_bytes.iter().filter_map(upload).reduce(f64::max);
+        let wallets = heads.iter().find_map(|it| it.wallets.as_ref());
+        let orders_ms = wallets.map_or(&[][..], |it| &it.longest_waits_ms);
+        let fault = |it| FaultReport::new(it, &all.seconds, orders_ms);
         Ok(Self {
             name: workload.name.clone(),
             scale: run.scale,
@@ -168,7 +173,7 @@ impl Report {
             driver_cores: per(record.driver_cpu_us, workload.traffic_end_us() as f64),
             stages_ms: stage_means(&record.stages),
             recoveries: recoveries.collect(),
-            faults: workload.faults.iter().map(|it| FaultReport::new(it, &all.seconds)).collect(),
+            faults: workload.faults.iter().map(fault).collect(),
             heads,
             seconds: all.seconds,
             usage: record.usage,

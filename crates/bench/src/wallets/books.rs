@@ -14,7 +14,7 @@ use super::orders::{Deal, Order, Orders, id};
 use super::{Firms, Moved};
 use crate::run::Stage;
 
-/// So many orders' payers have their balances read, and a few of those their statements.
+/// So many orders' payers have their balances read at their wallets, and a few their statements.
 const BALANCES: usize = 200;
 const STATEMENTS: usize = 5;
 
@@ -22,9 +22,11 @@ const STATEMENTS: usize = 5;
 pub struct Books {
     pub rounds: Vec<Moved>,
     /// By order and leg: the snapshot and the transfer.
-    paid: Vec<[Option<(u64, TransferId)>; 2]>,
+    pub paid: Vec<[Option<(u64, TransferId)>; 2]>,
     /// Each with what it has in open offers.
-    balances: HashMap<(Address, Asset), [i128; 2]>,
+    pub balances: HashMap<(Address, Asset), [i128; 2]>,
+    /// The transfers that gave the firms their money.
+    pub floats: Vec<TransferId>,
 }
 
 pub async fn read(firms: &Firms, member: &Client, last: u64) -> Result<Books> {
@@ -83,10 +85,9 @@ impl Books {
     ) -> Result<()> {
         let Some((link, first)) = body.link().zip(body.outputs.first()) else {
             let is_split = body.outputs.iter().all(|it| Some(it.address) == payer);
-            ensure!(
-                is_split || payer.is_some_and(|it| orders.floats.contains(&it)),
-                "has no order"
-            );
+            let is_float = payer.is_some_and(|it| orders.floats.contains(&it));
+            ensure!(is_split || is_float, "has no order");
+            self.floats.extend(is_float.then_some(place.1));
             return Ok(());
         };
         let number = str::from_utf8(&first.reference).ok().and_then(|it| it.parse::<usize>().ok());
@@ -178,6 +179,12 @@ impl Books {
         Ok(())
     }
 
+    /// What the account and its sub-accounts can spend. A settlement gives their offers back.
+    pub fn total(&self, account: Address, asset: Asset, has_settled: bool) -> i128 {
+        let own = self.balances.iter().filter(|(it, _)| it.1 == asset && account.covers(&it.0));
+        own.map(|(_, [free, offered])| free + offered * i128::from(has_settled)).sum()
+    }
+
     /// How many ids the firm's book has.
     pub fn ids_of(&self, firms: &Firms, firm: usize) -> usize {
         let of_order = |(order, paid): (&Order, &[Option<_>; 2])| {
@@ -207,18 +214,14 @@ fn outputs(orders: &Orders, order: &Order, leg: usize) -> Vec<Entry> {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{HeadId, Link, Output, SecretKey};
+    use headwater_format::{HeadId, Link, Output};
 
-    use super::super::orders::Party;
     use super::*;
 
     #[test]
     fn only_the_first_link_that_is_just_as_ordered_passes() {
-        let [payer, payee] = [(); 2].map(|()| Address::owner_only(SecretKey::generate().public()));
-        let ([from, to], asset) = ([0, 1].map(|firm| Party { firm, sub: 0 }), Asset::COIN);
-        let (deal, (due_us, phase, is_looked_up)) = (Deal::Payment, Default::default());
-        let all = vec![Order { due_us, phase, from, to, asset, amount: 5, deal, is_looked_up }];
-        let orders = Orders { accounts: vec![payer, payee], floats: Vec::new(), all, traffic: 1 };
+        let orders = Orders::one_payment(5);
+        let (payer, payee) = (orders.accounts[0], orders.accounts[1]);
         let mut books = Books { paid: vec![[None; 2]], ..Books::default() };
         let outputs =
             |amount, to| vec![Output { reference: b"0".into(), ..Output::new(amount, to) }];

@@ -16,6 +16,11 @@ pub struct Figures {
     /// Of the wallet that took most.
     pub peak_rss_mib: f64,
     pub rebuilt_ids_per_s: Option<f64>,
+    pub statement_lines: usize,
+    /// For all firms to write their statements, side by side.
+    pub statements_s: f64,
+    /// Among the orders that were due in each second.
+    pub longest_waits_ms: Vec<f64>,
 }
 
 /// A trade counts once, and its wait runs until its taker's order is final.
@@ -48,7 +53,8 @@ pub async fn cpu_by_phase(firms: &Firms, stage: &Stage, clock: Clock) -> Vec<u64
 impl Figures {
     pub(super) fn new(firms: &Firms, workload: &Workload, cpu_us: &[u64]) -> Self {
         let end_us = micros(workload.duration_s);
-        let mut figures = Self::default();
+        let longest_waits_ms = vec![0.0; workload.traffic_end_us().div_ceil(1_000_000) as usize];
+        let mut figures = Self { longest_waits_ms, ..Self::default() };
         for (index, (phase, span)) in workload.phase_spans_us().enumerate() {
             let ([mut offered, mut saved, mut posted], mut waits, mut posts) =
                 ([0.0; 3], Waits::default(), Waits::default());
@@ -65,6 +71,8 @@ impl Figures {
                     let wait =
                         |at_us: Option<u64>| at_us.unwrap_or(end_us).saturating_sub(order.due_us);
                     waits.record(wait(last.final_us));
+                    let longest = &mut figures.longest_waits_ms[order.due_us as usize / 1_000_000];
+                    *longest = longest.max(wait(last.final_us) as f64 / 1000.0);
                     if firms.settings.webhook.is_some() {
                         posts.record(wait(outcome.posted_us));
                     }
@@ -130,6 +138,8 @@ impl fmt::Display for Figures {
             writeln!(f, " {:10.0} {:8.1}", it.posted_per_s, it.posted_p99_ms)?;
         }
         writeln!(f, "\nwallet memory       {:.0} MiB at most", self.peak_rss_mib)?;
+        let (lines, seconds) = (self.statement_lines, self.statements_s);
+        writeln!(f, "statements          {lines} lines in {seconds:.1} s")?;
         let rebuilt = |rate| writeln!(f, "journal rebuilt     {rate:.0} ids a second");
         self.rebuilt_ids_per_s.map_or(Ok(()), rebuilt)
     }

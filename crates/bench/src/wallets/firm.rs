@@ -2,13 +2,14 @@
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::service::WalletService;
 use headwater_devnet::{MemberId, Process};
 use headwater_files::{Readers, replace, write_key};
-use headwater_format::{Address, HeadId, SecretKey};
+use headwater_format::{Address, HeadId, SecretKey, Unit};
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -131,6 +132,17 @@ impl Firm {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}{path}", self.url.lock());
         self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    /// The command that writes the firm's statement as CSV, with its orders' ids.
+    pub fn statement(&self, unit: &Unit) -> Command {
+        let [member, token] =
+            ["url", "token_file"].map(|it| self.config["members"][0][it].as_str().unwrap_or(""));
+        let mut command = Command::new(&self.binary);
+        command.env_clear().args(["statement", &self.account.to_string(), "--sub-accounts"]);
+        command.args(["--asset", &unit.code, "--url", member, "--token-file", token]);
+        command.args(["--wallet", &self.url.lock(), "--wallet-token-file", token]);
+        command
     }
 
     pub fn service(&self) -> Result<WalletService> {

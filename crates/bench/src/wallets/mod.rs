@@ -2,6 +2,7 @@
 //!
 //! The [`orders`] are drawn from the seed. [`Firms`] starts a wallet for each firm, [`callers`] send
 //! the orders, and [`books`] holds what they heard against every round of the head.
+//! Then each firm reads its [`statements`].
 
 mod books;
 mod callers;
@@ -9,6 +10,7 @@ mod figures;
 mod firm;
 mod orders;
 mod receiver;
+mod statements;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,10 +18,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
-use headwater_client::{Client, wallet::Wallet};
+use headwater_client::{Client, api::Condition, wallet::Wallet};
 use headwater_devnet::MemberId;
 use headwater_format::{Address, Asset, Entry, SecretKey};
 use parking_lot::Mutex;
+use tokio::task::block_in_place;
 
 use crate::run::{Clock, Stage};
 use crate::workload::{Wallets, micros};
@@ -104,6 +107,12 @@ impl Firms {
         let books = books::read(self, member, last).await?;
         books.check_reports(self);
         books.check_balances(self, stage).await?;
+        let has_settled = member.status().await?.member.condition == Condition::Settled;
+        let (left, units) = (stage.workload.survivors(0), stage.devnet.plan().manifests[0].units());
+        let began = Instant::now();
+        figures.statement_lines =
+            block_in_place(|| statements::check(self, &books, &left, &units, has_settled));
+        figures.statements_s = began.elapsed().as_secs_f64();
         if self.settings.rebuild {
             let seconds = self.all[0].rebuild().await?.as_secs_f64();
             figures.rebuilt_ids_per_s = Some(books.ids_of(self, 0) as f64 / seconds);

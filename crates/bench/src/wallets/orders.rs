@@ -113,6 +113,15 @@ impl Orders {
         Ok(Self { accounts, floats, all, traffic })
     }
 
+    #[cfg(test)]
+    pub fn one_payment(amount: u64) -> Self {
+        let account = |()| Address::owner_only(headwater_format::SecretKey::generate().public());
+        let ([from, to], asset) = ([0, 1].map(|firm| Party { firm, sub: 0 }), Asset::COIN);
+        let (deal, (due_us, phase, is_looked_up)) = (Deal::Payment, Default::default());
+        let all = vec![Order { due_us, phase, from, to, asset, amount, deal, is_looked_up }];
+        Self { accounts: [(); 2].map(account).into(), floats: Vec::new(), all, traffic: 1 }
+    }
+
     pub fn address(&self, party: Party) -> Address {
         self.accounts[usize::from(party.firm)].sub_account(party.sub)
     }
