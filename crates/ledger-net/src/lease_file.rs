@@ -4,6 +4,8 @@
 //! A lease passes on only within one boot, where the boot clock still measures its age. So the
 //! file needs no sync, and without it the process only waits.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use headwater_lookout::{Lookout, Renewal, Sighting, Stamp};
@@ -71,12 +73,17 @@ async fn write_each(
     while renewals.changed().await.is_ok() {
         let Some(lease) = boot.clone().zip(*renewals.borrow_and_update()) else { continue };
         let path = path.clone();
-        let write = move || {
-            headwater_files::make_way(&path, || read(&path).is_some())?;
-            anyhow::Ok(std::fs::write(path, borsh::to_vec(&lease)?)?)
-        };
-        let _ = spawn_blocking(write).await;
+        let _ = spawn_blocking(move || write(&path, &lease)).await;
     }
+}
+
+/// In place: ext4 sends a file that was emptied and filled again to the disk at once.
+fn write(path: &Path, lease: &(String, Renewal)) -> anyhow::Result<()> {
+    headwater_files::make_way(path, || read(path).is_some())?;
+    let bytes = borsh::to_vec(lease)?;
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(&bytes)?;
+    Ok(file.set_len(bytes.len() as u64)?)
 }
 
 fn read(path: &Path) -> Option<(String, Renewal)> {
@@ -104,5 +111,11 @@ mod tests {
         assert_eq!(inherited_from(&whole), Some(renewal));
         assert_eq!(inherited_from(&whole[..whole.len() - 1]), None);
         assert_eq!(inherited_from(&of("another boot".into())), None);
+
+        let path = folder.path().join(FILE);
+        for lease in ["a longer boot", "a boot"].map(|boot| (boot.to_owned(), renewal)) {
+            write(&path, &lease).unwrap();
+            assert_eq!(read(&path), Some(lease));
+        }
     }
 }
