@@ -84,10 +84,27 @@ These come from profiles of single runs on a busy Zen 5, as shares of the engine
 | TypeScript: paid, and credited, a second | 8,700, 18,100 | 18,300, 43,200 | Every reply went through an exact parser. Now only one with a number of 16 digits does. |
 | `pay --id`, in ms | 127 | 43 | It slept 100 ms while its engine caught up. |
 
+## Leaving a group's leader
+
+A group replaces a paused leader in 0.3 s, but a wallet at that node waited 2 s for its status. While it then connected to the next, it began its questions at the first node again, and waited once more.
+
+A shorter time-out would also leave a node that is merely far away or busy, and each move sends all open transfers again. So after 0.6 s with no sign of saving, the wallet asks the group's other nodes, and leaves only for one that is saving.
+Its questions now begin at the node that it is trying.
+
+Two groups and a wallet carried 100 orders a second, on four cores of a saturated machine, where the median wait was 140 to 380 ms. Both builds ran at once, and each run had four faults of 7 s. A fault need not hit the node in use.
+
+| Longest wait for each fault, in ms | Before | After |
+|---|---|---|
+| The leader is paused | 768, 3,250, 3,455, 2,843 | 899, 778, 1,623, 1,033 |
+| It is cut off | 2,869, 2,732, 3,514, 2,658 | 1,598, 857, **3,334**, 857 |
+
+We did not find the cause of the bold figure. In two later runs, with a median of 18 to 39 ms, none of eight faults cost over 792 ms.
+The old build's two runs beside those are of no use, as the whole head stopped in both while 3,000 other processes started on the machine.
+
 ## What is left
 
 1. The wait at 5,000 a second. The median is 5 ms over the node's, from the order's sync, two requests for the proof, and seven changes of thread. The cause of the p99 is not known. The cache's sync in each second is the first suspect.
 2. Sub-accounts. A purse is four allocations, and is looked up about twenty times for a payment. At 16,384 transfers ahead, a round trip of over 130 ms also caps the rate.
 3. Rebuilding reads every round that has one of the book's links, with others' transfers, because only the round proves a link's snapshot. A proof of a run of ids in a round would mend that.
 4. The filter is full at about 100 million ids, and the store is then asked as before. A start still reads every row. No book of over a million ids has been timed.
-5. A wallet takes 2 s to leave a group's leader that is paused, and 5 s one that is cut off.
+5. A wallet that reaches a group under one name knows no mates, and still waits a silent node out.
