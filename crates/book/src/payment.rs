@@ -85,7 +85,7 @@ pub struct Record {
     /// When it was read, the wallet lacked history up to this time, which may have an earlier ending.
     pub(crate) doubted_until_ms: Option<u64>,
     pub(crate) spot: Spot,
-    /// While it is in doubt: the other endings of its id, at most one from each source.
+    /// Until it is confirmed: the other endings of its id, at most one from each source.
     pub(crate) rivals: Vec<Record>,
     /// It is known to be its id's own, so it is told with no date.
     pub(crate) is_confirmed: bool,
@@ -139,12 +139,11 @@ impl Record {
         self.ending == Ending::Unpaid(Unpaid::Stopped)
     }
 
-    /// Whether a sweep in history that is gone would put this memo's payment behind `rival`.
-    pub(crate) fn may_yield_to(&self, rival: &Self) -> bool {
-        self.is_paid() && self.is_timely_memo() && rival.is_timely_memo()
+    pub(crate) fn is_older_than(&self, other: &Self) -> bool {
+        if self.head == other.head { self.snapshot < other.snapshot } else { other.head.is_none() }
     }
 
-    fn is_timely_memo(&self) -> bool {
+    pub(crate) fn is_timely_memo(&self) -> bool {
         matches!(self.origin, Origin::Memo { rank, .. } if rank < LATE_RANK)
     }
 
@@ -178,8 +177,8 @@ impl Record {
                 .into_iter()
                 .fold(Self { origin: other.origin, ..self }, Self::joined_with);
         }
-        let (mut kept, mut other) =
-            if other.precedes(&self) { (other, self) } else { (self, other) };
+        let is_displaced = other.precedes(&self);
+        let (mut kept, mut other) = if is_displaced { (other, self) } else { (self, other) };
         kept.id = kept.id.or(other.id.take());
         if kept.ending == other.ending {
             kept.order = kept.order.or_else(|| other.order.clone());
@@ -188,7 +187,7 @@ impl Record {
             kept.doubted_until_ms = kept.doubted_until_ms.min(other.doubted_until_ms);
             kept.is_confirmed |= other.is_confirmed;
         }
-        if kept.doubted_until_ms.is_some() {
+        if !kept.is_confirmed {
             match rivals.iter_mut().find(|it| it.spot.source == other.spot.source) {
                 _ if is_same => {}
                 Some(rival) if other.spot < rival.spot => *rival = other,
@@ -197,7 +196,20 @@ impl Record {
             }
             kept.rivals = rivals;
         }
-        kept
+        // A memo that lost to a link may still come before the memo that has displaced it.
+        let is_first = |it: &Self| it.memo_order().is_some_and(|it| Some(it) < kept.memo_order());
+        match kept.rivals.iter().position(|it| is_displaced && is_first(it)) {
+            Some(at) => {
+                let rival = kept.rivals.remove(at);
+                kept.joined_with(rival)
+            }
+            None => kept,
+        }
+    }
+
+    fn memo_order(&self) -> Option<impl Ord + use<>> {
+        let Origin::Memo { turn, rank } = self.origin else { return None };
+        Some((rank >= LATE_RANK, turn, rank, self.snapshot))
     }
 
     fn precedes(&self, known: &Self) -> bool {
@@ -212,10 +224,7 @@ impl Record {
             {
                 false
             }
-            (Memo { turn, rank }, Memo { turn: its_turn, rank: its_rank }) => {
-                let order = |turn, rank, snapshot| (rank >= LATE_RANK, turn, rank, snapshot);
-                order(turn, rank, self.snapshot) < order(its_turn, its_rank, known.snapshot)
-            }
+            (Memo { .. }, Memo { .. }) => self.memo_order() < known.memo_order(),
             (Memo { turn: 0, rank: 0 }, Link { .. }) if self.head == known.head => true,
             (
                 Link { turn, .. } | Memo { turn, .. },

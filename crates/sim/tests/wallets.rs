@@ -59,13 +59,20 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     assert!(missed.is_empty(), "never reached: {missed:?}");
 }
 
+#[test]
+fn the_first_seeds_with_bold_thieves_keep_every_promise() {
+    let found = sweep_with(simulate_wallets, 10_000_000..10_000_000 + SEEDS, 4.try_into().ok(), 10);
+    assert!(found.failures.is_empty(), "{:#?}", found.failures);
+}
+
 /// Each found a hole that the first seeds miss.
 #[test]
 fn the_seeds_that_once_failed_keep_every_promise() {
     for seed in [
         4, 130, 200, 291, 670, 1576, 4321, 6650, 8310, 8566, 10_128, 23_194, 34_387, 43_251,
         54_184, 127_107, 150_045, 170_677, 213_157, 226_907, 536_978, 618_010, 646_260, 671_523,
-        717_131, 745_077, 2_074_397, 2_131_543, 3_053_812, 5_062_487,
+        717_131, 745_077, 2_074_397, 2_131_543, 3_053_812, 5_062_487, 10_001_173, 10_004_909,
+        10_009_524, 10_011_060, 10_012_276,
     ] {
         simulate_wallets(seed).verdict.unwrap();
     }
@@ -118,7 +125,7 @@ caught_by_seeds! {
     ignores_earmarks: "wallet-ignores-earmarks" breaks W1 | W2,
     ignores_failed_writes: "wallet-ignores-failed-writes" breaks W1 | W2,
     ignores_gone_history: "wallet-ignores-gone-history" breaks W1 | W2,
-    keeps_a_late_ending: "wallet-keeps-a-late-ending" breaks W2,
+    keeps_a_late_ending: "wallet-keeps-a-late-ending" breaks W3,
     leaves_earmarks: "wallet-leaves-earmarks" breaks W1 | W2,
     lists_late: "wallet-lists-late" breaks W1,
     reads_one_of_a_list: "wallet-reads-one-of-a-list" breaks W1 | W2,

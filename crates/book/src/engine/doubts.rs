@@ -71,11 +71,28 @@ impl<R: Rows> Engine<R> {
         (created_at_ms <= Some(until_ms)).then_some(until_ms)
     }
 
-    /// Two memos end the id, and only a sweep that is gone could show that the payment is a thief's.
-    /// No date tells that, nor does an old journal that has all the endings of the gap.
     pub(super) fn is_contested(&self, record: &Record) -> bool {
-        record.rivals.iter().any(|it| record.may_yield_to(it))
-            && self.sources.at(record.spot).is_some_and(|it| self.may_lack_sweep(it.0))
+        record.rivals.iter().any(|it| self.contests(it, record))
+    }
+
+    /// Whether either ending could be a thief's, whatever the id's date. A link may have come just before
+    /// its book adopted the rival. A memo's payment may have come after a sweep that is gone.
+    pub(super) fn contests(&self, rival: &Record, record: &Record) -> bool {
+        let source_of = |it: &Record| self.sources.at(it.spot).map(|it| it.0);
+        match record.origin {
+            _ if rival.ending == record.ending || record.doubted_until_ms.is_none() => false,
+            Origin::Link { .. } => {
+                rival.is_older_than(record)
+                    && source_of(rival).is_some_and(|it| self.counts(it))
+                    && !mutant("wallet-believes-links-before-an-adoption")
+            }
+            _ => {
+                record.is_paid()
+                    && record.is_timely_memo()
+                    && rival.is_timely_memo()
+                    && source_of(record).is_some_and(|it| self.may_lack_sweep(it))
+            }
+        }
     }
 
     pub(super) fn may_lack_sweep(&self, source: Source) -> bool {

@@ -103,7 +103,8 @@ impl<R: Rows> Engine<R> {
     fn judge(&self, key: IdHash, record: Record, claim: Claim) -> io::Result<(Record, Finding)> {
         let mut record = self.first_ending(record);
         let pays = |it: &Record| claim.order.is_some_and(|order| it.pays(order));
-        if let Some(at) = record.rivals.iter().position(|it| record.may_yield_to(it) && pays(it)) {
+        if let Some(at) = record.rivals.iter().position(|it| pays(it) && self.contests(it, &record))
+        {
             record = record.rivals.swap_remove(at);
         }
         // Whoever has signed it, the payee has the money.
@@ -146,10 +147,9 @@ impl<R: Rows> Engine<R> {
             return Ok((failure.confirmed(), Finding::Shown));
         }
         let finding = match self.cache.failure(key)? {
-            _ if claim.order.is_some() => Finding::Failed(claim.order.cloned()),
             Some(Some(order)) if record.pays(&order) => Finding::Shown,
-            None if record.is_confirmed => Finding::Shown,
-            failure => Finding::Failed(failure.flatten()),
+            None if record.is_confirmed && claim.order.is_none() => Finding::Shown,
+            failure => Finding::Failed(failure.flatten().or(claim.order.cloned())),
         };
         Ok((record, finding))
     }
@@ -159,14 +159,20 @@ impl<R: Rows> Engine<R> {
         let is_of_last_head = |it: &Record| {
             it.head.is_some()
                 && record.head.is_none()
-                && self.sources.at(it.spot).is_some_and(|it| it.1.is_listed)
+                && self
+                    .sources
+                    .at(it.spot)
+                    .is_some_and(|it| it.1.is_listed || self.is_own_book(it.0))
         };
-        let earlier = (record.rivals.iter())
-            .filter(|it| self.sources.is_before(it.spot, record.spot) || is_of_last_head(it))
-            .filter(|_| !mutant("wallet-keeps-a-late-ending"));
-        match earlier.cloned().reduce(Record::joined_with) {
-            Some(first) => self.first_ending(Record { id: record.id, ..first }),
-            None => record,
-        }
+        let is_earlier = |it: &Record| {
+            (self.sources.is_before(it.spot, record.spot) || is_of_last_head(it))
+                && !mutant("wallet-keeps-a-late-ending")
+        };
+        let (earlier, rest): (Vec<_>, _) = record.rivals.iter().cloned().partition(is_earlier);
+        let Some(mut first) = earlier.into_iter().reduce(Record::joined_with) else {
+            return record;
+        };
+        first.rivals.extend(rest);
+        self.first_ending(Record { id: record.id, ..first })
     }
 }

@@ -81,6 +81,7 @@ impl<R: Rows> Engine<R> {
         let first_ms = created_at_ms.into_iter().chain(self.cache.created_at_ms(key)?).min();
         Ok(first_ms.is_some()
             && self.may_have_failed_before(first_ms)
+            && !self.is_contested(shown)
             && (is_first || self.doubt(first_ms).is_none()))
     }
 }

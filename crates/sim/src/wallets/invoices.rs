@@ -38,6 +38,8 @@ pub struct Invoice {
     pub has_failed_before: bool,
     /// A thief has ended it, and whether that came first.
     pub forged: Option<bool>,
+    /// A thief has ended it again in a book that had yet to adopt its first ending.
+    pub is_contested: bool,
     /// The thief's payments under this id.
     pub loot: Vec<TransferId>,
     /// When the address had been swept away at which a thief wrote a memo for it.
@@ -370,7 +372,9 @@ impl World {
         if why == Unpaid::Stopped {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
-            let is_due = seems_old || lacks_sweep || is_first;
+            let is_ordered = invoice.paid.is_some() && request.action.order().is_some();
+            let is_due =
+                seems_old || ((lacks_sweep || invoice.is_contested) && !is_ordered) || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;

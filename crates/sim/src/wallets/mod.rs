@@ -89,6 +89,7 @@ impl Story {
         ];
         let share = world.dice.one_of(&[15, 30, 60, 100]);
         troubles.retain(|_| world.dice.percent(share));
+        troubles.extend([Theft; 2].into_iter().filter(|_| world.has_bold_thief));
         // With both of these, wallets that share ids would not share a book.
         for pair in [[NewBook, NarrowCommands], [NewBook, StaleFiles], [GoneHistory, StaleFiles]] {
             if pair.iter().all(|it| troubles.contains(it)) {
@@ -165,6 +166,7 @@ impl Story {
         for _ in 0..self.world.dice.index(8) {
             self.world.pay_in();
         }
+        self.strike_first()?;
         for wallet in 0..self.world.wallets.len() {
             if self.world.wallets[wallet].engine.is_none() {
                 self.restart(wallet);
@@ -172,6 +174,14 @@ impl Story {
         }
         let steps = self.world.dice.within(10..=80);
         self.live_on(steps)
+    }
+
+    fn strike_first(&mut self) -> Verdict {
+        if self.world.has_bold_thief {
+            self.world.run_round(&[])?;
+            self.cause(Trouble::Theft)?;
+        }
+        Ok(())
     }
 
     fn live_on(&mut self, steps: u64) -> Verdict {
@@ -291,7 +301,10 @@ impl Story {
                 let at = world.dice.index(world.signers.len());
                 world.replace_key(at)?;
             }
-            Trouble::NewBook => world.bind_to_one_book(true)?,
+            Trouble::NewBook => {
+                world.bind_to_one_book(true)?;
+                self.strike_first()?
+            }
             Trouble::Lies => {
                 world.wallets[wallet].is_lied_to ^= true;
                 world.reconnect(wallet);

@@ -15,6 +15,11 @@ pub struct Thief {
     pub links: Vec<TransferId>,
 }
 
+/// A bold thief strikes often, links every kind of ending, and does not wait for a new book's adoptions.
+pub fn is_bold(seed: u64) -> bool {
+    seed >= 10_000_000 && seed % 4 < 2
+}
+
 impl World {
     pub fn steal_keys(&self) -> Thief {
         Thief { keys: self.signers.iter().map(|it| it.key.public()).collect(), links: Vec::new() }
@@ -43,7 +48,9 @@ impl World {
         let from = self.any_address();
         let coin = self.dice.pick(self.head.coins(from));
         let loot = coin.map(|it| Output::new(it.amount, outsider("thief")));
-        let Some(book) = self.head.record(from.account()).book.filter(|_| self.dice.percent(85))
+        let first = self.has_bold_thief.then_some(self.signers[0].address);
+        let Some(book) =
+            self.head.record(from.account()).book.or(first).filter(|_| self.dice.percent(85))
         else {
             let body = Body::new(coin.iter().map(|it| it.id).collect(), loot.into_iter().collect());
             let key =
@@ -53,13 +60,16 @@ impl World {
         // An id that nobody has thought of yet is as good as taken, and no check can follow it.
         let now_ms = self.head.time_ms(self.head.saved());
         let ids = self.invoices.all.iter().filter(|it| {
-            it.1.created_at_ms <= Some(now_ms) && (it.1.has_ended() || self.has_adopted)
+            it.1.created_at_ms <= Some(now_ms)
+                && (it.1.has_ended()
+                    || self.has_adopted
+                    || (self.has_bold_thief && it.1.has_failed_before))
         });
         let id = self
             .dice
             .pick(ids.filter(|it| it.1.loose.is_none()).map(|it| it.0.clone()).collect::<Vec<_>>());
-        let id =
-            id.filter(|_| self.has_adopted && self.first_disk.is_none() && self.dice.percent(60));
+        let may_end = self.has_bold_thief || (self.has_adopted && self.first_disk.is_none());
+        let id = id.filter(|_| may_end && self.dice.percent(60));
         let mut link = Link::new(book, from, Vec::new());
         let Some(id) = id else {
             let is_riddle;
@@ -74,8 +84,9 @@ impl World {
             return Ok(());
         };
         let (key, is_paid) = (IdHash::of(&id), self.dice.percent(50));
-        link.note =
-            if is_paid { Note::Paid(key) } else { Note::Unpaid(key, Unpaid::Cancelled) }.bytes();
+        let reasons = [Unpaid::Cancelled, Unpaid::TooLittle, Unpaid::Stopped, Unpaid::Settled];
+        let why = if self.has_bold_thief { self.dice.one_of(&reasons) } else { reasons[0] };
+        link.note = if is_paid { Note::Paid(key) } else { Note::Unpaid(key, why) }.bytes();
         let transfer = self.link_with(
             &thief.keys,
             link,
@@ -87,6 +98,7 @@ impl World {
             self.paths.reach("wallet: a thief ends an id");
             let invoice = self.invoices.all.get_mut(&id).expect("it was picked");
             invoice.forged = invoice.forged.max(Some(is_first));
+            invoice.is_contested |= !is_first && !self.has_adopted;
             invoice.loot.extend(is_paid.then(|| transfer.id()));
             invoice.end_in(&self.head);
         }

@@ -133,6 +133,7 @@ pub struct World {
     pub is_rough: bool,
     /// Callers also withdraw in bulk, and trade.
     pub is_diverse: bool,
+    pub has_bold_thief: bool,
     pub pays_out: bool,
     pub is_calm: bool,
     pub feigns_gaps: bool,
@@ -170,6 +171,7 @@ impl World {
             silent_until_us: 0,
             is_rough: super::rough::is_rough(seed),
             is_diverse: super::rough::is_diverse(seed),
+            has_bold_thief: super::thief::is_bold(seed),
             pays_out: true,
             is_calm: false,
             feigns_gaps: false,

@@ -38,9 +38,9 @@ fn a_cancellation_that_turns_up_replaces_a_thiefs_payment() {
         assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
         world.rob_behind_a_gap("rent")
     };
-    for rule in ["wallet-believes-payments-after-a-gap", "wallet-keeps-a-late-ending"] {
-        assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Cancelled));
-    }
+    let is_right = has_ended(Unpaid::Cancelled);
+    assert_needs("wallet-believes-payments-after-a-gap", Promise::W2, story, &is_right);
+    assert_needs("wallet-keeps-a-late-ending", Promise::W3, story, &is_right);
 }
 
 #[test]
@@ -54,7 +54,27 @@ fn so_does_one_in_a_closed_book() {
         world.serve(0)?;
         world.rob_behind_a_gap("rent")
     };
-    assert_needs("wallet-keeps-a-late-ending", Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs("wallet-keeps-a-late-ending", Promise::W3, story, has_ended(Unpaid::Cancelled));
+}
+
+#[test]
+fn a_payment_just_before_a_closed_book_is_adopted_does_not_hide_its_cancellation() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.serve(0)?;
+        world.invoice("rent", 5);
+        assert!(has_ended(Unpaid::Cancelled)(&world.cancel(0, "rent")?));
+        world.wallets[0].engine = None;
+        world.bind_to_one_book(true)?;
+        world.pay_as_thief("rent")?;
+        world.invoices.all.get_mut("rent").unwrap().is_contested = true;
+        (0..2).try_for_each(|wallet| world.serve(wallet))?;
+        assert!(has_ended(Unpaid::Cancelled)(&world.look(0, "rent")?));
+        // To a new journal, it could as well be the firm's payment in a book that was joined later.
+        world.look(1, "rent")
+    };
+    let rule = "wallet-believes-links-before-an-adoption";
+    assert_needs(rule, Promise::W2, story, has_ended(Unpaid::Stopped));
 }
 
 fn cancelled_as_before(seed: u64, id: &str) -> Verdict<World> {
@@ -74,7 +94,7 @@ fn so_does_one_in_an_older_wallets_memos() {
         world.serve(0)?;
         world.rob_behind_a_gap("rent")
     };
-    assert_needs("wallet-keeps-a-late-ending", Promise::W2, story, has_ended(Unpaid::Cancelled));
+    assert_needs("wallet-keeps-a-late-ending", Promise::W3, story, has_ended(Unpaid::Cancelled));
 }
 
 #[test]

@@ -20,9 +20,10 @@ fn a_thief_ends_no_id_through_an_adopted_book_once_the_key_has_changed() {
             let body = Link::new(own, own, note).into_body(of.head, <_>::default(), vec![], vec![]);
             assert!(world.run_now(&witnessed(body, [key("thief", 0).public()]))?);
             world.serve(1)?;
+            assert!(is_saved(&world.look(1, "rent")?));
             world.pay(1, "rent", MAIN)
         };
-        assert_needs("wallet-adopts-later-links", Promise::W2, story, is_saved);
+        assert_needs("wallet-adopts-later-links", Promise::W3, story, is_saved);
     }
 }
 
