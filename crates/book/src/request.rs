@@ -17,7 +17,7 @@ pub struct Request {
     pub valid_until: Option<u64>,
     /// A new withdrawal may share a list with others.
     pub is_bulk: bool,
-    /// It takes no id, whatever its action.
+    /// It takes no id, whatever its action, and its date and order count for no other request.
     pub only_asks: bool,
 }
 

@@ -7,6 +7,7 @@ use headwater_client::service::{Order, OrderStatus, WalletService};
 use headwater_devnet::MemberId;
 use headwater_files::read_key;
 use headwater_format::{Link, Output};
+use headwater_http::Token;
 use headwater_wallet::Time;
 use headwater_wallet::engine::{IdHash, Note, Unpaid};
 use reqwest::Method;
@@ -104,7 +105,26 @@ async fn a_failure_that_another_journal_told_stands_in_the_next_head() {
     link_as_thief(&firm, NEXT, Note::Unpaid(IdHash::of("water"), Unpaid::Cancelled)).await;
 
     let after = |home: &Path| _ = run(home, "wallet init --after ../first/journal");
-    let next = firm.serve("next", &config, after).await;
+    let strangers = [
+        json!({ "file": "../reader", "scope": "read" }),
+        json!({ "file": "../shop", "scope": "pay", "accounts": [firm.account], "id_prefix": "shop:" }),
+    ];
+    config["api"]["tokens"].as_array_mut().unwrap().extend(strangers);
+    let token = |name| Token::create(&firm.folder.path().join(name)).unwrap();
+    let strangers = ["reader", "shop"].map(token);
+    let mut next = firm.serve("next", &config, after).await;
+    assert_eq!(look(&next, "rent", before).await, "head_settled");
+    // Neither a date nor an order counts that comes with a token which could not have made the id.
+    let (own, now) = (next.token.clone(), Time::now());
+    for stranger in strangers {
+        next.token = stranger.secret().into();
+        let loot = json!({ "id": "rent", "to": firm.net.address(NEXT), "amount": "1" });
+        next.call(Method::POST, "/v1/payments", &loot).await;
+        for (method, path) in [(Method::GET, "rent"), (Method::POST, "rent/cancel")] {
+            next.call(method, &format!("/v1/payments/{path}?created_at={now}"), &Value::Null).await;
+        }
+    }
+    next.token = own;
     for id in ["rent", "water"] {
         assert_eq!(look(&next, id, None).await, "pruned");
         assert_eq!(send_dated(&next, id, None).await["error"]["code"], "pruned");

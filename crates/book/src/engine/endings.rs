@@ -62,6 +62,19 @@ impl<R: Rows> Engine<R> {
         Ok(self.reply(record, finding))
     }
 
+    /// The same reply, for a claim that nobody else is to be answered by.
+    pub(super) fn suppose(
+        &mut self,
+        key: IdHash,
+        id: &str,
+        record: Record,
+        claim: Claim,
+    ) -> io::Result<Reply> {
+        let kept = if mutant("wallet-believes-any-asker") { claim } else { Claim::default() };
+        _ = self.tell(key, id, record.clone(), kept)?;
+        self.judge(key, record, claim).map(|(record, finding)| self.reply(record, finding))
+    }
+
     /// An ending that only a date could confirm is listed with no id, as it may not be that id's.
     pub(super) fn as_listed(
         &self,
@@ -119,10 +132,10 @@ impl<R: Rows> Engine<R> {
             && claim.created_at_ms.is_none()
             && self.cache.created_at_ms(key)?.is_none();
         let refusal = match record.doubted_until_ms.and(self.doubt(None)) {
-            // Nearly all such payments are the firm's own. Only a cancellation asks for `stopped`.
+            // Nearly all such endings are the firm's own. Only a cancellation asks for `stopped`.
             Some(gone) => {
                 let is_cancellation = claim.binds && claim.order.is_none();
-                (record.is_paid() && record.id.is_none() && !is_cancellation).then_some(gone)
+                (!record.is_stopped() && record.id.is_none() && !is_cancellation).then_some(gone)
             }
             None if record.head.is_some() || record.ending == FAILED => None,
             None if record.is_stopped() && record.id.is_some() => None,

@@ -53,7 +53,10 @@ impl<R: Rows> Engine<R> {
                     let order =
                         then.as_ref().filter(|it| record.pays(it)).or(request.action.order());
                     let claim = Claim { order, created_at_ms, binds: !request.is_look() };
-                    self.tell(key, &request.id, record, claim)?
+                    match request.only_asks {
+                        true => self.suppose(key, &request.id, record, claim)?,
+                        false => self.tell(key, &request.id, record, claim)?,
+                    }
                 }
                 false => Err(self.refusal_to_wait()),
             }

@@ -8,6 +8,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, extract::State};
 use headwater_book::{Action, Kind, Order, Refusal, Reply, Request};
 use headwater_client::api::{ApiError, ErrorCode, WaitQuery};
+use headwater_http::Scope;
 use headwater_http::access::Grant;
 use headwater_http::extract::{self, Body, Path, Query};
 use headwater_http::problem::{Problem, Result};
@@ -89,10 +90,19 @@ async fn cancel(
         let reply = service.settle(&grant, std::slice::from_ref(&look), Instant::now()).await?;
         let is_unknown = matches!(reply[0], Err(Refusal::NotFound | Refusal::HistoryGone { .. }));
         if !(is_unknown && grant.may_create(&id.0)) {
-            service.show(&grant, &look, reply[0].clone())?;
+            let shown = service.show(&grant, &look, reply[0].clone())?;
+            if reply[0]
+                .as_ref()
+                .is_ok_and(|it| !matches!(it.state, headwater_book::State::Pending(_)))
+                && !grant.may_create(&id.0)
+            {
+                return Ok(Json(shown));
+            }
         }
     }
-    service.take(&grant, query.request(id, Action::Cancel), query.wait_ms).await
+    let mut request = query.request(id, Action::Cancel);
+    request.created_at_ms.take_if(|_| !grant.may_create(&request.id));
+    service.take(&grant, request, query.wait_ms).await
 }
 
 /// One bad order refuses the whole batch. After that, each has an outcome of its own.
@@ -295,7 +305,11 @@ impl ServiceState {
     ) -> Result<Vec<Reply>> {
         let mut replies = vec![Err(Refusal::CatchingUp); requests.len()];
         let mut open: Vec<_> = (0..requests.len()).collect();
-        let allowed = |request: &Request| match self.may_create(grant, request) {
+        // A false date could confirm a thief's ending, so the journal keeps only that of one who may order the id.
+        let may_date = |id: &str| grant.require(Scope::Pay).is_ok() && grant.may_create(id);
+        let allowed = |request: &Request| match self.may_create(grant, request)
+            && (request.action != Action::Look || may_date(&request.id))
+        {
             true => request.clone(),
             false => request.to_look(),
         };

@@ -128,7 +128,7 @@ fn a_payment_is_confirmed_for_good_by_its_order_its_date_or_the_partner() -> Ver
     let worlds: [fn() -> Verdict<World>; 2] = [behind_a_gap, || World::after_failing(0, 0, "old")];
     let ways: [fn(&mut World) -> Verdict; 3] = [
         |world| {
-            let order = world.order_for(1, "rent", MAIN).to_look();
+            let order = world.order_for(1, "rent", MAIN);
             world.request(1, Request { created_at_ms: None, ..order }).map(drop)
         },
         |world| world.look_with_date(1, "rent").map(drop),
@@ -153,6 +153,20 @@ fn a_payment_is_confirmed_for_good_by_its_order_its_date_or_the_partner() -> Ver
         assert_eq!(world.last_listed(1), (Some("rent".into()), paid));
     }
     Ok(())
+}
+
+#[test]
+fn a_stranger_confirms_nothing_by_asking_with_a_new_date() {
+    let story = |seed| {
+        let mut world = World::after_failing(seed, 1, "rent")?;
+        world.pay_as_thief("rent")?;
+        world.serve(0)?;
+        let look = Request::new("rent".into(), Action::Look).to_look();
+        let look = Request { created_at_ms: Some(world.wall_ms()), ..look };
+        assert!(is_saved(&world.engine(0).request(look).unwrap()));
+        world.look_with_date(0, "rent")
+    };
+    assert_needs("wallet-believes-any-asker", Promise::W2, story, has_ended(Unpaid::Settled));
 }
 
 fn assert_failure_stays(rob: impl Fn(&mut World) -> Verdict) {
