@@ -25,3 +25,10 @@ Recording it would let a token that only reads use up ids. So the service now sa
 An ending that only another wallet's journal has is still lost, as `init --after` takes one journal. Taking several would mend that, but not for a journal that is lost.
 
 [A later entry](what-only-a-journal-knew.md) replaces the first rule, and takes up the open cases.
+
+## A body that was held back
+
+A token was checked only when a request's headers came, and the body may follow up to 10 s later. So a thief who kept such requests open could choose and place an order after its token had been taken away.
+Reading found it, and `an_order_whose_body_is_held_back_does_not_outlast_its_token` got a 200.
+
+**A token must still be good when the whole request has come.** Nodes and wallets check it again at the body's end. A wallet also reads a customer's body before its book, because another wallet can take a token away too.

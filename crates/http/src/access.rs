@@ -101,6 +101,23 @@ impl Access {
     }
 }
 
+/// A request's token, as it was when the headers came.
+#[derive(Clone)]
+pub(crate) struct Admitted {
+    access: Access,
+    grant: Arc<Grant>,
+}
+
+impl Admitted {
+    pub fn require_unchanged(&self) -> Result<()> {
+        let Self { access, grant } = self;
+        if is_current(grant, &access.0.borrow()) || access.issued(grant.token).is_some() {
+            return Ok(());
+        }
+        Err(Problem::new(ErrorCode::Busy, "this token has changed meanwhile: ask again"))
+    }
+}
+
 fn is_current(grant: &Arc<Grant>, all: &Grants) -> bool {
     all.get(&grant.token).is_some_and(|current| Arc::ptr_eq(current, grant))
 }
@@ -225,11 +242,13 @@ async fn admit(
     }
     grant.requests.check().map_err(|_| Problem::rate_limited("requests_per_s"))?;
     request.extensions_mut().insert(grant.clone());
+    let admitted = Admitted { access, grant };
+    request.extensions_mut().insert(admitted.clone());
     let is_read = request.method().is_safe();
     let response = next.run(request).await;
     // A long poll must not show what happened after its token was taken away.
-    if is_read && !is_current(&grant, &access.0.borrow()) && access.issued(grant.token).is_none() {
-        return Err(Problem::new(ErrorCode::Busy, "a reload has changed this token: ask again"));
+    if is_read {
+        admitted.require_unchanged()?;
     }
     charge_until_read(response, &connection).await
 }

@@ -11,6 +11,7 @@ use headwater_api::{ErrorCode, MAX_LIMIT, MAX_WAIT_MS};
 use serde::de::DeserializeOwned;
 
 use crate::Connection;
+use crate::access::Admitted;
 use crate::connection::FREE_BUFFER_BYTES;
 use crate::problem::{Problem, Result};
 
@@ -81,12 +82,15 @@ async fn read_body(max_bytes: usize, request: Request) -> Result<Body> {
         share.ok_or_else(|| Problem::over_share("room for half-sent bodies"))
     });
     let _share = share.transpose()?;
+    let admitted = request.extensions().get::<Admitted>().cloned();
     // Copied as it comes: many tiny chunks would each keep a buffer alive.
     let (mut bytes, mut chunks) = (Vec::new(), request.into_body().into_data_stream());
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.ok().filter(|chunk| bytes.len() + chunk.len() <= most);
         bytes.extend_from_slice(&chunk.ok_or_else(not_whole)?);
     }
+    // Or whoever holds a body back could still choose it after losing the token.
+    admitted.iter().try_for_each(Admitted::require_unchanged)?;
     Ok(Body(bytes.into()))
 }
 

@@ -3,6 +3,8 @@
 use headwater_format::Output;
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use super::api::OPENAPI;
 use super::desk::Desk;
@@ -84,6 +86,31 @@ async fn each_has_a_balance_a_feed_and_a_statement_and_one_feed_and_webhook_cove
     let desk = Desk::new(&firm.net, firm.folder.path());
     desk.run(&format!("pay {} 11 --id by-hand --key desk.key --from {bob}", firm.payee)).unwrap();
     assert_eq!(firm.net.balance(member(1)).await.unwrap() + 4 * 7 - DEPOSIT, 11);
+}
+
+#[tokio::test]
+async fn an_order_whose_body_is_held_back_does_not_outlast_its_token() {
+    let (firm, path) = (Firm::start(FUNDS).await, "/v1/sub-accounts/7/token");
+    open(&firm, [7]).await;
+    let made = firm.call(Method::POST, path, &json!({ "scope": "pay" })).await;
+    let order = json!({ "id": made["id_prefix"], "to": firm.payee, "amount": "5" }).to_string();
+    let (token, length) = (text(&made["token"]), order.len());
+    let headers = format!(
+        "POST /v1/payments HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {length}\r\nExpect: 100-continue\r\n\r\n"
+    );
+    let address = firm.url.lock().unwrap().replace("http://", "");
+    let (replies, mut thief) = TcpStream::connect(address).await.unwrap().into_split();
+    let mut replies = BufReader::new(replies).lines();
+    let mut next_line = async || replies.next_line().await.unwrap().unwrap();
+    thief.write_all(headers.as_bytes()).await.unwrap();
+    assert_eq!([next_line().await, next_line().await], ["HTTP/1.1 100 Continue", ""]);
+
+    assert_eq!(firm.call(Method::DELETE, path, &Value::Null).await["sub"], 7);
+    thief.write_all(order.as_bytes()).await.unwrap();
+    // On a slow machine, the wallet may have stopped waiting for the body.
+    let status = next_line().await;
+    assert!(status.contains(" 503 ") || status.contains(" 408 "), "{status}");
 }
 
 #[tokio::test]

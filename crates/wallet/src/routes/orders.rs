@@ -23,7 +23,7 @@ use crate::{Time, explain_refusal};
 
 const MAX_BATCH: usize = 10_000;
 /// Holds that many orders with the longest fields.
-const MAX_BATCH_BYTES: usize = 8 << 20;
+pub const MAX_BATCH_BYTES: usize = 8 << 20;
 const DEFAULT_WAIT_MS: u64 = 10_000;
 /// A whole batch needs a list of its accounts' entries, however soon its caller wants a reply.
 const WHOLE_PATIENCE: Duration = Duration::from_secs(10);

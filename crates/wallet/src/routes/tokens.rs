@@ -10,10 +10,12 @@ use headwater_book::{Action, Refusal};
 use headwater_client::api::ErrorCode;
 use headwater_format::Address;
 use headwater_http::access::Grant;
+use headwater_http::extract::Body;
 use headwater_http::problem::{Problem, Result};
 use headwater_http::{Scope, TokenId};
 use tokio::time::Instant;
 
+use super::orders::MAX_BATCH_BYTES;
 use super::sub_accounts::change;
 use super::{Caller, ServiceState, Shared, unreadable};
 use crate::explain_refusal;
@@ -27,12 +29,15 @@ pub async fn refuse_replaced(
     request: Request,
 ) -> Result<Request> {
     let Some(made) = service.sub_accounts.origin(&grant) else { return Ok(request) };
+    // The body comes first, as another wallet may take the token away while that is held back.
+    let (parts, body) = request.into_parts();
+    let Body(body) = Body::up_to(MAX_BATCH_BYTES, Request::from_parts(parts.clone(), body)).await?;
     let is_newest = match service.read_book(PATIENCE).await? {
         true => service.inspect(move |it| made.is_newest(it)).await?.map_err(unreadable)?,
         false => Err(Refusal::CatchingUp),
     };
     let why = match is_newest {
-        Ok(true) => return Ok(request),
+        Ok(true) => return Ok(Request::from_parts(parts, body.into())),
         Ok(false) => "this token has been taken away",
         Err(Refusal::Settled) => "this token has ended, as its head has settled: ask for a new one",
         Err(Refusal::HistoryGone { .. }) => {
