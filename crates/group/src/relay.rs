@@ -55,7 +55,9 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(tuning: &Tuning) -> Self {
-        let heavy_bytes = tuning.inline_transfers.saturating_mul(TRANSFER_BYTES);
+        let heavy_bytes = tuning
+            .inline_transfers
+            .saturating_mul(TRANSFER_BYTES << u8::from(headwater_head::trial('h')));
         Self {
             heavy_bytes,
             far: Seat::BOTH[1],
