@@ -55,9 +55,7 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(tuning: &Tuning) -> Self {
-        let heavy_bytes = tuning
-            .inline_transfers
-            .saturating_mul(TRANSFER_BYTES << u8::from(headwater_head::trial('h')));
+        let heavy_bytes = tuning.inline_transfers.saturating_mul(TRANSFER_BYTES);
         Self {
             heavy_bytes,
             far: Seat::BOTH[1],

@@ -66,9 +66,3 @@ pub use sync::call_link;
 pub use sync::{FIRST_JOINER, Held, Mate, Target, called_on};
 pub use timing::{CALL_US, RECONNECT_US, STUCK_US, backed_off_us};
 pub use wire::{BadMessage, encode_slice};
-
-pub fn trial(letter: char) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("GROUP_TRIAL").unwrap_or_default());
-    ON.contains(letter)
-}

@@ -128,9 +128,6 @@ impl Admission {
         let (count, shortest) =
             waits.fold((0, Duration::ZERO), |all, it| (all.0 + 1, it.max(all.1)));
         let mut queue = (count > 0).then(|| self.queue())?;
-        if headwater_head::trial('a') && queue.rate == 0.0 {
-            return Some(shortest);
-        }
         let turn = Duration::from_secs_f64(
             f64::from(count) / (OVERBOOKING * queue.rate.max(LEAST_QUEUE as f64)),
         );

@@ -266,7 +266,7 @@ impl Intake {
         replies.questions.extend(is_over.then(|| self.logged.give_up()).into_iter().flatten());
         self.resends.answer(std::mem::take(&mut replies.answers), out);
         self.review(progress, evidence, out);
-        self.refuse_early(if crate::trial('e') { 4 * wait_us } else { wait_us }, &mut replies, out);
+        self.refuse_early(wait_us, &mut replies, out);
         self.reply(replies, evidence, out);
         self.screen_again(self.identity.tuning.longest_silence_us(), evidence, out);
     }

@@ -23,8 +23,7 @@ use crate::timing::{CHORES_GAP_US, QUIET_US, STALL_US};
 impl Keeper {
     /// If not, the member wakes when they are. One that does not vote has no steps to spare.
     pub fn are_chores_due(&mut self) -> bool {
-        (!self.life.may_vote() && !(crate::trial('r') && self.executor.executed() > 200))
-            || self.out.reached_or_wake(self.chores_due_us)
+        !self.life.may_vote() || self.out.reached_or_wake(self.chores_due_us)
     }
 
     pub fn on_chores_done(&mut self) {

@@ -49,7 +49,6 @@ pub(super) struct Follower {
     log_reading: LogReading,
     pub has_new_facts: bool,
     knows_pending: bool,
-    ran_us: u64,
 }
 
 /// How it goes with reading back rounds that the group no longer has in memory.
@@ -111,13 +110,7 @@ impl Member {
             self.keeper.amending.copy(log.facts());
             self.keeper.executor.learn_manifest();
         }
-        let is_resting = crate::trial('r')
-            && reached.is_some_and(|it| it < log.certified())
-            && !self.keeper.out.reached_or_wake(follower.ran_us + 10_000);
-        if let Some(reached) = reached.filter(|_| !is_resting) {
-            if reached < log.certified() {
-                follower.ran_us = now.mono_us;
-            }
+        if let Some(reached) = reached {
             let last = log.certified().min(log.next_certified(reached + ROUNDS_PER_POLL));
             match log.rounds(reached + 1..=last) {
                 Some(rounds) if rounds.is_empty() => self.run_chosen_if_certified(reached, log),
