@@ -30,7 +30,7 @@ pub(crate) struct Amending {
     has_fuel: bool,
     logged: Option<Vec<u8>>,
     deposits: OwnDeposits,
-    was_exposed: bool,
+    pub was_exposed: bool,
     /// The newest edition on the ledger when this process first saw that.
     first_seen: Option<u32>,
     /// A joiner's finding in the records with this root.

@@ -8,6 +8,7 @@ use headwater_mutants::mutant;
 use headwater_state::{Checked, Excerpt, State};
 use headwater_store::Horizon;
 
+use crate::amending::Amending;
 use crate::executor::Executor;
 use crate::jobs::open_rounds::Unmade;
 use crate::jobs::state::SharedState;
@@ -27,6 +28,8 @@ pub(crate) struct Evidence<'a> {
     pub is_state_current: bool,
     /// Every member has signed a header of version 3, so none would reject its new bytes.
     pub is_upgraded: bool,
+    /// The others could still sign without this member, so it can vouch for no snapshot.
+    pub is_exposed: bool,
     /// The state is the one on which the head finally settled.
     is_state_final: bool,
 }
@@ -37,6 +40,7 @@ impl<'a> Evidence<'a> {
         life: &Lifecycle,
         votes: &Votes,
         ledger: &LedgerView,
+        amending: &Amending,
     ) -> Self {
         let saved = votes.holds().told().min(ledger.last_snapshot());
         let last = ledger.final_certificate();
@@ -50,15 +54,14 @@ impl<'a> Evidence<'a> {
                 .best()
                 .is_some_and(|it| it.header.version_number() > 2)
                 || mutant("take-new-bytes-at-once"),
+            is_exposed: amending.was_exposed,
             is_state_final: executor.is_idle()
                 && last.is_some_and(|last| executor.header() == Some(&last.header)),
         }
     }
 
     pub fn with_state(self, state: Option<&SharedState>) -> Evidence<'_> {
-        let Self { horizon, final_height, is_state_current, is_upgraded, is_state_final, .. } =
-            self;
-        Evidence { state, horizon, final_height, is_state_current, is_upgraded, is_state_final }
+        Evidence { state, ..self }
     }
 
     /// What to judge these transfers by. None while the state is being loaded.

@@ -235,10 +235,11 @@ async fn send_snapshots(app: &App, follow: Follow, frames: &mpsc::Sender<Message
         Some(after) => after.saturating_add(1),
         None => pass_barrier(app).await?,
     };
-    let mut saved = app.backend.saved.clone();
+    let (mut saved, mut is_exposed) = (app.backend.saved.clone(), app.backend.is_exposed.clone());
     while let Ok(room) = frames.reserve().await {
         let newest = saved.wait_for(|saved| *saved >= first_unsent).await.map(|saved| *saved);
         let newest = newest.map_err(|_| Problem::stopping())?;
+        is_exposed.wait_for(|it| !it).await.map_err(|_| Problem::stopping())?;
         let Snapshots { certificates, next } = if follow.newest_only || first_unsent == newest {
             let certificate = app.find_certificate(newest).await?;
             Snapshots { certificates: certificate.into_iter().collect(), next: newest }

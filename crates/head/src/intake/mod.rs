@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use headwater_format::limits::MAX_TRANSFER_BYTES;
 use headwater_format::{Answer, Invalid, Refusal};
+use headwater_mutants::mutant;
 use headwater_state::Checked;
 use headwater_step::{MAX_OPEN_WEIGHT, RoundSize};
 use headwater_store::Summary;
@@ -144,7 +145,12 @@ impl Intake {
         }
     }
 
-    fn reply(&mut self, replies: Replies, evidence: Evidence, out: &mut Outbox) {
+    fn reply(&mut self, mut replies: Replies, evidence: Evidence, out: &mut Outbox) {
+        if evidence.is_exposed && !mutant("tell-history-while-exposed") {
+            let untaken =
+                replies.questions.extract_if(.., |it| it.1.without_history() != Answer::Unknown);
+            replies.answers.extend(untaken.map(|it| (it.0, Answer::Refused(Refusal::Amending))));
+        }
         out.answer(replies.answers);
         self.verdicts.ask_all(Asker::Clients, replies.questions, evidence, out);
     }
@@ -177,8 +183,10 @@ impl Intake {
         replies: &mut Replies,
         out: &mut Outbox,
     ) {
-        if candidates.is_empty() {
-            return;
+        // They may have come before the member knew that it is exposed.
+        if candidates.is_empty() || (evidence.is_exposed && !mutant("judge-while-exposed")) {
+            let refused = |it: &Candidate| (it.ticket, Answer::Refused(Refusal::Amending));
+            return replies.answers.extend(candidates.iter().map(refused));
         }
         let excerpt =
             evidence.excerpt(&candidates.iter().map(|it| &it.checked).collect::<Vec<_>>());

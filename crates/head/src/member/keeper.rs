@@ -240,7 +240,8 @@ impl Keeper {
 
     /// With no `lanes` it takes no transfer, and only answers from history.
     pub fn run_intake(&mut self, lanes: Option<&mut Lanes>) {
-        let evidence = Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger);
+        let evidence =
+            Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger, &self.amending);
         let out = &mut self.out;
         let gives_up = self.ledger.give_up_at_us().is_some_and(|at_us| out.reached_or_wake(at_us));
         let saved_us = self.votes.holds().saved_us();
@@ -255,7 +256,13 @@ impl Keeper {
     pub fn reads(&mut self) -> (&mut Reads, Sources<'_>, &mut Outbox) {
         let is_stale = mutant("read-what-is-saved");
         let sources = Sources {
-            evidence: Evidence::new(&self.executor, &self.life, &self.votes, &self.ledger),
+            evidence: Evidence::new(
+                &self.executor,
+                &self.life,
+                &self.votes,
+                &self.ledger,
+                &self.amending,
+            ),
             executed: if is_stale { self.votes.holds().saved() } else { self.executor.executed() },
             holds: self.votes.holds().told_set(),
             promised: self.intake.promised(),

@@ -25,11 +25,19 @@ pub struct Clients {
     open: BTreeMap<TransferId, Open>,
     /// By ticket.
     sent: Vec<TransferId>,
+    /// A payee may send it to its own firm, to hear that it is saved.
+    last_paid: Option<Transfer>,
     pub saved_in: BTreeMap<TransferId, u64>,
     /// By firm, the highest snapshot that it has answered for.
     pub answered_for: BTreeMap<usize, u64>,
     /// The firms that have refused a transfer, or kept one waiting.
     pub unhelpful: Vec<usize>,
+}
+
+fn submit(transfer: &Transfer, firm: usize, sent: &mut Vec<TransferId>, world: &mut World) {
+    let transfers = vec![(sent.len() as Ticket, encode(transfer).into())];
+    world.tell(firm, Event::Submit { transfers, sender: Sender::default() });
+    sent.push(transfer.id());
 }
 
 impl Clients {
@@ -48,6 +56,11 @@ impl Clients {
         }
     }
 
+    pub fn pay_at(&mut self, firm: usize, world: &mut World) {
+        self.begin_payment(world);
+        self.open.values().for_each(|it| submit(&it.transfer, firm, &mut self.sent, world));
+    }
+
     pub fn run(&mut self, world: &mut World) -> Verdict {
         let now_us = world.now().mono_us;
         for (firm, ticket, answer) in std::mem::take(&mut world.answers) {
@@ -62,8 +75,10 @@ impl Clients {
                     );
                     let highest = self.answered_for.entry(firm).or_default();
                     *highest = snapshot.max(*highest);
-                    let paid = self.open.remove(&id);
-                    self.coins.extend(paid.map(|it| (EntryId::of_output(id, 0), it.payee)));
+                    if let Some(Open { transfer, payee, .. }) = self.open.remove(&id) {
+                        self.coins.push((EntryId::of_output(id, 0), payee));
+                        self.last_paid = Some(transfer).filter(|_| payee == super::JOINER);
+                    }
                 }
                 Answer::Rejected(why) => {
                     require!(P4, world.sole_guard.is_some(), "firm {firm} rejected {id:?}: {why}");
@@ -75,11 +90,12 @@ impl Clients {
                 }
             }
         }
-        for (id, open) in self.open.iter_mut().filter(|(_, it)| it.due_us <= now_us) {
-            let transfers = vec![(self.sent.len() as Ticket, encode(&open.transfer).into())];
+        if let Some(transfer) = self.last_paid.take() {
+            submit(&transfer, super::JOINER, &mut self.sent, world);
+        }
+        for open in self.open.values_mut().filter(|it| it.due_us <= now_us) {
             let firm = world.dice.index(world.firms.len());
-            world.tell(firm, Event::Submit { transfers, sender: Sender::default() });
-            self.sent.push(*id);
+            submit(&open.transfer, firm, &mut self.sent, world);
             open.due_us = now_us + if world.firms[firm].process.is_some() { RESEND_US } else { 0 };
         }
         Ok(())

@@ -206,7 +206,15 @@ impl Story {
                 "checkpoint fetched",
             );
         }
-        self.clients.run(world)
+        self.clients.run(world)?;
+        let may_vouch = self.step() == RETIRED || self.is_settled();
+        let has_vouched = self.clients.answered_for.contains_key(&JOINER);
+        require!(
+            P1,
+            may_vouch || !has_vouched,
+            "the joiner said `saved` while others could undo it"
+        );
+        Ok(())
     }
 
     fn run_us(&mut self, duration_us: u64) -> Verdict {
@@ -225,7 +233,9 @@ impl Story {
 
     fn suffer(&mut self) -> Verdict {
         self.has_had_faults = true;
-        let firm = self.world.dice.index(self.world.firms.len());
+        let (firms, is_retiring) = (self.world.firms.len(), self.step() == RETIRED - 1);
+        let dice = &mut self.world.dice;
+        let firm = if is_retiring && dice.percent(50) { firms - 1 } else { dice.index(firms) };
         match self.world.dice.index(5) {
             0 => self.roll_back(),
             1 => {
@@ -249,6 +259,11 @@ impl Story {
                 })?;
                 self.world.lose_power(firm);
                 self.world.firms[firm].disk = copy;
+                if firm == JOINER {
+                    // It cannot know yet how far the amendment is.
+                    self.world.start(firm);
+                    self.clients.pay_at(firm, &mut self.world);
+                }
             }
             _ => self.world.lose_power(firm),
         }

@@ -35,6 +35,8 @@ fn each_rule_of_a_members_turn_is_missed_without_it() {
         "heed-former-keys",
         "keep-the-last-header-back",
         "take-transfers-while-exposed",
+        "judge-while-exposed",
+        "tell-history-while-exposed",
     ] {
         let fails = |&seed: &u64| {
             !matches!(with_mutant(rule, || simulate_members(seed).verdict), Some(Ok(())))
