@@ -73,6 +73,22 @@ impl<R: Rows> Engine<R> {
 
     pub(super) fn is_contested(&self, record: &Record) -> bool {
         record.rivals.iter().any(|it| self.contests(it, record))
+            || (record.head.is_some()
+                && record.doubted_until_ms.is_some()
+                && !self.is_inherited(record))
+    }
+
+    /// Whether its source was the wallet's already in an earlier head. Anyone could have ended the id at an
+    /// address of its own there, which a thief adopts here.
+    pub(super) fn is_inherited(&self, record: &Record) -> bool {
+        let is_root = |source: Source, progress: &Progress| {
+            let Some(Scope { head, account }) = source.scope() else { return false };
+            let here = self.sources.get(Source::Memos(self.scope(account)));
+            head != self.head() && (progress.is_listed || here.is_some_and(|it| it.is_listed))
+        };
+        let is_reached = |(source, _)| self.sources.is_reached(source, is_root, |_| true);
+        self.sources.at(record.spot).is_none_or(is_reached)
+            || mutant("wallet-inherits-from-strangers")
     }
 
     /// Whether either ending could be a thief's, whatever the id's date. A link may have come just before

@@ -170,12 +170,9 @@ impl<R: Rows> Engine<R> {
     /// A rival that was read later may have been in the book before this link, or in the wallet's last head.
     fn first_ending(&self, record: Record) -> Record {
         let is_of_last_head = |it: &Record| {
-            it.head.is_some()
-                && record.head.is_none()
-                && self
-                    .sources
-                    .at(it.spot)
-                    .is_some_and(|it| it.1.is_listed || self.is_own_book(it.0))
+            record.head.is_none()
+                && it.head.is_some()
+                && (it.ending == record.ending || self.is_inherited(it))
         };
         let is_earlier = |it: &Record| {
             (self.sources.is_before(it.spot, record.spot) || is_of_last_head(it))

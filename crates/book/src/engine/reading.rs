@@ -322,6 +322,9 @@ impl<R: Rows> Engine<R> {
         // Its writer may have been a thief, who knew of an earlier ending.
         record.doubted_until_ms = match record.origin {
             _ if record.is_paid() && mutant("wallet-believes-payments-after-a-gap") => None,
+            Origin::Memo { .. } if record.head.is_some() && !self.is_inherited(&record) => {
+                Some(u64::MAX)
+            }
             Origin::Memo { rank, .. } => {
                 (rank >= LATE_RANK || self.may_lack_sweep(source)).then_some(u64::MAX)
             }

@@ -40,6 +40,8 @@ pub struct Invoice {
     pub forged: Option<bool>,
     /// A thief has ended it again in a book that had yet to adopt its first ending.
     pub is_contested: bool,
+    /// Where an older wallet was to end it.
+    pub memo_at: Option<Address>,
     /// The thief's payments under this id.
     pub loot: Vec<TransferId>,
     /// When the address had been swept away at which a thief wrote a memo for it.
@@ -365,6 +367,13 @@ impl World {
         // Without that sweep, a thief's memo looks like the firm's, whatever the id's date.
         let lacks_sweep =
             self.invoices.all[id].forged_after_ms.is_some_and(|it| self.lacks(wallet, Some(it)));
+        // So does the firm's own of the last head, at an address that only this head's book calls a former one.
+        let (invoice, asked) = (&self.invoices.all[id], &self.wallets[wallet]);
+        let is_unlisted = self.last_head.is_some()
+            && self.first_disk.is_none()
+            && invoice.memo_at.is_some_and(|at| {
+                asked.signers.iter().all(|it| it.address != at && !it.formers.contains(&at))
+            });
         let named = self.invoices.all[id].orders[0].takes.as_deref().copied();
         let open = named.and_then(|it| self.head.offer(it.entry));
         let Invoices { all, keeps_promises, offers, .. } = &mut self.invoices;
@@ -373,8 +382,9 @@ impl World {
             self.paths.reach_if(invoice.paid.is_some(), "wallet: an id that was paid is stopped");
             let is_first = invoice.is_stopped_first && (invoice.told.is_none() || !can_date);
             let is_ordered = invoice.paid.is_some() && request.action.order().is_some();
-            let is_due =
-                seems_old || ((lacks_sweep || invoice.is_contested) && !is_ordered) || is_first;
+            let is_due = seems_old
+                || ((lacks_sweep || is_unlisted || invoice.is_contested) && !is_ordered)
+                || is_first;
             require!(W3, is_due, "{id} is stopped for history that cannot hold it");
             invoice.is_stopped = true;
             invoice.was_in_doubt |= doubts;

@@ -190,6 +190,29 @@ fn assert_failure_stays(rob: impl Fn(&mut World) -> Verdict) {
 }
 
 #[test]
+fn a_strangers_book_of_the_last_head_that_a_thief_adopts_is_not_believed() {
+    let story = |seed| {
+        let mut world = World::scripted(seed, true)?;
+        world.invoice("rent", 5);
+        let of = Scope { head: world.head.id, account: account(2).address };
+        world.link_as_thief(of.account, Note::Unpaid(IdHash::of("rent"), Unpaid::Cancelled))?;
+        world.invoices.all.get_mut("rent").unwrap().ended_ms = None;
+        world.settle();
+        // So that the operator does not list it.
+        let planted = world.head.links.remove(&of.account).unwrap();
+        world.go_to_next_head()?;
+        world.last_head.as_mut().unwrap().0.links.insert(of.account, planted);
+        world.link_as_thief(world.address(MAIN), Note::Book { of, last: None })?;
+        let invoice = world.invoices.all.get_mut("rent").unwrap();
+        invoice.is_contested = true;
+        invoice.end_in(&world.head);
+        world.serve(0)?;
+        world.pay(0, "rent", MAIN)
+    };
+    assert_needs("wallet-inherits-from-strangers", Promise::W2, story, has_ended(Unpaid::Stopped));
+}
+
+#[test]
 fn another_journals_failure_stands_against_a_thiefs_payment() {
     assert_failure_stays(|world| world.pay_as_thief("rent"));
 }
