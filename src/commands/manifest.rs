@@ -154,7 +154,7 @@ pub fn show(manifest: &Manifest, out: Output) -> Result<()> {
         writeln!(text, "member {member:<5} head  {}", keys.head)?;
         writeln!(text, "{:12} fuel  {}\n{:12} funds {}", "", keys.fuel, "", keys.funds)?;
     }
-    text += "Before anyone deposits, compare the whole fingerprint with every other firm.";
+    text += "Before you deposit or approve, compare the whole fingerprint with every other firm.";
     let value = json!({
         "fingerprint": fingerprint, "head": head, "ledger": ledger, "terms": terms, "members": members,
         "assets": manifest.assets,
