@@ -365,6 +365,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 ### Amendments and trades
 
 - [History that former members signed](bugs/former-members.md)
+- [A joiner said `saved` while the others could still undo it](bugs/a-joiner-vouched-too-early.md)
 - [Offers after the settlement](bugs/offers-after-the-settlement.md)
 - [One member made up a later manifest](bugs/a-made-up-manifest.md)
 

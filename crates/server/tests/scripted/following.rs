@@ -91,3 +91,16 @@ async fn a_cursor_before_history_is_an_error_and_not_a_gap() {
     }
     assert_eq!(client.snapshots(after(5)).await.unwrap().next, 6);
 }
+
+#[tokio::test]
+async fn a_member_that_joins_streams_nothing_until_it_is_safe() {
+    let (exposed, is_exposed) = tokio::sync::watch::channel(true);
+    let mut rig = Rig::start_with(|_| {}, |backend| backend.is_exposed = is_exposed).await;
+    (1..=2).for_each(|_| rig.log_round(true));
+    rig.saved.send_replace(2);
+    let mut stream = follow(&rig, Some(0), false).await;
+    let a_while = std::time::Duration::from_millis(500);
+    assert!(tokio::time::timeout(a_while, stream.next()).await.is_err());
+    exposed.send_replace(false);
+    assert_eq!(next_numbers(&mut stream).await, [1, 2]);
+}
