@@ -62,9 +62,10 @@ A follower easily doubles such a lull, and the rule that repeats an audition whe
 "Measure a lagging leader's processor time over three seconds too" gave 0 of 71, which is too few to tell apart. But a leader that ran for a fifth of the time then stayed for 6.3 s in one run
 on busy cores, where 1.6 s had been measured, so we took it out. A needless hand-over costs under 0.1 s on a calm head, and that node is not chosen again for slowness within 30 s.
 
-Luck was the wrong guess. A leader often sleeps until its peers answer, so on a crowded core it uses less than its fair share, while a thread that spins gets all of its own.
-The leader now also reads how long its voting thread has waited for a core. If that is over half of the time that it ran, the follower must get 80% of a core, which no crowded one gives.
+It need not be luck. A leader often sleeps until its peers answer, so on a crowded core it uses less than its fair share, while a thread that spins gets all of its own.
+The leader now also reads how long its voting thread has waited for a core. If that is over a quarter of the time, the follower must get 80% of a core, which no crowded one gives.
 The price is that a crowded leader is no longer replaced by a follower that is only less crowded.
+Our first threshold was half of the time that the thread ran, which any thread on a busy host passes. With it, a leader with a thin download stayed through two auditions at a load average of 150, though we did not trace why.
 
 ## A download that is thin only from other firms
 
@@ -75,6 +76,9 @@ We thought of going by the latest peer, which would also see a router that queue
 
 The test for "no hand-over if all three have that download" failed for another reason. A pong waited behind the peer's other messages, so the path seemed cut, and a follower's empty link reached the peer at once.
 The simulated group changed its leader every 3 s. A pong now gets three times the measured queue longer, and 2 s at most.
+
+With real processes at 8,000/s and 10 Mbit/s from peers (`uplinks.py --spare-mates --download`), one audition brought a new leader after 1.4 and 1.2 s, at a load average near 70. With the final threshold, and near 90, it took 1.5 and 2.9 s.
+The build before also got one after 1.2 s, as the path seemed cut, and then two more.
 
 ## What is left
 

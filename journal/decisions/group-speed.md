@@ -106,3 +106,36 @@ saved 192,000/s, and two groups as much as 309,000. A leader's upload, which car
 
 A saturated disk also caused hand-overs for a slow disk, four in one run with faults. "Judge a leader's disk by its followers' worst recent pace" was meant to prevent
 them, but without faults neither rule caused one in two runs each, so it was removed.
+
+## Every fault, in releases up to 0.7.0
+
+Longest waits in ms, with 2 million entries. Audits were clean, and no fault caused refusals.
+The first column has runs of `workloads/failover.toml` on 48, 13 and 9 machines of 8 cores; only the last is of release 0.6.0, and none of a later one. The others span three runs on one 32-core machine.
+
+| Fault | Goal | 16 members, 20,000/s | 16 in memory, 10,000/s | 8 in memory, 20,000/s | 5 on disk, 20,000/s |
+|---|---|---|---|---|---|
+| Leader killed | 500 | 254, 343, **594** | 98–146 | 86–100 | 85–123 |
+| Frozen | 500 | 371, 416, **693** | 254–286 | 264–276 | 254–303 |
+| Cut off | 500 | 359, 497, 493 | 266–326 | 264–288 | 250–284 |
+| Power loss | 500 | 195, 239, 340 | 98–202 | 87–112 | 85–141 |
+| Disk emptied | 500 | 367, 323, 301 | 91–118 | 89–103 | 81–136 |
+| Destroyed | 500 | 201, 239, 291 | 103–146 | 82–94 | 84–102 |
+| Syncs take 200 ms | 1,000 | 546, 541, 736 | 389–465 | 346–387 | 352–416 |
+| Three leaders killed | 750 | 277, 374, 453 | 155–198 | 133–167 | 121–174 |
+| Hand-over | usual + 50 | **134**, **156**, **304** | 81–**107** | 37–67 | 33–44 |
+| Follower frozen | usual + 50 | 75, **306**, **254** | 58–87 | 36–51 | 40–54 |
+| Follower on an old disk | usual + 50 | 87, **292**, **264** | 69–93 | 33–44 | 57–73 |
+| Follower replaced | usual + 50 | | 67–80 | 36–41 | 45–71 |
+| Usual | | 65, 102, 191 | 40–49 | 32–36 | 32–43 |
+
+| Also | Result |
+|---|---|
+| 8 members offered 150,000/s, saving 83,000–97,000 | No election |
+| 48 machines offered 130,000/s | About 90,000/s, in bursts: far below [lone members](../../docs/performance.md) |
+| Idle, 3 members on a busy host | No writes. Under 0.6% of a core at a leader and 0.4% at a follower, in a `quick` build of 0.7.0; 0.6.0 took 0.45% and 0.3% |
+
+Eight groups write 600 MB/s. That machine's disk sustains 415, and waits then reach tens of seconds.
+
+```sh
+TMPDIR=/dev/shm scripts/failover.py target/release/headwater --members 8 --gap 5 --bench=--member-cores=4
+```

@@ -37,6 +37,8 @@ const AUDITION_PINGS: u64 = AUDITION_US / LAG_PING_US;
 const AUDITION_CALLS: u64 = 5;
 /// A thread that gets this share of the time has a core to itself, as even an idle machine takes some.
 pub const CORE_PERCENT: u64 = 80;
+/// One that waits for a core for this share of the time is short of that, and not of its link.
+const CROWDED_PERCENT: u64 = 25;
 
 /// What a process has used since it started.
 #[derive(Debug, Clone, Copy, Default)]
@@ -166,8 +168,9 @@ impl Lag {
         let (sent_bytes, since_us) = self.sent[0];
         let lately = now.sent_bytes.saturating_sub(sent_bytes) * WORK_FACTOR * AUDITION_US
             / (now_us - since_us).max(1);
+        let queued_us = now.queued_us.saturating_sub(then.queued_us);
         // On a crowded core, a thread that spins gets more than one that sleeps, and is no better off.
-        let is_crowded = 2 * scaled(|it| it.queued_us) > scaled(|it| it.voting_thread_us);
+        let is_crowded = 100 * queued_us > CROWDED_PERCENT * (now_us - then_us);
         let least_us = if is_crowded { AUDITION_US * CORE_PERCENT / 100 } else { 0 };
         let work = Work {
             processor_us: scaled(|it| it.processor_us).max(least_us),
@@ -289,7 +292,7 @@ mod tests {
 
     #[test]
     fn only_a_follower_with_a_free_core_beats_a_leader_on_a_crowded_one() {
-        for (queued_percent, needed_percent) in [(1, 20), (30, CORE_PERCENT)] {
+        for (queued_percent, needed_percent) in [(20, 20), (30, CORE_PERCENT)] {
             let asked = auditions(|period| {
                 let share = |percent| period * LAG_PERIOD_US * percent / 100;
                 let (processor_us, queued_us) = (share(10), share(queued_percent));
