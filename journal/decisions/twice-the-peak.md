@@ -91,6 +91,30 @@ An overload adds about 110 MiB to what 90% of the peak takes. We had guessed tha
 
 The last row mixes two changes. The log's thread took the same time with both, so we blame the page faults. **Neither was kept:** 8% of the peak is too much for 45 MiB, and the goal of 512 would still be missed.
 
+## Settings that gain nothing
+
+`358fe5b7` ran on the quiet Zen 3 with one setting changed at a time, once each, for 4 or 5 s. The switches were not kept.
+
+No quiet machine had AVX-512. To see what limits a head whose signatures are cheap, the second half of the table checked only a sixth of each batch, with no forgeries offered.
+**Those rows are a diagnosis, and no rate of the product.** Their 12.2 µs a transfer is about what AVX-512 gives.
+
+| Variant | Thousands saved a second | CPU a transfer, µs | Most MiB |
+|---|---|---|---|
+| As it is, offered 400,000, twice | 315, 329 | 29.2, 28.6 | 562, 570 |
+| Huge pages | 324 | 28.4 | 586 |
+| Jobs of up to 4,096 signatures, not 2,048 | 325 | 28.8 | 579 |
+| At most 32,768 open transfers, not 65,536 | 304 | 28.9 | 508 |
+| A sixth of the checks, offered 800,000 | 468 | 12.2 | 630 |
+| That, with huge pages | 481 | 12.4 | 651 |
+| That, with 131,072 open transfers | 459 | 12.6 | 664 |
+
+Half the open transfers would just meet the goal for memory, but cost 6% of the peak, and halve the pause that a member rides out without refusals.
+
+We had guessed that this limit might bind at high rates, and it does not. With cheap signatures, 12 of the 32 cores were idle, and the thread that executes was 77% busy.
+It cannot be much busier, because it also waits for the transfers' root at each round's end, and for the intake's reads of the state.
+
+A kill at 100,000 a second stalled that head for 1.86 s, with 2 million entries.
+
 ## Sixteen machines
 
 The question for them is whether 16 members of 8 cores save 500,000 a second for 60 s, and what p99 they have at 20,000 beside the bare message pattern. **It was not run.** They saved 231,000 to 254,000 before,
