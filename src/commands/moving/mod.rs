@@ -64,9 +64,20 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let mut unmoved = Vec::new();
     for &account in &accounts {
         // Until then its first key is good again, though that may have been stolen.
-        first_rekey(&member, &key, (account, estate.last_key(account)), out).await?;
+        let last = estate.last_key(account);
+        let present = first_rekey(&member, &key, (account, last), out).await?;
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
-        unmoved.extend((!within(HEAD_TIMEOUT, asking).await?).then_some(account));
+        if within(HEAD_TIMEOUT, asking).await? {
+            continue;
+        }
+        // Neither head says which of two keys is the newer.
+        ensure!(
+            present.is_none() || present == last,
+            "the key of {account} in the new head is not its last one in the old head, where it may \
+             have been replaced. Run `headwater rekey {account} --no-key`, then this command, and \
+             then give the account its key"
+        );
+        unmoved.push(account);
     }
 
     let journal = args.journal.map_or_else(|| journal_beside(&args.key), Ok)?;
@@ -129,20 +140,21 @@ fn report(
     out.result(&value, format_args!("{text}{outlook}"));
 }
 
-/// Does nothing if the owner has set a key in this head, which would be a newer one.
+/// Returns the key in force. One that the owner has set in this head stays, as it may be newer.
 async fn first_rekey(
     member: &Member,
     owner: &SecretKey,
     (account, key): (Address, Option<PublicKey>),
     out: Output,
-) -> Result<()> {
+) -> Result<Option<PublicKey>> {
     let Member { client, verifier, .. } = member;
     let record = within(HEAD_TIMEOUT, verifier.record(client, account)).await?.record;
-    if record.rekeys == 0 && record.key != key {
-        let change = Rekey { account, key, book: None };
-        let transfer = change.into_body(verifier.head(), 0).sign([owner]);
-        rekey::deliver((client, &verifier.manifest()), change, &transfer, HEAD_TIMEOUT).await?;
-        key.iter().for_each(|key| out.progress(format_args!("{account} has the key {key} again")));
+    if record.rekeys > 0 || record.key == key {
+        return Ok(record.key);
     }
-    Ok(())
+    let change = Rekey { account, key, book: None };
+    let transfer = change.into_body(verifier.head(), 0).sign([owner]);
+    rekey::deliver((client, &verifier.manifest()), change, &transfer, HEAD_TIMEOUT).await?;
+    key.iter().for_each(|key| out.progress(format_args!("{account} has the key {key} again")));
+    Ok(key)
 }

@@ -227,6 +227,22 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
     assert_eq!(firm.balances_in(2).await[&(Asset::COIN, 0)], FUNDS + 2);
 }
 
+#[tokio::test]
+async fn no_money_moves_while_a_replaced_key_could_spend_it() {
+    let (firm, ..) = settled_firm().await;
+    let (mut config, key) = (firm.config_in(1), firm.owner_key());
+    config["accounts"]["till"]["key"] = json!("../newest.key");
+    let till = text(&config["accounts"]["till"]["address"]);
+    let (home, command) = (firm.home_with("next", &config), firm.move_from(0, "first"));
+    // This counts as a change in the new head, but keeps the first key.
+    firm.run_in(1, &format!("rekey {till} --book {} --key {key}", firm.account)).unwrap();
+    assert_fails(&home, &command, "may have been replaced");
+    assert_eq!(firm.owned_in(1).await, 0);
+
+    firm.run_in(1, &format!("rekey {till} --no-key --key {key}")).unwrap();
+    assert_eq!(run(&home, &command)["balances"], 2);
+}
+
 /// Its wallet has the accounts `desk`, whose book it is, and `till`, which has paid "wage" and got a
 /// new key. Another wallet has the account `spare`. Both saw the settlement, but `behind` did not.
 async fn settled_firm() -> (Firm, Value, Value) {
