@@ -435,7 +435,7 @@ components:
     created_at:
       name: created_at
       in: query
-      description: The order's. Needed only for an unknown id, where history is gone.
+      description: The order's. Where history is gone, and in the next head, an id whose order this wallet never had may get 410 without it.
       schema: { $ref: "#/components/schemas/Time" }
     limit:
       name: limit
@@ -547,9 +547,9 @@ components:
         head: { $ref: "#/components/schemas/Hash", description: The only head that this report speaks for. }
         earlier_head: { $ref: "#/components/schemas/Hash", description: "If it ended in an earlier head: that one, to which `transfer`, `snapshot` and `payout` belong." }
         sub: { $ref: "#/components/schemas/Sub", description: If `from` is a sub-account. }
-        id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of." }
+        id: { type: string, description: "Missing only in a list, for an id that this journal has only the hash of, or whose ending only its `created_at` could confirm." }
         status:
-          description: A `stopped` id is not paid from now on, but history that is gone may have paid it.
+          description: A `stopped` id is not paid from now on, but the wallet cannot tell whether it was paid before, mostly because history is gone.
           enum: [pending, saved, cancelled, failed, stopped]
         final: { type: boolean }
         from: { $ref: "#/components/schemas/Address", description: "The address that paid, which may be a former one." }

@@ -521,6 +521,7 @@ These can be read in any order. Each part begins with its fullest entries, which
 ### Tests and docs that were wrong
 
 - [Allowances that hid faults](bugs/allowances-that-hid-faults.md)
+- [An ending that may not be the first](bugs/an-ending-that-may-not-be-the-first.md)
 - [The docs contradicted each other in eight places](bugs/docs-contradicted-each-other.md)
 - [The simulator's operator refuelled only once](bugs/the-simulators-operator-refuelled-only-once.md)
 - [Overloaded groups that failed two checks](bugs/overloaded-groups.md)

@@ -1,5 +1,7 @@
 # Allowances that hid faults
 
+The bugs that this entry calls open [have since been fixed](an-ending-that-may-not-be-the-first.md), and their allowances are gone.
+
 **The problem.** One loss was known: an order that was told `head_settled` could be paid in the next head. And the wallets' simulator had five allowances that were wider than the promises, so more could be hiding.
 
 ## Orders with no date
@@ -71,7 +73,7 @@ My first try mended only looks. An older story then failed by the answer to a wa
 | A wallet that lacks an id's first ending, or the sweep away from a former address, calls a thief's later payment `saved`. For an unpaid id that stays after history turns up, although a new journal is right. | A record does not name its book, so the case looks like two joined books, where the payment must stand. A wrong rule would call a real payment cancelled. Records need their book first. | A thief's payment while the gap lasts. After that, only for an unpaid id, at a journal that read it behind the gap. There the ending may also read `head_settled`, if the order is from before the settlement. |
 | Where another journal told `head_settled`, a look shows the thief's payment, even after this journal has failed a resend. A request with no date gets any ending of the thief's. | No book has the failure. This journal could at least remember the resend, and does not yet. | Those answers, unless the journal that told the failure was handed on. |
 
-The stories in `wallets::tests::known_issues` show both, and are expected to fail.
+Three stories showed both. They now pass, in `wallets::tests::firsts`.
 The first allowance had also covered paid ids after history had turned up, and `head_settled` for an order of any date. Without that, the first 1,000 seeds and those that once failed still pass. No longer sweep has run since.
 
 ## Stories that are told again
