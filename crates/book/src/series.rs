@@ -5,8 +5,6 @@ use borsh::BorshSerialize;
 
 use crate::{IdHash, short_hash};
 
-const PREFIX: &str = "headwater.series.";
-
 /// Its hash is these two numbers, so a cache has all of one series side by side.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct SeriesId {
@@ -16,18 +14,20 @@ pub struct SeriesId {
 }
 
 impl SeriesId {
+    pub const PREFIX: &str = "headwater.series.";
+
     pub fn new(name: &impl BorshSerialize, number: u64) -> Self {
         Self { series: u64::from_be_bytes(short_hash("wallet series", name)), number }
     }
 
     pub fn read(id: &str) -> Option<Self> {
-        let (series, number) = id.strip_prefix(PREFIX)?.split_once('.')?;
+        let (series, number) = id.strip_prefix(Self::PREFIX)?.split_once('.')?;
         let read = |hex| u64::from_str_radix(hex, 16).ok();
         Some(Self { series: read(series)?, number: read(number)? }).filter(|it| it.text() == id)
     }
 
     pub fn text(self) -> String {
-        format!("{PREFIX}{:016x}.{:016x}", self.series, self.number)
+        format!("{}{:016x}.{:016x}", Self::PREFIX, self.series, self.number)
     }
 
     pub fn key(self) -> IdHash {

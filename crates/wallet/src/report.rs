@@ -32,7 +32,7 @@ impl FromStr for PaymentId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        if SeriesId::read(text).is_some() {
+        if text.starts_with(SeriesId::PREFIX) {
             return Err("the wallet keeps ids of this form for changes of tokens".into());
         }
         if text.starts_with(crate::lapses::ID_PREFIX) {
@@ -329,4 +329,13 @@ pub fn explain_refusal(id: &str, refusal: &Refusal) -> ApiError {
         }
     };
     ApiError::new(code, message)
+}
+
+#[test]
+fn no_callers_id_starts_as_the_wallets_own_do() {
+    for (id, is_free) in
+        [("headwater.series.x", false), ("headwater.lapsed.x", false), ("headwater.x", true)]
+    {
+        assert_eq!(id.parse::<PaymentId>().is_ok(), is_free, "{id}");
+    }
 }

@@ -133,7 +133,9 @@ impl<R: Rows> Cache<R> {
     fn unchecked(rows: R) -> io::Result<Self> {
         let sum = rows.get(SUM_KEY)?.as_deref().map_or(Ok(0), parse)?;
         let sums = rows.get(COMMAND_KEY)?.map(|_| Sums::read(&rows)).transpose()?;
-        Ok(Self { rows, unwritten: BTreeMap::new(), sum, sums, filter: None })
+        let cache = Self { rows, unwritten: BTreeMap::new(), sum, sums, filter: None };
+        // No engine could start on such rows, so they must show as damage now.
+        cache.sources().map(|_| cache)
     }
 
     fn check_all(&mut self) -> io::Result<()> {

@@ -91,3 +91,14 @@ fn a_lost_row_is_found_by_the_first_that_needs_it_however_much_was_written_since
         assert_eq!(open_for(&rows, 7..8).err().unwrap().kind(), io::ErrorKind::InvalidData);
     }
 }
+
+#[test]
+fn a_source_that_cannot_be_decoded_is_damage_although_the_rows_add_up() {
+    let rows = Counted::default();
+    let mut cache = open_for(&rows, 0..1).unwrap();
+    cache.put([SOURCE, &encode(&Source::Unknown(TransferId([2; 32])))].concat(), &7u8).unwrap();
+    pay(cache, 0..1, true);
+    for opened in [Cache::open(&rows), open_for(&rows, 0..1)] {
+        assert_eq!(opened.err().map(|it| it.kind()), Some(io::ErrorKind::InvalidData));
+    }
+}
