@@ -57,14 +57,14 @@ The cause was that a journal which had seen the settlement counted as whole for 
 | Count an unknown account's book as history that is gone | It gives no wrong answer, but one new account would put every old id in doubt, and a slip would go unnoticed. |
 | A journal speaks only for the accounts that it had. For any other, the old head's records must show where its ids are. | Chosen. `move` has those from the state, and `init` gathers them from an archive's links and `Rekey`s. With neither, the account is refused. |
 
-The command also took any `Rekey` in the new head for a newer key. A model tester bound an account to a book there, which keeps the first key, and that key, once stolen and replaced, then spent all that was moved.
-Setting the last key anyway could undo a change that really is newer. Believing the wallet's file fails if that names a key which only the old head has replaced. So money now moves only under the old head's last key, or under none.
-
 Writing that down showed a third slip, which `move` also missed: an archive, a key that is new in this head, and no `address`. No record names such a key.
 So accounts that had no book at all are refused if their owner had one.
 
 The same tester found four more things, which are now mended. A stale journal was taken with no word. A second run with a better one changed nothing: it now makes the journal again, unless a wallet has run on it.
 Statements showed the balances as `received`, which a bookkeeper would count as income. And each run warned that it could not use its member, because the link outlived the engine.
+
+The command also took any `Rekey` in the new head for a newer key. A model tester bound an account to a book there, which keeps the first key, and that key, once stolen and replaced, then spent all that was moved.
+Setting the last key anyway could undo a change that really is newer. Believing the wallet's file fails if that names a key which only the old head has replaced. So money now moves only under the old head's last key, or under none.
 
 ## How long it takes
 
