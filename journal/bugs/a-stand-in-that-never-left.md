@@ -8,6 +8,6 @@ once, and then waited for the lock. If it got no core for the next 250 ms, the s
 thread can read the ring. Nothing was lost, as the guard ran on, but the head would have closed after its stall limit.
 
 **Fix.** An unchanged count does not show that the thread is still in its call. A flag now does, and the stand-in needs both.
-Test: `nobody_stands_in_for_a_thread_that_is_back_and_has_yet_to_get_the_lock`.
+Test: `nobody_stands_in_for_a_thread_that_is_back_and_has_yet_to_get_the_lock`. With the fix, the whole of `mass-close.toml` passed.
 
 A reading of this file half an hour earlier had missed it, by assuming that a thread which is woken runs soon.

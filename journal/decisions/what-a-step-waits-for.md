@@ -82,10 +82,26 @@ Members on separate machines do not meet that, so nothing was changed.
 Letting votes wait for the tick's beat gave 130 / 148 and 161, against 125 / 151 and 161. It halved the time spent sending. But a beat has one header, so a member that fell behind stayed behind.
 `cb7626b8` lets a second header leave at once, and was not timed.
 
+## Leads from reading the code
+
+A later reading looked for what bursts beside the log. **None of this was built or timed,** because wrong answers elsewhere had to be fixed first. The sizes are arithmetic, for one member at 20,000/s.
+
+| What | How it bursts today | What to try | What to check |
+|---|---|---|---|
+| The end of a part, about every 4 s | Every member sorts the part's postings at the same round, and writes about 2 MB with a sync after each 128 KiB. That is often enough to decide a p99. Every eighth part then starts a merge, also at all members together | Direct steps with one sync at the end, and a pause between them | Look-ups then read the disk. At the peak that took 0.30 cores in place of 0.11, so heavy traffic should keep the cache |
+| The same | | Put members out of phase | `cb7626b8` takes a part's size from the index's secret, which each node draws for itself. But a group's nodes share one folder in the object store [because they cut the very same parts](history-parts.md), so that would probably triple what they store. The size must follow from the member |
+| The end of a segment, about as often | About 3 MB of index, in some 25 synced steps in a row | The same direct steps. The file needs no sync at all, as its pages have checksums and it can be made again | A start after a power cut would rebuild more of them |
+| Zeros | Only until segments are recycled, which takes two checkpoints, or about 90 s | Reserve the space instead. That was [tried](one-machine-latency.md#the-second-pass) only with buffered writes | A file system with a journal then commits at each sync. Recycling sooner is no way out, as peers catch up from the log since the certified checkpoint |
+
+Two guesses concern the sync itself, which took 1.33 ms with peers' checks and 1.05 without. The thread that votes sees the write's end only between two batches of checks. And we believe that the kernel finishes a synchronous direct
+write on a worker that is bound to one core, where it can queue behind a check. A trace of the block layer beside the stage marks would tell the two apart.
+
+None of this can reach the goal by itself: with all those writes paused, the p99 was still 16 to 17 ms.
+
 ## What is left
 
 1. Time the two changes of `cb7626b8` to indexes and parts apart, and keep what gains.
-2. Write less beside the log: recycle segments before two checkpoints have passed, and have one index in place of two.
+2. Write less beside the log, by the leads above, and have one index in place of two.
 3. Time the whole of `busy-head.toml`. The one long run had seconds with a p99 of 100 to 200 ms, all from the disk.
 4. Give each member a disk of its own, and try AVX-512. Neither has been measured with beats.
 5. A test with real processes in which the ring's write hangs. Failing it needs only a limit on file sizes, and is tested. Hanging it needs a mount, and so privileges.
