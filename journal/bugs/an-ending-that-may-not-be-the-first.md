@@ -36,7 +36,8 @@ One difference between wallets stays. If the very order is paid after a cancella
 | A second reader | Any token could confirm a thief's payment for everyone, by asking with today's date. It got 403, but only afterwards. | The journal keeps nothing from a token that could not have ordered the id. |
 | Reading the simulator | Its thief always waited until a new book had made its adoptions. One who did not was believed by new journals, in 183 of 4,000 seeds. | A link that came before the adoption of an older ending is in doubt. |
 | That bolder thief | Three ways in which a third ending made the wallet drop or overlook the true one, and a repeated cancellation that read `head_settled`. | Losers are kept until an ending is confirmed. |
-| Reading the last of those | A stranger ends an id in its own book in the last head, and a thief adopts that book in the next. | Such an ending is in doubt, unless its source was the wallet's there. |
+| 2 of 50,000 more seeds | A thief lifted the doubt about its link by linking the same ending again. | A repeat lifts no doubt. |
+| Reading the code | A stranger ends an id in its own book in the last head, and a thief adopts that book in the next. | Such an ending is in doubt, unless its source was the wallet's there. |
 
 For that last case I first let the order's date decide. That called true cancellations at unlisted former addresses `head_settled`, in 13 of 5,000 seeds.
 
@@ -44,6 +45,8 @@ For that last case I first let the order's date decide. That called true cancell
 
 The simulator accepts a thief's ending only if nothing came before it, and only `stopped` may change. Half of the seeds from 10,000,000 on have the bold thief, so older seeds replay as before.
 It newly accepts `stopped` in the [three cases](../../docs/book.md#when-two-endings-compete) that no date can decide, but never for the resend of a paid order.
+
+Sweeps with the bold thief went on finding faults to the end, at last one seed in 25,000, so longer ones may find more.
 
 The first 20,000 seeds no longer notice the loss of `wallet-cancels-in-doubt`, so a story does. Without `wallet-orders-books-by-adoption` or `wallet-adopts-later-links`, the answer is now a needless `stopped`,
 and no longer a false one, so their stories expect W3 to break. `wallet::thieves` shows both bugs on real processes, through HTTP, `pay`, the Rust client and a standby.

@@ -184,7 +184,10 @@ impl Record {
             kept.order = kept.order.or_else(|| other.order.clone());
             kept.snapshot = kept.snapshot.or(other.snapshot);
             kept.withdrawal = kept.withdrawal.or(other.withdrawal);
-            kept.doubted_until_ms = kept.doubted_until_ms.min(other.doubted_until_ms);
+            // A thief can repeat its own link.
+            if is_same || other.is_confirmed {
+                kept.doubted_until_ms = kept.doubted_until_ms.min(other.doubted_until_ms);
+            }
             kept.is_confirmed |= other.is_confirmed;
         }
         if !kept.is_confirmed {
