@@ -66,6 +66,14 @@ Statements showed the balances as `received`, which a bookkeeper would count as 
 The command also took any `Rekey` in the new head for a newer key. A model tester bound an account to a book there, which keeps the first key, and that key, once stolen and replaced, then spent all that was moved.
 Setting the last key anyway could undo a change that really is newer. Believing the wallet's file fails if that names a key which only the old head has replaced. So money now moves only under the old head's last key, or under none.
 
+### What a second reader found
+
+A payment that the webhook had yet to post in the old head was never posted. Its money then came as a `sweep`, which nobody credits, so the customer lost it.
+Carrying such payments over would need the old head's history, which a journal lacks. So both commands now refuse until a journal shows that the posts have reached the settlement.
+A program that reads the feed keeps its own cursor, so for that the runbook can only give the step.
+
+On a second move, the first head's archive with the second head's journal paid the first balances again, because an archive counted as covering its own head. The balances must now be of the journals' head.
+
 ## How long it takes
 
 `scripts/move_trial.py` moves one account whose customers each have three assets, between two heads of three members with 1 s blocks. Each figure is one run on a 32-core Zen 5 machine that was saturated with builds.

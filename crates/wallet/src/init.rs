@@ -18,6 +18,7 @@ use crate::questions::{Members, api_error};
 use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
+use crate::webhook::Delivered;
 use crate::{Journal, Node, Setup, Time, keys};
 
 /// Where the accounts' ids were used before.
@@ -111,6 +112,7 @@ impl Setup {
             Past::Nowhere => Legacy::default(),
             Past::In(folders) => self.legacy_in(&folders, None).await?,
         };
+        self.require_all_posted(&legacy)?;
         self.make_journal(legacy)
     }
 
@@ -121,8 +123,15 @@ impl Setup {
         known: Option<(HeadId, &Records)>,
     ) -> Result<Legacy> {
         let legacy = self.read_legacy(folders).await?;
-        if let Some((head, _)) = known.filter(|it| !legacy.heads().contains(&it.0)) {
-            bail!("--after is not a journal of the old head, {}", fingerprint(head));
+        if let Some((head, _)) = known {
+            // The balances of a head before the last have been moved once, and spent since.
+            let mut of_journals = legacy.journals.iter().map(|it| it.contents.head);
+            ensure!(
+                of_journals.next().map_or(legacy.heads() == [head].into(), |it| it == head),
+                "the balances would be those of head {}, but --after is of another: give the data \
+                 and the journal of the wallet's last head",
+                fingerprint(head)
+            );
         }
         for head in legacy.heads() {
             let journals = legacy.journals.iter().filter(|it| it.contents.head == head);
@@ -200,6 +209,38 @@ impl Setup {
             }
         }
         Ok(Legacy { journals, settled, archived, settled_ms })
+    }
+
+    /// A webhook posts only its own head's payments, so one that is left behind is never credited.
+    pub(crate) fn require_all_posted(&self, legacy: &Legacy) -> Result<()> {
+        let settled = match &legacy.journals[..] {
+            [] => legacy.archived.last().map(|it| it.settled.number),
+            _ => legacy.settled,
+        };
+        let Some((webhook, settled)) = self.remotes.webhook.as_ref().zip(settled) else {
+            return Ok(());
+        };
+        let read = |it: &OldJournal| Delivered::read(&it.folder, &mut Vec::new());
+        let (posted, had) =
+            (Vec::from_iter(legacy.journals.iter().map(read)), legacy.accounts(vec![]));
+        for (name, signer) in &self.signers {
+            let mut addresses = [&signer.address].into_iter().chain(&signer.formers);
+            let Some(&address) = addresses.find(|it| had.is_empty() || had.contains(it)) else {
+                continue;
+            };
+            for &part in webhook.parts() {
+                let place = posted.iter().filter_map(|it| it.place((address, part))).max();
+                let next = place.map_or(1, |it| it.snapshot);
+                ensure!(
+                    next > settled,
+                    "the webhook may not have posted what `accounts.{name}` got in the old head from \
+                     snapshot {next} on, and this head's never would: run the wallet there until it \
+                     has. If you cannot, credit that from a statement, and leave `[webhook]` out of \
+                     the file for this command"
+                );
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn make_journal(&self, legacy: Legacy) -> Result<Outlook> {

@@ -47,7 +47,8 @@ impl Setup {
         folders: &[PathBuf],
     ) -> Result<Outlook> {
         let legacy = self.legacy_in(folders, Some((old_head, records))).await?;
-        if Journal::check_exists(&self.journal).is_ok() {
+        let exists = Journal::check_exists(&self.journal).is_ok();
+        if exists {
             let (name, new) = (self.journal.display(), self.origin(&legacy));
             let old: Option<Origin> = doubled::read_if_there(&self.journal.join(PAST_FILE))?;
             let follows =
@@ -71,6 +72,9 @@ impl Setup {
                  it: stop that, name a new `journal` in its file, and run this again. Callers must \
                  then send again what is not final"
             );
+        }
+        self.require_all_posted(&legacy)?;
+        if exists {
             Journal::unmake(&self.journal)?;
         }
         self.make_journal(legacy)

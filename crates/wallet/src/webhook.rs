@@ -51,9 +51,7 @@ pub struct Webhook {
 
 /// Ends when the core does.
 pub async fn deliver_all(service: &ServiceState) {
-    // Each has a place of its own, so that sub-accounts that are added later start at their first payment.
-    let has_sub_accounts = service.webhook().is_some_and(|it| it.has_sub_accounts);
-    let parts = &[Part::Own, Part::SubAccounts][..1 + usize::from(has_sub_accounts)];
+    let parts = service.webhook().map_or(&[][..], |it| it.parts());
     let streams =
         service.accounts.keys().flat_map(|name| parts.iter().map(move |part| (name, *part)));
     let accounts = join_all(streams.map(|(name, part)| deliver(service, name, part)));
@@ -166,6 +164,11 @@ impl Webhook {
             lens,
             has_batches,
         })
+    }
+
+    /// Each has a place of its own, so that sub-accounts that are added later start at their first payment.
+    pub fn parts(&self) -> &'static [Part] {
+        &[Part::Own, Part::SubAccounts][..1 + usize::from(self.has_sub_accounts)]
     }
 
     async fn post(&self, Post { id, body, count }: Post, delivered: &Delivered) -> Result<()> {

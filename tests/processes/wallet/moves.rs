@@ -10,7 +10,8 @@ use headwater_wallet::Time;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use super::firm::{FUNDS, Firm, Service, init};
+use super::feeds::{Shop, pay_in};
+use super::firm::{FUNDS, Firm, Service, dead_url, init};
 use crate::support::*;
 
 const EUR: Asset = Asset(1);
@@ -217,6 +218,13 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
     firm.run_in(1, &rekey).unwrap();
     run(&second, &command);
     firm.close(1).await;
+    firm.run_in(0, &format!("archive save {}", firm.folder.path().join("books").display()))
+        .unwrap();
+    let slip = format!(
+        "wallet move --key {} --archive ../books --after ../second/journal --journal lost",
+        firm.owner_key()
+    );
+    assert_fails(&firm.home_with("outdated", &firm.config_in(2)), &slip, "wallet's last head");
     run(&firm.home_with("third", &firm.config_in(2)), &firm.move_from(1, "second"));
     let record = firm.net.client(in_head(2)).unwrap().account(&firm.account).await.unwrap();
     assert_eq!(record.account.record.unwrap().key, None);
@@ -321,4 +329,35 @@ async fn a_stale_journal_is_named_and_a_second_run_takes_a_better_one() {
     assert_eq!(ended(&wallet, "/v1/payments", order).await["transfer"], paid["transfer"]);
     let with_more = format!("{} --archive ../archive", firm.move_from(0, "first"));
     assert_fails(&wallet.home, &with_more, "a wallet has run on it");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_payment_is_left_behind_unposted() {
+    let mut firm = Firm::prepare_in(Spec { heads: vec![2, 2], ..spec(2) }, FUNDS).await;
+    let shop = Shop::of(&mut firm).await;
+    let (mut deaf, firm) = (firm.config.clone(), firm.started().await);
+    pay_in(&firm, firm.account, "early").await;
+    shop.until("early").await;
+    deaf["webhook"]["url"] = json!(dead_url().await);
+    firm.restart_with(&deaf).await;
+    pay_in(&firm, firm.account, "late").await;
+    firm.end().await;
+    firm.wait_until_settled(0).await;
+    firm.process.stop().await.unwrap();
+    let (home, command) = (firm.home_with("next", &firm.config_in(1)), firm.move_from(0, "first"));
+    for command in [&command, "wallet init --after ../first/journal"] {
+        assert_fails(&home, command, "may not have posted");
+    }
+
+    firm.restart_with(&firm.config).await;
+    shop.until("late").await;
+    let last = firm.net.ledger_client().settled_header(firm.head(0)).await.unwrap().unwrap().number;
+    let is_noted = || async {
+        let places = std::fs::read_to_string(firm.home.join("journal/webhook.json"))?;
+        anyhow::ensure!(places.contains(&format!("\"{}.", last + 1)), "{places}");
+        Ok(())
+    };
+    wait_for(None, is_noted).await.unwrap();
+    firm.process.stop().await.unwrap();
+    run(&home, &command);
 }

@@ -80,7 +80,7 @@ impl Delivered {
     }
 
     /// Where its posts go on.
-    pub(super) fn place(&self, stream: Stream) -> Option<Cursor> {
+    pub fn place(&self, stream: Stream) -> Option<Cursor> {
         // Release 0.6.0 kept what its node gave it.
         HeadMark::take_off_cursor(&self.get(stream)?).1.parse().ok()
     }
