@@ -87,6 +87,7 @@ The goal was 30 blocks. The deposits take 13 of them, and run side by side. The 
 
 ## What is left
 
+- With an archive and no journal, nothing shows that a later head has followed. Only the command's own journal then stops a second move of the same balances.
 - An account that is put into the file after the journal was made is taken to be new, as `--first` takes all. If it was another wallet's in the old head, its old ids are not known here.
 - The owner's key must be on a machine with a network. The deposits and the `Rekey`s could be signed offline, but the payments would need a hot key at the carrier.
 - Customers' tokens do not follow, because a token is good only by a link in this head's book.
