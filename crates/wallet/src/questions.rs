@@ -28,6 +28,7 @@ use crate::core::Handle;
 use crate::link::LinkState;
 use crate::verifier::{Depth, Lie, Verifier};
 use ahead::Ahead;
+use listings::Groups;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -187,18 +188,25 @@ pub async fn answer_all(
 ) {
     let (mut asking, asker) =
         (JoinSet::new(), Arc::new(Asker { core, archives, ahead: Ahead::default() }));
-    let mut some = Vec::new();
-    while questions.recv_many(&mut some, usize::MAX).await > 0 {
+    let (mut some, mut groups, mut listing) = (Vec::new(), Groups::default(), JoinSet::new());
+    loop {
+        let alone: Vec<_> = tokio::select! {
+            count = questions.recv_many(&mut some, usize::MAX) => match count {
+                0 => return,
+                _ => some.drain(..).filter_map(|it| groups.add(it)).collect(),
+            },
+            Some(left) = listing.join_next() => left.unwrap_or_default(),
+        };
         while asking.try_join_next().is_some() {}
-        for group in listings::take_groups(&mut some) {
-            let asker = asker.clone();
-            asking.spawn(async move {
-                let (events, left) = group.ask(&asker.core.members).await;
-                asker.core.tell_all(events).await;
-                join_all(left.into_iter().map(|it| insist(asker.clone(), it))).await;
+        alone.into_iter().for_each(|it| _ = asking.spawn(insist(asker.clone(), it)));
+        for group in groups.take(listing.len()) {
+            let core = asker.core.clone();
+            listing.spawn(async move {
+                let (events, left) = group.ask(&core.members).await;
+                core.tell_all(events).await;
+                left
             });
         }
-        some.drain(..).for_each(|it| _ = asking.spawn(insist(asker.clone(), it)));
     }
 }
 
@@ -213,10 +221,14 @@ async fn insist(asker: Arc<Asker>, question: Question) {
         let reading = spawn_blocking(move || answer_from(&asker.archives, head, question));
         return core.tell(reading.await.unwrap_or(Event::Unreadable)).await;
     }
+    core.tell(until_answered(|| answer(&core.members, ahead, &question)).await).await
+}
+
+async fn until_answered<T, Asking: Future<Output = Result<T>>>(ask: impl Fn() -> Asking) -> T {
     let mut retry = Retry::new("history", LONGEST_PAUSE);
     loop {
-        if let Some(event) = retry.check(answer(&core.members, ahead, &question).await).await {
-            return core.tell(event).await;
+        if let Some(answer) = retry.check(ask().await).await {
+            return answer;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a member says that an address has. Many sub-accounts share one request.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use anyhow::{Result, ensure};
 use headwater_book::{Coin, Event, Pocket, Question};
@@ -9,13 +9,15 @@ use headwater_client::api::{MAX_LIMIT, MAX_NAMED_SUBS, PageQuery, Unspent};
 use headwater_format::Address;
 use tokio::sync::Semaphore;
 
-use super::Members;
+use super::{Members, until_answered};
 use crate::verifier::lie;
 
 /// Bounds the memory that a listing with no end can take.
 const MAX_LISTED: usize = 20_000_000;
 /// Each takes a connection.
 static REQUESTS: Semaphore = Semaphore::const_new(256);
+/// A member takes 32 listings of a token at a time, and the token's other reads wait behind more.
+const GROUPS_AT_ONCE: usize = 24;
 
 pub struct Group {
     /// Of the account.
@@ -24,21 +26,31 @@ pub struct Group {
     subs: Vec<u32>,
 }
 
-/// Takes out the questions about sub-accounts' entries.
-pub fn take_groups(questions: &mut Vec<Question>) -> Vec<Group> {
-    let mut all = BTreeMap::<_, Vec<_>>::new();
-    questions.retain(|question| match *question {
-        Question::Entries { pocket, is_decisive } if pocket.address.is_sub_account() => {
-            let account = Pocket { address: pocket.address.account(), ..pocket };
-            all.entry((account, is_decisive)).or_default().push(pocket.address.number);
-            false
+/// The questions about sub-accounts' entries that wait for a request, oldest first.
+#[derive(Default)]
+pub struct Groups(VecDeque<Group>);
+
+impl Groups {
+    /// Gives any other question back.
+    pub fn add(&mut self, question: Question) -> Option<Question> {
+        let (pocket, is_decisive, sub) = match question {
+            Question::Entries { pocket, is_decisive } if pocket.address.is_sub_account() => {
+                let account = Pocket { address: pocket.address.account(), ..pocket };
+                (account, is_decisive, pocket.address.number)
+            }
+            other => return Some(other),
+        };
+        match self.0.iter_mut().rfind(|it| (it.pocket, it.is_decisive) == (pocket, is_decisive)) {
+            Some(group) if group.subs.len() < MAX_NAMED_SUBS => group.subs.push(sub),
+            _ => self.0.push_back(Group { pocket, is_decisive, subs: vec![sub] }),
         }
-        _ => true,
-    });
-    let groups = all.iter().flat_map(|(&(pocket, is_decisive), subs)| {
-        subs.chunks(MAX_NAMED_SUBS).map(move |it| Group { pocket, is_decisive, subs: it.into() })
-    });
-    groups.collect()
+        None
+    }
+
+    /// Those to ask now, beside the ones that are `under_way`.
+    pub fn take(&mut self, under_way: usize) -> impl Iterator<Item = Group> {
+        self.0.drain(..self.0.len().min(GROUPS_AT_ONCE - under_way))
+    }
 }
 
 impl Group {
@@ -51,8 +63,7 @@ impl Group {
             lists.iter().flatten().try_for_each(|it| add_up(0, address, it).map(drop))?;
             Ok(lists)
         };
-        let _turn = REQUESTS.acquire().await;
-        let mut opinions = members.opinions(ask, |_| is_decisive).await.unwrap_or_default();
+        let mut opinions = until_answered(|| members.opinions(ask, |_| is_decisive)).await;
         let (mut events, mut left) = (Vec::new(), Vec::new());
         for (at, sub) in subs.iter().enumerate() {
             let pocket = Pocket { address: address.sub_account(*sub), asset };
@@ -99,4 +110,24 @@ async fn entries(client: Client, Pocket { address, asset }: Pocket) -> Result<Ve
 fn add_up(total: u64, address: Address, more: &[Unspent]) -> Result<u64> {
     let sum = more.iter().try_fold(total, |sum, it| sum.checked_add(it.amount));
     Ok(sum.ok_or_else(|| lie(format!("{address} has more money than there is")))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::{Asset, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn questions_that_come_one_by_one_during_a_stall_fill_whole_requests() {
+        let (key, mut groups) = (SecretKey::generate().public(), Groups::default());
+        for sub in 1..=2 * MAX_NAMED_SUBS as u32 + 1 {
+            let address = Address::new(key, Some(key)).sub_account(sub);
+            let pocket = Pocket { address, asset: Asset(sub % 2) };
+            assert!(groups.add(Question::Entries { pocket, is_decisive: false }).is_none());
+            assert_eq!(groups.take(GROUPS_AT_ONCE).count(), 0);
+        }
+        let asked = Vec::from_iter(groups.take(0).map(|it| (it.pocket.asset.0, it.subs.len())));
+        assert_eq!(asked, [(1, MAX_NAMED_SUBS), (0, MAX_NAMED_SUBS), (1, 1)]);
+    }
 }
