@@ -136,6 +136,8 @@ pub enum Question {
 pub enum Event {
     /// There is a new connection for transfers, and the old one owes no more answers.
     Connected,
+    /// That connection is gone, so a transfer with no answer is not stuck.
+    Disconnected,
     Status(HeadStatus),
     /// Each `saved` is proven, with its snapshot.
     Answers(Vec<(u64, Answer)>),

@@ -71,6 +71,7 @@ pub async fn keep_linked(core: Handle, mut outgoing: Outgoing, state: watch::Sen
             Err(error) = using => error,
             mate = first_to_do_better(&sound, &mates, is_saving) => mate.into(),
         };
+        core.tell(Event::Disconnected).await;
         let (why, client) = (format!("{error:#}"), core.members.client(index));
         // Its next turn is at another address of its name.
         client.move_on();

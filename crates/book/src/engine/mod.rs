@@ -142,6 +142,7 @@ impl<R: Rows> Engine<R> {
         self.now_ms = now_ms;
         match event {
             Event::Connected => self.send_all_again(),
+            Event::Disconnected => self.status.iter_mut().for_each(|it| it.is_saving = false),
             Event::Status(status) => self.on_status(status),
             Event::Answers(answers) => {
                 answers.into_iter().for_each(|(tag, answer)| self.flights.answer(tag, answer))

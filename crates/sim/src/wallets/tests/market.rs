@@ -318,3 +318,29 @@ fn a_thiefs_link_that_pays_the_price_and_keeps_the_goods_is_not_the_order() {
     assert_eq!([order.from, outsider("thief")].map(is_it), [true, false]);
     assert_eq!(with_mutant("wallet-reads-one-leg", || is_it(outsider("thief"))), Some(true));
 }
+
+#[test]
+fn a_transfer_is_not_given_up_as_stuck_while_its_member_is_away() {
+    let mut market = Market::new(1);
+    (0..100).for_each(|_| market.tick(false));
+    let order = Order::new(address(0), Entry::new(5, address(1)).into());
+    let request = Request::new("a".into(), Action::Pay(order));
+    assert!(market.wallets[0].0.request(request).unwrap().is_ok());
+    let now_ms = market.now_ms;
+    let sent = (0..100).find_map(|_| {
+        for question in std::mem::take(&mut market.wallets[0].1) {
+            let answer = market.answer(question, false);
+            market.wallets[0].0.handle(now_ms, answer).unwrap();
+        }
+        let Effects { transfers, questions, .. } = market.wallets[0].0.poll(now_ms).unwrap();
+        market.wallets[0].1 = questions;
+        transfers.first().map(|it| it.id)
+    });
+
+    let (engine, later_ms) = (&mut market.wallets[0].0, now_ms + 60_000);
+    engine.handle(now_ms, Event::Disconnected).unwrap();
+    engine.poll(later_ms).unwrap();
+    engine.handle(later_ms, Event::Connected).unwrap();
+    let again = engine.poll(later_ms).unwrap().transfers;
+    assert_eq!(again.first().map(|it| it.id), Some(sent.unwrap()));
+}
