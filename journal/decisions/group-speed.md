@@ -131,7 +131,7 @@ The first column has runs of `workloads/failover.toml` on 48, 13 and 9 machines 
 | Also | Result |
 |---|---|
 | 8 members offered 150,000/s, saving 83,000–97,000 | No election |
-| 48 machines offered 130,000/s | About 90,000/s, in bursts: far below [lone members](../../docs/performance.md) |
+| 48 machines offered 130,000/s | About 90,000/s, in bursts: far below [lone members](../earlier-figures.md#separate-machines) |
 | Idle, 3 members on a busy host | No writes. Under 0.6% of a core at a leader and 0.4% at a follower, in a `quick` build of 0.7.0; 0.6.0 took 0.45% and 0.3% |
 
 Eight groups write 600 MB/s. That machine's disk sustains 415, and waits then reach tens of seconds.

@@ -1,0 +1,83 @@
+# The figures of 0.5.0 to 0.7.0
+
+These are the figures that those releases published. [Performance](../docs/performance.md) has today's, and the method.
+Rows have 16 lone members, uneven traffic, 2 million entries and 20,000 transfers/s, unless they say otherwise. Waits are in ms, and each cell lists every run.
+*The floor* is a bare program, not in this repository, with the same messages and syncs and no signatures or state.
+
+## What 0.7.0 costs
+
+Its fixes together, with `scripts/trial.py --seconds 10` and the `quick` build on 32 AMD EPYC cores without AVX-512. The two releases ran in turn, and nothing was refused. Waits are in ms.
+`saved` now waits for one more sync, and at a group's follower for its own disk too. The groups' rows are of an earlier build of 0.7.0.
+
+| | 0.7.0 | 0.6.0 |
+|---|---|---|
+| The main job: p50 | 21.1, 22.9, 22.9 | 22.0, 17.7, 18.3 |
+| p99 | 36.4, 39.9, 40.1 | 43.2, 32.9, 33.4 |
+| CPU for each transfer at each member, µs | 67, 67, 67 | 68, 66, 66 |
+| The most memory of a member, MiB | 295, 293, 291 | 293, 286, 292 |
+| 16 groups, with `--workload failover --rate 5000`: p50 | 38.0, 38.2, 39.7 | 30.8, 27.9, 29.1 |
+| p99 | 72, 295, 84 | 139, 131, 131 |
+| CPU, µs | 267, 251, 260 | 236, 233, 226 |
+
+**The figures of the next two sections are of 0.6.0.** The wallet service has [figures of its own](../docs/wallet.md#speed).
+
+## One machine
+
+32 virtual AMD EPYC cores **without AVX-512**, one disk, and runs of 7 to 10 s.
+
+| Measure | 0.6.0 | 0.5.0 | The floor | Goal |
+|---|---|---|---|---|
+| p50 | 33, 20, 21 | 44, 22, 25 | 5.7, 4.9, 5.0 | |
+| p99 | 57, 40, 38 | 136, 41, 52 | 10.2, 8.7, 7.4 | 10: **missed** |
+| CPU for each transfer at each member, µs | 63, 67, 67 | 64, 66, 68 | | 0.65 times: **missed** |
+| The most memory of a member, MiB | 299, 293, 291 | 299, 301, 291 | | 512 |
+| 3 members of 8 cores, offered 520,000/s: thousands saved a second | 272, 273, 278, 267† | 168, 184, 183 | | 1.5 times: **missed** |
+| The most memory in that, MiB | 635, 637, 643, 648† | 516, 545, 506 | | 512: **missed** |
+
+† Measured alone. All other figures predate [checkpoints giving way](decisions/checkpoints-give-way.md).
+
+The host withheld 2 and 4 cores in the first pair of runs at 20,000/s. The others show no clear gain.
+
+![Median and p99 wait against rate](latency-0.6.0.png)
+
+The plot has one run of 6 s for each point, and the last is overloaded. [These](latency-0.6.0.csv) are its points, and `scripts/speed-table latency` draws such a plot.
+
+| Traffic | p50 / p99 |
+|---|---|
+| A lone transfer | 8.6 / 15.7, 8.7 / 15.7, 9.7 / 18.5 |
+| 5 members | 8.4 / 14.0, 8.9 / 15.8, 10.1 / 17.5 |
+| One member has 90% | 27 / 49, 22 / 42, 24 / 44 |
+| 64 inputs or outputs, 1,000/s | 13 / 23, 12 / 20, 13 / 20 |
+| Long chains | 17 / 34, 17 / 32 |
+| 8 more callers on WebSockets; on HTTP | 14 / 23, 13 / 20; 16 / 25, 13 / 18 |
+| One payment from Python or TypeScript, 3 idle members | 8.6 to 9.6 at the median |
+| Three sites | 121 / 142: **misses** 105, [for lack of processors](decisions/round-pacing.md). With 5 members, 101 / 107 |
+| 4 members at 30,000/s: 2 million entries; 20 million | 12 / 23; 20 / 58 at 1.9 GiB: **misses** 1.5 times |
+
+| With 400,000 entries | p99, as a multiple of calm. The goal is 1.25 |
+|---|---|
+| History is read without pause | 0.90, 1.00, 0.93 |
+| History is filled in, in smaller offers than now | **1.50**, 1.05, 1.18 |
+| A token floods junk | 1.08, 1.08, **3.0** |
+
+## Separate machines
+
+Each member and its clients had 8 virtual AMD EPYC cores with AVX-512. The network is tunnels that use those cores, with round trips of 2 ms or more.
+Hosts differ by up to twice, and vary from minute to minute.
+
+| Measure | 0.6.0 | 0.5.0 | The floor | Goal |
+|---|---|---|---|---|
+| p99 over 15 s | 63, 67, 49 | 59, 53, 42 | 48, 46, 36 | 1.25 times the floor: **missed** |
+| The same with 4 cores | 54, 59, 71 | 70, 56, 66 | 41, 49, 43 | The same: **missed** |
+| CPU for each transfer at each member, with 8 cores, µs | 64, 63, 63 | 78, 79, 84 | | 0.65 times: **missed** |
+| Thousands saved a second for 60 s, offered 330 (0.5.0: 200) | 252, 231, 254 | 154, 161, 165 | | 400: **missed** |
+| The busiest upload in that, bytes a transfer | 425, 455, 446 | 1,338, 1,353, 1,349 | | 500 |
+| The most memory in that, MiB; the entries grow | 1,072, 976, 996 | 679, 708, 706 | | 512: **missed** |
+| Offered 90% of the peak for 60 s: p99; refused | 955, 1,198; 1.4%, 2.4% | | | 500; none: **missed** during [each checkpoint](decisions/checkpoints-give-way.md) |
+| Offered twice the peak for 60 s: share of it saved\* | 91%, 96%, 89.8% | | | 90% |
+| Five times, for 20 s\* | 94%, 97%, 100% | | | 90% |
+| MiB every 10 s at twice the peak, with constant entries\* | 714, 601, 582, 542, 556, 509 | | | Flat |
+| A member pauses for 2 s: backlog saved after | 207, 262, **329**; none refused | | | 300 |
+| The same for the busiest member | **317**, 228, 295; none refused | | | 300 |
+
+\* Stopped with no audit, and counted from the tenth second. The shares are of a run offered 330,000/s on the same machines, with two inputs and two outputs in each transfer.
