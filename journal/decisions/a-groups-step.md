@@ -103,6 +103,8 @@ So the trip is about a fifth of what a group adds here. By itself it would make 
 1. Measure with a machine for each node.
 2. Write less. A node wrote 35 MB/s for 6.4 MB/s of transfers in these short runs, and a group pays for that three times.
 3. A watchtower checks a certificate before it starts its sync. Doing both at once needs a vault that can tell an unchecked certificate after a crash.
+4. Time the switches of `2c18c90b`, which were built and never run: a higher threshold for relaying, followers that rest, and one follower that gets its entries in bundles.
+5. Find out whether groups became slower between `325add29` and `124d40e5`. The ranges of their three runs overlap.
 
 ## Tests whose mechanism went
 

@@ -64,6 +64,7 @@ on busy cores, where 1.6 s had been measured, so we took it out. A needless hand
 
 It need not be luck. A leader often sleeps until its peers answer, so on a crowded core it uses less than its fair share, while a thread that spins gets all of its own.
 The leader now also reads how long its voting thread has waited for a core. If that is over a quarter of the time, the follower must get 80% of a core, which no crowded one gives.
+Eight runs on one core each then held 51 auditions, and none was won. That is too few to tell from 1 in 60, so the evidence is the rule and its unit test.
 The price is that a crowded leader is no longer replaced by a follower that is only less crowded.
 Our first threshold was half of the time that the thread ran, which any thread on a busy host passes. With it, a leader with a thin download stayed through two auditions at a load average of 150, though we did not trace why.
 
