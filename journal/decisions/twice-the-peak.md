@@ -122,6 +122,16 @@ and were limited by their processors. A fifth less CPU makes that about 300,000,
 
 ## What is left
 
-1. Executing on more than one thread, by sharding the tables, and the peak on a quiet machine with AVX-512. After that, the limit of 65,536 open transfers may bind.
+A profile on a busy Zen 5 suggests three steps for the thread that executes. None was built, and the gains are estimates.
+
+| Step | Share of that thread's round |
+|---|---|
+| Hash the transfers' root in aligned runs of 2,048 while the round goes on, and not at its end | 5% |
+| Parse transfers before `State::excerpt` takes the state's lock | 4% |
+| Keep the slots that prefetching has found, which the round now looks up again | 5 to 10% |
+
+In that profile, listing checkpoints took about 6% of a member's time. The thread that votes spent 1% on encoding each heavy round twice, only to learn its length.
+
+1. Beyond those, executing on more than one thread, by sharding the tables. The peak has not been timed on a quiet machine with AVX-512.
 2. Memory. Reusing the large buffers of rounds and checks would leave the allocator less to keep. A backlog could also wait unchecked, as bytes.
-3. On a quiet machine: memory with constant entries, a restart, and 20 million entries (`scripts/speed-table large`).
+3. On a quiet machine: memory with constant entries, and 20 million entries (`scripts/speed-table large`).
