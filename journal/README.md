@@ -13,7 +13,7 @@ Start here. These say why a head has no leader, and what a saved transfer must c
 
 - [Why nitrolite's design does not scale](decisions/why-not-a-broker.md)
 - [The baseline](baseline.md)
-- [The figures of 0.5.0 to 0.7.0](earlier-figures.md)
+- [Figures of earlier releases and builds](earlier-figures.md)
 - [What a save must cost](decisions/roofline.md)
 - [Lanes, not a leader](decisions/lanes-not-a-leader.md)
 - [The hold step](decisions/holds.md)

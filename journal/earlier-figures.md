@@ -1,8 +1,45 @@
-# The figures of 0.5.0 to 0.7.0
+# Earlier figures
 
-These are the figures that those releases published. [Performance](../docs/performance.md) has today's, and the method.
+These are the figures that 0.6.0 and 0.7.0 published, and those of an earlier build of 0.8.0. [Performance](../docs/performance.md) has today's, and the method.
 Rows have 16 lone members, uneven traffic, 2 million entries and 20,000 transfers/s, unless they say otherwise. Waits are in ms, and each cell lists every run.
 *The floor* is a bare program, not in this repository, with the same messages and syncs and no signatures or state.
+
+## An earlier build of 0.8.0
+
+These are from 32 virtual AMD EPYC cores (Zen 3) **without AVX-512**, with one disk. Each release ran under its own driver. The main job lasted 7 s, and the peak
+(`scripts/peak-trial`) ran on another such machine. The other rows had 20,000 or 50,000 entries and lasted 3 to 5 s. A star marks a run in which the host withheld a core or more.
+
+| Measure | 0.8.0 | 0.7.0 | The prototype | Goal |
+|---|---|---|---|---|
+| The main job: p50 | 18.5, 20.3, 15.6 | 25.7, 26.9, 27.2 | 8.0, 8.6 | |
+| p99 | 39.0, 44.1, 34.9 | 44.9, 49.9, 44.5 | 12.4, 15.0 | 10, or 1.25 times the prototype: **missed** |
+| p99.9 | 50, 55, 46 | 57, 67, 55 | 15, 19 | |
+| CPU for each transfer at each member, µs | 71, 70, 71 | 69, 68, 70 | 62, 62 | At most a tenth more |
+| A lone transfer: p50 | 10.4, 9.9, 11.3 | 11.8, 10.3, 11.8 | | 5.5: **missed** |
+| 5 members: p99 | 12.7, 11.9, 12.7 | 18.0, 18.4, 17.5 | | 6: **missed** |
+| A member pauses for 2 s (`--pause`): backlog saved after | 918, 1,090, 1,046 | 1,135, 1,017, 1,074 | | 200: **missed** |
+| Refusals in that | 0, 0, 0 | 0, 0, 0 | | None |
+| Three sites: p99 | 151, 147, 164\* | 160, 157, 183 | | 105: **missed** |
+| 3 members of 8 cores at their peak: thousands saved a second | 280\*, 334, 330 | 207\*, 278, 272 | | 500: **missed** |
+| CPU in that, µs | 30.4\*, 27.9, 27.9 | 38.4\*, 33.8, 35.2 | | |
+| Bytes written for each transfer in that | 686, 682, 678 | 825, 814, 814 | | |
+| The most memory in that, MiB | 576, 589, 594 | 544, 581, 591 | | 512: **missed** |
+
+The host withheld 0.6 cores in the main job's first two runs of 0.8.0, and the prototype's third run was cut off. In the same laps [the baseline](baseline.md) had p99s of 77.9, 73.1\* and 74.8, in runs of 4 s.
+Earlier builds of 0.8.0 refused up to 1,651 transfers in a pause, and nothing has been changed for that.
+
+**Longer runs are worse.** In one of 76 s the shared disk slowed down, and some seconds had a p99 of 100 to 200 ms. The whole of `busy-head.toml` was not timed, and neither was a quiet machine with AVX-512.
+[Groups](../docs/groups.md#figures) have figures of their own.
+
+| Stage | What a member waits for | Mean, ms |
+|---|---|---|
+| `gather` | From its own seal, until the slowest peer's beat has come | 2.05, 2.35, 1.71 |
+| `votes` | The check of the last few beats' signatures | 0.28, 0.29, 0.27 |
+| `sync` | The log's write of the round's inputs, a certificate and the holds | 2.32, 2.35, 1.89 |
+| `run` | Beside that write, the last checks of transfers, and executing | 1.03, 1.10, 0.85 |
+| `sign` | From there until its next beat, which is mostly the rest of the write | 1.45, 1.42, 1.18 |
+| `step` | All of those | 4.81, 5.16, 4.02 |
+| `hold`, `save` | The next two steps, each | 4.8, 5.2, 4.0 |
 
 ## What 0.7.0 costs
 

@@ -69,7 +69,7 @@ while the lease still went by the old one. A poll now lasts no longer than the b
 ## What is left
 
 With 2 million entries, on another such machine, the product had a p99 of 33.2, 30.8 and 54.1 ms. Release 0.7.0 had 50.2, 40.7 and 58.9, and the prototype 11.7, 10.9 and 21.1.
-The host withheld cores in the third lap. **The goal of 1.25 times the prototype is missed: it is 2.8 times.** [Performance](../../docs/performance.md#this-release) has every row.
+The host withheld cores in the third lap. **The goal of 1.25 times the prototype is missed: it is 2.8 times.** [That build's figures](../earlier-figures.md#an-earlier-build-of-080) have every row.
 A wait is about four steps in both programs, so the step is what differs. The prototype reports only its step and its sync, so its other stages are one remainder.
 
 | Stage, in ms | Product | Prototype | Why, as far as we know |
