@@ -5,11 +5,12 @@ use std::io::{BufWriter, Seek, Write};
 
 use anyhow::{Result, ensure};
 use headwater_format::{Header, TransferId, Unit, hash_of, reference_text};
+use headwater_store::Party;
 use jiff::Timestamp;
 use quick_xml::escape::escape;
 
 use crate::lines::Line;
-use crate::render::time_of;
+use crate::render::{name_of, time_of};
 
 pub const START: &str = concat!(
     r#"<?xml version="1.0" encoding="UTF-8"?>"#,
@@ -63,7 +64,7 @@ impl<W: Write> Camt<W> {
         let party = match &line.counterparties[..] {
             [only] => format!(
                 "<RltdPties><{side}>{}</{side}></RltdPties>",
-                self.account(&only.to_string())
+                self.account(&only.to_string(), "")
             ),
             _ => String::new(),
         };
@@ -89,18 +90,21 @@ impl<W: Write> Camt<W> {
         )?)
     }
 
-    pub fn close(&mut self, party: &str, header: &Header, balance: i128) -> Result<()> {
+    pub fn close(&mut self, party: Party, header: &Header, balance: i128) -> Result<()> {
+        // With its sub-accounts, an account has other balances, so importers must see another.
+        let scope = if let Party::Account(_) = party { " and sub-accounts" } else { "" };
+        let party = &name_of(party).1;
         let (head, first, last) = (header.head, self.opening.0, header.number);
         let to = time_of(header).unwrap_or_else(Timestamp::now);
         let (from, id) = (
             self.opening.1.unwrap_or(to),
-            format!("{head} {party} {} {first} {last}", self.unit.code),
+            format!("{head} {party}{scope} {} {first} {last}", self.unit.code),
         );
         writeln!(
             self.out,
             "<Stmt><Id>{}</Id><FrToDt><FrDtTm>{from:.3}</FrDtTm><ToDtTm>{to:.3}</ToDtTm></FrToDt><Acct>{}</Acct>",
             short_id(&id),
-            self.account(party)
+            self.account(party, scope)
         )?;
         for (code, amount, time) in [("OPBD", self.opening_balance, from), ("CLBD", balance, to)] {
             let (money, day) = (self.money(amount)?, day(time));
@@ -125,9 +129,9 @@ impl<W: Write> Camt<W> {
     }
 
     /// An address is too long for an account's id, so it is the proxy.
-    fn account(&self, party: &str) -> String {
+    fn account(&self, party: &str, scope: &str) -> String {
         let (code, currency) = (&self.unit.code, currency(&self.unit));
-        let id = short_id(&format!("{party} {code}"));
+        let id = short_id(&format!("{party}{scope} {code}"));
         format!(
             "<Id><Othr><Id>{id}</Id></Othr></Id><Ccy>{currency}</Ccy><Nm>{code}</Nm><Prxy><Id>{party}</Id></Prxy>"
         )

@@ -16,6 +16,8 @@ pub struct Line {
     pub reference: Vec<u8>,
     /// It changes what the address has in open offers, and not its balance.
     pub is_of_offers: bool,
+    /// Another address ended an offer by this transfer, so the order behind it is that one's.
+    pub is_by_other_side: bool,
 }
 
 /// For each transfer and address, their amounts add up to the change in that address's balance. An
@@ -25,6 +27,10 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
     let (all, mut lines) = (lens.movements(round, party).collect::<Vec<_>>(), Vec::new());
     for transfer in all.chunk_by(|one, next| one.id == next.id) {
         let (mut payers, mut places) = (Vec::new(), 0..);
+        let ended_by = transfer.iter().find_map(|it| match it.kind {
+            MovementKind::OfferEnded { by, .. } => Some(by),
+            _ => None,
+        });
         for movement @ Movement { id, address, kind, .. } in transfer {
             let (id, address, change) = (*id, *address, movement.change());
             let in_offers =
@@ -41,6 +47,7 @@ pub fn lines(round: &AppliedRound, party: Party, asset: Asset) -> Vec<Line> {
                     amount,
                     reference,
                     is_of_offers,
+                    is_by_other_side: ended_by.is_some_and(|by| by != address),
                 });
             };
             match kind {
@@ -120,6 +127,7 @@ pub fn lines_at_end(offered: &Offered, party: Party) -> impl Iterator<Item = Lin
         amount,
         reference: Vec::new(),
         is_of_offers: amount < 0,
+        is_by_other_side: false,
     };
     let amount = i128::from(offered.amount);
     let ended = matches!(party, Party::Owner(_))

@@ -143,7 +143,8 @@ impl<W: Write + Send> Sheet<W> {
         let mut amount = Holding::default();
         amount.add(is_own, line.amount);
         let (text, hex) = (reference_text(&line.reference), hex::encode(&line.reference));
-        let payment_id = self.payment_ids.get(&(line.id, line.place));
+        let payment_id =
+            self.payment_ids.get(&(line.id, line.place)).filter(|_| !line.is_by_other_side);
         self.unknown_ids += u64::from(payment_id == Some(&None));
         let payment_id = payment_id.map(|id| id.as_deref().unwrap_or(UNKNOWN_ID));
         match &mut self.kind {
@@ -199,7 +200,7 @@ impl<W: Write + Send> Sheet<W> {
     pub(crate) fn close(&mut self, party: Party, header: &Header, edge: Edge) -> Result<()> {
         match &mut self.kind {
             Kind::Table(table) => edge_row(table, &self.unit, "closing", party, header, edge),
-            Kind::Camt(camt) => camt.close(&name_of(party).1, header, edge.balance),
+            Kind::Camt(camt) => camt.close(party, header, edge.balance),
             Kind::Json { out, .. } => Ok(writeln!(out, r#"],"closing":{}}}"#, json!(edge))?),
         }
     }
@@ -213,7 +214,7 @@ impl<W: Write + Send> Sheet<W> {
     }
 }
 
-fn name_of(party: Party) -> (&'static str, String) {
+pub(crate) fn name_of(party: Party) -> (&'static str, String) {
     match party {
         Party::Address(address) => ("address", address.to_string()),
         Party::Account(account) => ("account", account.to_string()),
@@ -261,4 +262,72 @@ fn edge_row(
 /// None for the empty head, which has no time.
 pub fn time_of(header: &Header) -> Option<Timestamp> {
     Timestamp::from_millisecond(header.time_ms.try_into().ok()?).ok().filter(|_| header.number > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use headwater_format::*;
+
+    use super::{Edge, Format, Party, Sheet};
+    use crate::lines::lines;
+
+    fn header() -> Header {
+        let (ledger, nonce, terms, members) = Default::default();
+        Header::first(&Manifest::new(ledger, nonce, terms, members))
+    }
+
+    /// With a wallet that calls that transfer `decline-1`.
+    fn written(
+        format: Format,
+        id: TransferId,
+        write: impl FnOnce(&mut Sheet<&mut Vec<u8>>),
+    ) -> String {
+        let (mut bytes, ids) = (Vec::new(), [((id, 0), Some("decline-1".into()))]);
+        write(&mut Sheet::new(format, Unit::coin(), ids.into(), &mut bytes).unwrap());
+        String::from_utf8(bytes).unwrap()
+    }
+
+    #[test]
+    fn an_account_with_its_sub_accounts_has_ids_of_its_own_in_camt() {
+        let account = Address::owner_only(PublicKey([9; 32]));
+        let [alone, whole] = [Party::Address(account), Party::Account(account)].map(|party| {
+            let edge = Edge::new(&header(), None, None, Asset::COIN, <_>::default());
+            written(Format::Camt, <_>::default(), |sheet| {
+                sheet.close(party, &header(), edge).unwrap()
+            })
+        });
+        for tag in ["<Stmt><Id>", "<Othr><Id>"] {
+            let [alone, whole] = [&alone, &whole].map(|it| &it.split_once(tag).unwrap().1[..32]);
+            assert_ne!(alone, whole, "{tag}");
+        }
+    }
+
+    #[test]
+    fn a_returned_offer_has_an_orders_id_only_if_its_maker_took_it_back() {
+        let [maker, taker] = [8, 9].map(|it| Address::owner_only(PublicKey([it; 32])));
+        let is_named = |by| {
+            let (entry, (id, input)) = (Entry::new(5, maker), Default::default());
+            let offer =
+                Offer { taker, price: Some(Price { asset: Asset(1), amount: 1 }), until: None };
+            let body = Link::new(by, by, vec![]).into_body(
+                header().head,
+                id,
+                vec![input],
+                vec![entry.into()],
+            );
+            let debits = vec![Debit { entry, offer: Some((input, offer).into()) }];
+            let transfer = body.sign([]);
+            let transfers = vec![AppliedTransfer { position: 0, transfer, debits }];
+            let round =
+                AppliedRound { header: header(), certificate: None, events: vec![], transfers };
+            let [line] = &lines(&round, Party::Address(maker), Asset::COIN)[..] else {
+                panic!("one line")
+            };
+            written(Format::Json, line.id, |sheet| {
+                sheet.line(&header(), line, true, <_>::default()).unwrap()
+            })
+            .contains("decline-1")
+        };
+        assert_eq!([maker, taker].map(is_named), [true, false]);
+    }
 }
