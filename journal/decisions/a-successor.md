@@ -66,6 +66,9 @@ Statements showed the balances as `received`, which a bookkeeper would count as 
 The command also took any `Rekey` in the new head for a newer key. A model tester bound an account to a book there, which keeps the first key, and that key, once stolen and replaced, then spent all that was moved.
 Setting the last key anyway could undo a change that really is newer. Believing the wallet's file fails if that names a key which only the old head has replaced. So money now moves only under the old head's last key, or under none.
 
+On a second move, an operator can repeat the first move's whole line on another machine. Nothing in it names the head between, so the old balances are paid. The corrected run then added the right ones on top.
+It now refuses if the new head has a signpost of an earlier head. So that a killed run does not look like that, the last head's signpost is set first.
+
 ### What a second reader found
 
 A payment that the webhook had yet to post in the old head was never posted. Its money then came as a `sweep`, which nobody credits, so the customer lost it.

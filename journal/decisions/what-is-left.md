@@ -4,15 +4,19 @@ Every planned feature is now built. Most goals for speed are missed.
 
 ## Correctness first
 
-| Open | Details |
+No loss or wrong answer that we can reproduce is open. These are the weak places.
+
+| Weak place | Details |
 |---|---|
-| The README's Known issues. Two are wrong answers, so they come before any more work on speed. | [allowances-that-hid-faults](../bugs/allowances-that-hid-faults.md) |
-| `wallet init --after` takes the operator's word for which journal was the wallet's. With another wallet's, it would call paid ids `failed`. `wallet move` checks that. | [a-successor](a-successor.md) |
-| Large sweeps of the wallets' simulator found a fault about once in 100,000 seeds, so more may remain. The wait of `wallet init` for unpaid lists has no test. | [allowances-that-hid-faults](../bugs/allowances-that-hid-faults.md), [lists-of-withdrawals](lists-of-withdrawals.md) |
-| By reading, a `pending` child in a log of 0.7.0, which does not name its maker, still waits until it expires. No test has that case any more. | [watching-makers](../bugs/watching-makers.md) |
-| A leader whose download is thin does not hand over, and one on an overloaded core sometimes does so needlessly. Neither has a test. | [a-slow-leader](a-slow-leader.md) |
+| The wallets' simulator now has a bolder thief. Its last long sweep failed in 2 of 50,000 seeds. Both are fixed and 16,000 new seeds pass, but more faults may remain. | [allowances-that-hid-faults](../bugs/allowances-that-hid-faults.md) |
+| Where two endings compete, the simulator now lets a wallet say `stopped`, even if it has all history. | [A wallet's book](../../docs/book.md) |
+| `wallet move` believes that it has the last head's data, and that programs have read their feeds. An account that is added to the file afterwards is taken to be new. Each tester who tried this command found a new slip. | [a-successor](a-successor.md) |
+| A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. It leaves none quickly if the whole group has one DNS name. | [a-slow-leader](a-slow-leader.md) |
+| If 0.7.0 had already dropped a `pending` child's maker, the child waits until it expires. | [watching-makers](../bugs/watching-makers.md) |
 
 ## Speed
+
+The last work before the release was meant to be on these. None was done, because testers kept finding wrong answers, and those come first.
 
 | Work | What is missing | Details |
 |---|---|---|
@@ -35,9 +39,3 @@ Two builds ran in turn on a quiet Zen 3, with eight members of four threads each
 With AVX-512, on a Zen 5 whose host withheld one or two cores, three members saved 479,000 and 519,000 a second. One run of 0.7.0 between them saved 445,000. That is too few runs for a ratio, but it is far from twice.
 
 Both times we also meant to time the main job, and got no comparison. `scripts/speed-table` builds before it runs, which seems to have used up our time limit. Call `scripts/trial.py` with a built program instead.
-
-## Before the release
-
-- Run [the clearing day](the-clearing-day.md) and `mass-close.toml` at full size, and the other workloads with faults.
-- Rewrite the docs that are still too dense, and shorten the changelog's upgrade steps.
-- Run both of the README's commands from a fresh clone.

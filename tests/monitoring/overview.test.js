@@ -77,7 +77,9 @@ test("long names leave the notes in view, and a silent node's URL is named", asy
 test("the command prints the same, and names a mistake in the list", async (context) => {
   const lines = (await headwater("overview", listHeads(context, heads))).trimEnd().split("\n");
   assert.equal(lines.length, HEADS + 1);
-  assert.match(lines[1], /Pool<\/b> +stalled +member 1 +\d+ +\d+ GiB/);
+  // On a busy machine, the sound node may rightly say that it could not measure its disk in time.
+  const timely = lines.filter((line) => !/^Pool \d+ +saving +\d+ +history is failing$/.test(line));
+  assert.match(timely[1], /Pool<\/b> +stalled +member 1 +\d+ +\d+ GiB/);
   const mistaken = [pools[0], ["Lost", { ...sound, token_file: "none" }]];
   await assert.rejects(headwater("overview", listHeads(context, mistaken)), /`heads\[1\]`.*none/);
 });

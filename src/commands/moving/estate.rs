@@ -75,11 +75,11 @@ impl Estate {
         self.records.get(&account).map_or(account.account, |it| it.key)
     }
 
-    /// Those from the heads before this one too. This head's is the last.
+    /// Those from the heads before this one too. This head's is the first.
     pub fn signposts(&self, account: Address) -> impl Iterator<Item = Address> {
         let standing = self.records.iter().filter(|it| it.1.rekeys > 0).map(|it| *it.0);
         let earlier = standing.filter(move |it| it.is_signpost_of(account));
-        earlier.chain([account.signpost(self.head().tag())])
+        [account.signpost(self.head().tag())].into_iter().chain(earlier)
     }
 
     pub fn head(&self) -> HeadId {

@@ -61,6 +61,12 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     }
     let folders = [args.after, Vec::from_iter(args.archive)].concat();
     let outlook = setup.follow((old_head, &estate.records), &folders).await?;
+    let set_signposts = async |account| {
+        for signpost in estate.signposts(account) {
+            first_rekey(&member, &key, (signpost, None), out).await?;
+        }
+        anyhow::Ok(())
+    };
     let mut unmoved = Vec::new();
     for &account in &accounts {
         // Until then its first key is good again, though that may have been stolen.
@@ -68,7 +74,16 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
         let present = first_rekey(&member, &key, (account, last), out).await?;
         let asking = member.verifier.has_moved(&member.client, account.named(old_head));
         if within(HEAD_TIMEOUT, asking).await? {
+            set_signposts(account).await?;
             continue;
+        }
+        for signpost in estate.signposts(account) {
+            let asking = member.verifier.record(&member.client, signpost);
+            ensure!(
+                within(HEAD_TIMEOUT, asking).await?.record.rekeys == 0,
+                "{account} has been moved here already, from an earlier head, so its balances would \
+                 count twice: compare both heads' statements, and pay the differences yourself"
+            );
         }
         // Neither head says which of two keys is the newer.
         ensure!(
@@ -95,8 +110,8 @@ pub async fn run(args: Args, setup: &Setup, out: Output) -> Result<()> {
     let is_done = |it: &Address| accounts.contains(it) && !unmoved.contains(it);
     for load in loads.iter().filter(|load| !load.iter().all(is_done)) {
         carrier.carry(estate.balances(|it| load.contains(it))).await?;
-        for signpost in load.iter().flat_map(|it| estate.signposts(*it)) {
-            first_rekey(&member, &key, (signpost, None), out).await?;
+        for &account in load {
+            set_signposts(account).await?;
         }
     }
     let names = [own, others].map(|it| Vec::from_iter(it.into_iter().map(|it| it.0)));

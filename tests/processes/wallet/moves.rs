@@ -236,6 +236,22 @@ async fn a_second_move_keeps_the_first_heads_addresses_and_undoes_no_newer_key()
 }
 
 #[tokio::test]
+async fn balances_are_not_added_to_those_that_an_older_head_has_brought() {
+    let spec = Spec { heads: vec![2, 2, 2], ..spec(2) };
+    let firm = Firm::prepare_in(spec, FUNDS).await.started().await;
+    firm.close(0).await;
+    firm.process.stop().await.unwrap();
+    let first_move = firm.move_from(0, "first");
+    run(&firm.home_with("second", &firm.config_in(1)), &first_move);
+    firm.close(1).await;
+    // Nothing that this run is given names the second head.
+    run(&firm.home_with("slip", &firm.config_in(2)), &format!("{first_move} --journal lost"));
+    let third = firm.home_with("third", &firm.config_in(2));
+    assert_fails(&third, &firm.move_from(1, "second"), "from an earlier head");
+    assert_eq!(firm.owned_in(2).await, FUNDS);
+}
+
+#[tokio::test]
 async fn no_money_moves_while_a_replaced_key_could_spend_it() {
     let (firm, ..) = settled_firm().await;
     let (mut config, key) = (firm.config_in(1), firm.owner_key());

@@ -300,7 +300,12 @@ impl World {
                     self.check_stays(wallet, id, *ending)?;
                 }
                 match *ending {
-                    Ending::Saved(_) if is_first_loot => {}
+                    Ending::Saved(_)
+                        if is_first_loot
+                            && report
+                                .order
+                                .as_ref()
+                                .is_some_and(|it| it.output.reference != id.as_bytes()) => {}
                     Ending::Saved(transfer) => self.check_payment(id, transfer, report)?,
                     Ending::Unpaid(why) => {
                         require!(W2, payout.is_none(), "{id} is unpaid, and has a payout");
