@@ -12,6 +12,8 @@ No loss or wrong answer that we can reproduce is open. These are the weak places
 | Where two endings compete, the simulator now lets a wallet say `stopped`, even if it has all history. | [A wallet's book](../../docs/book.md) |
 | `wallet move` believes that it has the last head's data, and that programs have read their feeds. An account that is added to the file afterwards is taken to be new. Each tester who tried this command found a new slip. | [a-successor](a-successor.md) |
 | A wallet once took 3.3 s to leave a leader that was cut off, and we do not know why. It leaves none quickly if the whole group has one DNS name. | [a-slow-leader](a-slow-leader.md) |
+| A leader whose thin link delays only some peers does not hand over. | [a-slow-leader](a-slow-leader.md) |
+| Ledger snapshots, volume labels, wallets' tables, groups' trailers, S3 listings and `Found::Packed` have no fuzz target. | [Testing](../../docs/testing.md) |
 | If 0.7.0 had already dropped a `pending` child's maker, the child waits until it expires. | [watching-makers](../bugs/watching-makers.md) |
 
 ## Speed
