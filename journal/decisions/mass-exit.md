@@ -165,3 +165,21 @@ All ten were run again at `1a0703e`, with lasting history and more member hosts,
 Heads had 1,000 entries: 2,000 in `mass-close`, 6,000 in `pages`, and 2 million in the busy head. The latest block was 1.4 s late, in `cooperative`.
 The ledger had at most about 10,100 connections, in `pages`, whose first 9 blocks of pages were full. The hosts were too few to measure waits: p99 was up to 2.2 s,
 and 0.1 to 0.3 s by phase in `busy-neighbour`, which ran with `--member-history-mib 512`.
+
+## On one machine again, for 0.8.0
+
+`mass-close.toml` ran with three assets, at `--scale 0.001`, on 32 cores that builds and sweeps also used.
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| 1 | Stopped in the set-up, at a load of 4,800 | All 3,000 nodes made their files and links at once. 2,560 logged a slow disk, and one of the driver's calls to the ledger timed out. | The driver starts one head for each core at a time, and repeats its call for a block. Then 228 logged a slow disk. |
+| 2 | 24 heads stalled for good in the set-up | A fault of the product, which only a starved thread shows: [the stand-in for the voting thread](../bugs/a-stand-in-that-never-left.md) kept the member for ever. | The request to give it back now stays set. |
+| 3 | Passed, W + 4 | | |
+
+In run 2 the node blamed its disk. `/proc/PID/fdinfo` showed a completion in its io_uring that nobody had taken, and our first guess was a lost wake-up there.
+The threads' `wchan` told the truth: the voter waited for a lock, and the main thread was in `epoll_wait`.
+
+The same look found a thread waiting for the disk to write the lease. That file was emptied and written again at each block, which ext4 answers with an immediate write.
+It is now overwritten in place. In a loop of the same system calls, three times each, that took 11 to 17 µs and wrote nothing, against 107 to 214 µs and 4 KiB. Run 3 did not have this change.
+
+Run 3's nodes used 18 cores for 100 transfers a second, about half of that in the kernel, and the load was over 1,000 while cores were idle. We did not find out why. [Threads that start for each small job](threads-on-demand.md) are the first suspect.

@@ -58,6 +58,9 @@ Both members, their clients and the readers shared **three cores of a busy Zen 5
 
 The readers doubled the p99 here. The node took cores for idle that its peer and its clients were using. It now also goes by the machine's idle time, which was not timed, and does not see a set of cores that it is pinned to.
 
+After the first full [clearing day](the-clearing-day.md), one sub-account's 658 lines took 2.0 and 2.2 s at an idle member, and 5.5 s of the command's own CPU.
+A profile showed that to be the decoding and hashing of others' transfers, as a line's whole round is read and the overloaded head had made large ones. Smaller blocks would not help there. Only a proof of one transfer with its payers would.
+
 ## What is left
 
 1. The cost to the main job's p99 and peak on a quiet machine. **The limit of 5% is not shown.** At 500,000 transfers a second the readers' least share is 1.5 cores, which would break it.

@@ -20,7 +20,7 @@ alive that had been started together, as each waited 10 s for the next.
 | Cores in use | 1.27 | 1.55 |
 | The slowest exit, with a limit of 68 blocks | 62 | 63 |
 
-Both audits were clean. Ten times that is 22,000 threads and 21 GB, which fits, but **the whole workload was not run**.
+Both audits were clean. Ten times that is 22,000 threads and 21 GB, which fits. [The whole workload](mass-exit.md#on-one-machine-again-for-080) later passed, with about 25,000 at most.
 
 **The cost.** A nearly idle node starts a few threads a second. The runs differ by a thousandth of a core for each node, on a machine whose other load varied.
 
