@@ -176,6 +176,7 @@ How the promises are checked, and what each check found.
 - [The first record under beats](decisions/the-first-record-under-beats.md)
 - [The clearing day](decisions/the-clearing-day.md)
 - [Liars, trades and amendments on record](decisions/liars-trades-and-amendments-on-record.md)
+- [The record of the release](decisions/the-record-of-the-release.md)
 
 ### What was left
 
