@@ -23,6 +23,7 @@ The last work before the release was meant to be on these. None was done, becaus
 | Work | What is missing | Details |
 |---|---|---|
 | The main job's wait | Its p99 is about three times the prototype's. With history, checkpoints and indexes paused it was less than half as long, so those writes come first. | [what-a-step-waits-for](what-a-step-waits-for.md) |
+| The clearing day | Its waits miss by far, and it has not run on a quiet machine. | [the-clearing-day](the-clearing-day.md) |
 | Groups | Both their wait and their peak miss. On one machine they share a disk and cores, which hides what the design costs. | [a-groups-step](a-groups-step.md), [relaying-entries](relaying-entries.md) |
 | The peak | Rate, bytes, memory and the restart miss. No run was made on many machines. | [twice-the-peak](twice-the-peak.md) |
 | The wallet | Its wait, many sub-accounts at once, the rebuild, and a swap's wait. | [a-faster-wallet](a-faster-wallet.md) |

@@ -205,5 +205,9 @@ def test_a_customer_captures_cash_and_buys_a_bond(members, wallet_url, service, 
         (it["CreditDebitIndicator"], it["Amount"], it["EndToEndId"])
         for it in statement.get_transactions()[1:]
     ]
-    assert lines == [("DBIT", "10.00", "hold"), ("CRDT", "0.50", "bill"), ("CRDT", "9.00", "buy")]
+    assert lines == [
+        ("DBIT", "10.00", "hold"),
+        ("CRDT", "0.50", "NOTPROVIDED"),
+        ("CRDT", "9.00", "buy"),
+    ]
     assert statement.get_transactions()[-1]["RemittanceInformation"] == buy.reference
