@@ -120,3 +120,7 @@ The outside checker allows two answers that it did not know, both as documented:
 | `test_pages_need_no_finality_after_a_stalled_turn` | Stricter, as a known issue now passes. |
 | The wallets' simulator's allowances for thieves | Stricter. Both known issues' excuses are gone. |
 | Its `lacks_sweep` | **Looser, with cause.** An id may read `stopped` where the sweep that would show a memo to be a thief's is gone. |
+
+## Afterwards
+
+The wrong past balances are fixed, so the cell above holds only for the build that it names. A kept balance now counts only if the index that gives its amounts also has its marker. The record was not repeated after that fix.

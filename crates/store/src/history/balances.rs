@@ -78,7 +78,10 @@ impl History {
     ) -> Result<Option<(u64, u64)>, HistoryError> {
         let mut from = first.clamp(1, end);
         while let Some((round, snapshot)) = self.next_amount(Key::Balances, from..end)? {
-            if snapshot >= first {
+            // A volume may have this round, while a local run with no balances answers for it.
+            if snapshot >= first
+                && self.next_amount(Key::Balances, round..round + 1)? == Some((round, snapshot))
+            {
                 let amount = |key: &Key| {
                     self.next_amount(*key, round..round + 1).map(|it| it.map_or(0, |it| it.1))
                 };

@@ -375,3 +375,25 @@ fn a_store_that_deletes_nothing_still_takes_the_index() {
     assert!(rig.db().volumes().last().unwrap().rounds().end > ROUNDS - 20);
     rig.assert_whole();
 }
+
+#[test]
+fn rounds_that_a_new_disk_has_indexed_again_make_no_kept_balance_zero() {
+    let mut rig = Rig::new();
+    rig.own = rig.peer.newcomer();
+    rig.restart();
+    for part in rig.bucket.names().iter().rev().filter_map(|name| PartName::parse(name)) {
+        if part.rounds().start > 150 && rig.db().lacks_any(&part.rounds()) {
+            let bytes = rig.bucket.get_part(part, 0..part.bytes()).unwrap().unwrap();
+            rig.patiently(|db| db.adopt_part(&MANIFEST, part, &bytes).unwrap());
+        }
+    }
+    for label in rig.labels().into_iter().rev() {
+        rig.patiently(|db| db.adopt_volume(label, &*rig.bucket).unwrap());
+    }
+    let alice = Party::Address(address(ALICE));
+    let kept =
+        |first| rig.patiently(|db| db.kept_balance(alice, Asset::COIN, first, saved(ROUNDS)).ok());
+    assert_eq!(kept(1), Some(Some((100, 100))));
+    let next = kept(101).unwrap();
+    assert!(next.is_none_or(|(snapshot, amount)| snapshot == amount), "{next:?}");
+}
