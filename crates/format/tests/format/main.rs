@@ -6,6 +6,7 @@ mod amendments;
 mod beats;
 mod fixture;
 mod heads;
+mod known_manifests;
 mod merkle_trees;
 mod receipts;
 mod signatures;
