@@ -3,6 +3,7 @@
 mod amending;
 mod api;
 mod assets;
+mod balancer;
 mod bench;
 mod broken_disks;
 mod commands;
@@ -21,6 +22,7 @@ mod limited_tokens;
 mod links;
 mod made_up_manifests;
 mod main_ledger;
+mod old_connections;
 mod other_heads;
 mod own_money;
 mod passwords;

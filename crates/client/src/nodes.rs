@@ -129,11 +129,11 @@ impl Nodes {
 impl Node {
     async fn send(&self, draft: &Request) -> Result<Response, Error> {
         let url = self.0.url().join(&draft.url().as_str()[ANY_NODE.len()..]);
-        let mut request = url.request(self.0.http(), draft.method().clone());
+        let mut request = url.request(&self.0.http(), draft.method().clone());
         if let Some(body) = draft.try_clone().and_then(|mut it| it.body_mut().take()) {
             request = request.body(body);
         }
-        let response = request.headers(draft.headers().clone()).send().await;
+        let response = self.0.send(request.headers(draft.headers().clone())).await;
         let response = response.map_err(|error| self.broken(error.into()))?;
         let status = response.status();
         if status.as_u16() < 300 {

@@ -6,21 +6,21 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use anyhow::{Result, ensure};
 use headwater_lookout::Roster;
-use reqwest::{Client, ClientBuilder};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::dial::Dialler;
+use crate::endpoint::Key;
 use crate::failover::FIRST_PATIENCE;
 use crate::url::ip_of;
-use crate::{ServiceUrl, names};
+use crate::{Endpoint, ServiceUrl, names};
 
 /// Names that are in use are looked up once a block, within these bounds.
 const LOOK_UP_INTERVAL_MS: (u64, u64) = (1000, 20_000);
@@ -51,9 +51,6 @@ struct State {
     preferred: Key,
 }
 
-/// A URL's place in the list, and an address of it.
-type Key = (usize, Option<SocketAddr>);
-
 struct Host {
     dialler: Dialler,
     /// With its port. None if the URL has an address in its place.
@@ -80,16 +77,6 @@ pub(crate) enum LookUps {
     Done,
     Again,
     First,
-}
-
-pub struct Endpoint {
-    id: usize,
-    place: usize,
-    url: ServiceUrl,
-    /// None if the URL has one itself, or its name has never resolved. A proxy may still know it.
-    address: Option<SocketAddr>,
-    dialler: Dialler,
-    http: Client,
 }
 
 impl Endpoints {
@@ -123,7 +110,7 @@ impl Endpoints {
         let diallers = self.urls().iter().map(read).collect::<Result<Vec<_>>>()?;
         for (host, dialler) in self.state().hosts.iter_mut().zip(diallers) {
             for it in &mut host.endpoints {
-                *it = Endpoint::new((it.place, it.address), &it.url, &dialler);
+                *it = Endpoint::new(it.key(), it.url(), &dialler);
             }
             host.dialler = dialler;
         }
@@ -148,10 +135,10 @@ impl Endpoints {
     pub fn all(&self) -> Vec<Arc<Endpoint>> {
         let mut state = self.state();
         let mut all: Vec<_> = state.hosts.iter().flat_map(|it| &it.endpoints).cloned().collect();
-        let first = all.iter().position(|it| (it.place, it.address) == state.preferred);
-        let first = first.or_else(|| all.iter().position(|it| it.place >= state.preferred.0));
+        let first = all.iter().position(|it| it.key() == state.preferred);
+        let first = first.or_else(|| all.iter().position(|it| it.place() >= state.preferred.0));
         all.rotate_left(first.unwrap_or(0));
-        state.preferred = all.first().map_or(state.preferred, |it| (it.place, it.address));
+        state.preferred = all.first().map_or(state.preferred, |it| it.key());
         all
     }
 
@@ -194,17 +181,28 @@ impl Endpoints {
     }
 
     pub fn prefer(&self, endpoint: &Endpoint) {
-        self.state().preferred = (endpoint.place, endpoint.address);
+        self.state().preferred = endpoint.key();
     }
 
-    /// Starts the next call at another endpoint.
+    /// Leaves the endpoint that is preferred now. A caller that knows which one it used names it.
     pub fn move_on(&self) {
-        match self.all().get(1) {
-            Some(next) => self.prefer(next),
+        match self.all().first() {
+            Some(preferred) => self.leave(preferred),
             None => {
                 let preferred = &mut self.state().preferred;
                 *preferred = ((preferred.0 + 1) % self.urls().len(), None);
             }
+        }
+    }
+
+    /// Starts the next call at another endpoint, unless another call has seen to that. The next
+    /// that comes to this one takes a new connection, which a balancer may lead elsewhere.
+    pub fn leave(&self, endpoint: &Endpoint) {
+        endpoint.doubt();
+        match &self.all()[..] {
+            [preferred, ..] if **preferred != *endpoint => {}
+            [_, next, ..] => self.prefer(next),
+            _ => self.state().preferred = ((endpoint.place() + 1) % self.urls().len(), None),
         }
     }
 
@@ -222,9 +220,9 @@ impl Endpoints {
                 Among::Followed => self.state().hosts.iter().flat_map(Host::followed).collect(),
             };
             for endpoint in &followed {
-                running.entry(endpoint.id).or_insert_with(|| tasks.spawn(task(endpoint.clone())));
+                running.entry(endpoint.id()).or_insert_with(|| tasks.spawn(task(endpoint.clone())));
             }
-            let gone = running.extract_if(|id, _| followed.iter().all(|it| it.id != *id));
+            let gone = running.extract_if(|id, _| followed.iter().all(|it| it.id() != *id));
             gone.for_each(|(_, task)| task.abort());
             while tasks.try_join_next().is_some() {}
             let _ = tokio::time::timeout(self.look_up_interval(), changes.changed()).await;
@@ -233,8 +231,8 @@ impl Endpoints {
 
     /// Lets it keep its place among those that are followed.
     pub fn note_working(&self, endpoint: &Endpoint) {
-        if let Some(address) = endpoint.address {
-            self.state().hosts[endpoint.place].roster.on_working(address, self.now_ms());
+        if let Some(address) = endpoint.address() {
+            self.state().hosts[endpoint.place()].roster.on_working(address, self.now_ms());
         }
     }
 
@@ -279,7 +277,7 @@ impl Endpoints {
         let mut addresses: Vec<_> = host.roster.known().map(Some).collect();
         addresses.resize(addresses.len().max(1), None);
         let endpoint = |address| {
-            let known = host.endpoints.iter().find(|it| it.address == address).cloned();
+            let known = host.endpoints.iter().find(|it| it.address() == address).cloned();
             known.unwrap_or_else(|| {
                 Endpoint::new((place, address), &self.urls()[place], &host.dialler)
             })
@@ -315,63 +313,7 @@ impl Host {
 
     fn followed(&self) -> impl Iterator<Item = Arc<Endpoint>> {
         let has_seat = |address| self.roster.followed().any(|it| it == address);
-        self.endpoints.iter().filter(move |it| it.address.is_none_or(has_seat)).cloned()
-    }
-}
-
-impl Endpoint {
-    fn new((place, address): Key, url: &ServiceUrl, dialler: &Dialler) -> Arc<Self> {
-        static MADE: AtomicUsize = AtomicUsize::new(0);
-        let (id, http) = (MADE.fetch_add(1, Relaxed), pinned(dialler.builder(), url, address));
-        Arc::new(Self { id, place, url: url.clone(), address, dialler: dialler.clone(), http })
-    }
-
-    /// No other in this process has had it.
-    pub fn id(&self) -> usize {
-        self.id
-    }
-
-    /// Its URL's, in the list.
-    pub fn place(&self) -> usize {
-        self.place
-    }
-
-    pub fn url(&self) -> &ServiceUrl {
-        &self.url
-    }
-
-    /// Its connections are shared by all who ask this endpoint.
-    pub fn http(&self) -> &Client {
-        &self.http
-    }
-
-    /// A client that shares no connection, and so depends on no other thread.
-    pub fn new_http(&self) -> Client {
-        pinned(self.dialler.builder(), &self.url, self.address)
-    }
-}
-
-pub(crate) fn pinned(
-    mut builder: ClientBuilder,
-    url: &ServiceUrl,
-    address: Option<SocketAddr>,
-) -> Client {
-    if let Some((url, address)) = url.parsed().ok().zip(address) {
-        builder = builder.resolve(url.host_str().unwrap_or_default(), address);
-    }
-    builder.build().expect("only reading the authorities can fail")
-}
-
-impl PartialEq for Endpoint {
-    fn eq(&self, other: &Self) -> bool {
-        self.id == other.id
-    }
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}", self.url)?;
-        self.address.map_or(Ok(()), |address| write!(f, " [{}]", address.ip()))
+        self.endpoints.iter().filter(move |it| it.address().is_none_or(has_seat)).cloned()
     }
 }
 
@@ -383,6 +325,8 @@ impl fmt::Debug for Endpoints {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+
     use super::*;
 
     #[tokio::test]
@@ -392,13 +336,13 @@ mod tests {
         let resolve =
             move |_: &str| Ok(vec![if asked.fetch_add(1, Relaxed) == 0 { old } else { new }]);
         let endpoints = Endpoints::with_resolver("http://localhost", None, resolve).unwrap();
-        assert_eq!(endpoints.current().await.address, Some(old));
+        assert_eq!(endpoints.current().await.address(), Some(old));
         {
             let (host, then) = (&mut endpoints.state().hosts[0], Instant::now() - 2 * TRUSTED_FOR);
             // By then the old address has lost its seat.
             (host.looked_up, host.answered, host.roster) =
                 (Some(then), Some(then), Roster::default());
         }
-        assert_eq!(endpoints.current().await.address, Some(new));
+        assert_eq!(endpoints.current().await.address(), Some(new));
     }
 }

@@ -59,7 +59,10 @@ impl Endpoints {
         attempt: impl Fn(Arc<Endpoint>) -> F,
         cause_of: impl Fn(&E) -> Cause,
     ) -> Option<Result<T, E>> {
-        let mut changes = self.changes();
+        let is_good = |result: &Result<T, E>| {
+            result.as_ref().err().is_none_or(|error| cause_of(error) == Cause::Request)
+        };
+        let (attempt, is_good, mut changes) = (&attempt, &is_good, self.changes());
         let (first, mut running) = (self.first().await, FuturesUnordered::new());
         let began = Instant::now();
         // Those that have a request now, and those whose last one failed, the earliest first.
@@ -93,8 +96,10 @@ impl Endpoints {
                 next_at = now + wait + patience;
                 patience = LONGEST_PATIENCE.min(patience * 2);
                 busy.push(endpoint.clone());
-                let answer = attempt(endpoint.clone());
-                running.push(async move { (endpoint, answer.await) });
+                running.push(async move {
+                    let result = endpoint.ask(wait, attempt, is_good).await;
+                    (endpoint, result)
+                });
                 continue;
             }
             let wake_at = match untried {

@@ -10,7 +10,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 
-use crate::endpoints::pinned;
+use crate::endpoint::pinned;
 use crate::{ServiceUrl, client_builder};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -29,22 +29,20 @@ pub(crate) struct Dated {
 pub(crate) struct Call {
     gateways: Gateways,
     pub endpoint: Arc<Endpoint>,
-    http: reqwest::Client,
 }
 
 impl Call {
     pub fn new(gateways: &Gateways, endpoint: Arc<Endpoint>) -> Self {
-        let (gateways, http) = (gateways.clone(), endpoint.http().clone());
-        Self { gateways, endpoint, http }
+        Self { gateways: gateways.clone(), endpoint }
     }
 
     /// The same on a new connection, which only its own clones use again.
     pub fn on_new_connection(&self) -> Self {
-        Self { http: self.endpoint.new_http(), ..self.clone() }
+        Self::new(&self.gateways, self.endpoint.on_new_connection())
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.endpoint.url().join(&format!("/v1/{path}")).request(&self.http, method)
+        self.endpoint.url().join(&format!("/v1/{path}")).request(&self.endpoint.http(), method)
     }
 
     pub async fn view(
@@ -102,7 +100,7 @@ impl Call {
             cause: error.root_cause().to_string(),
             was_sent,
         };
-        let response = request.send().await;
+        let response = self.endpoint.send(request).await;
         let response = response.map_err(|error| unreachable(!error.is_connect(), error.into()))?;
         let status = response.status();
         let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|error| match error {

@@ -10,10 +10,11 @@ use headwater_lookout::{Lookout, Now, Sighting, Stamp};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use crate::call::{Call, Dated};
 use crate::probe::keep_probing;
+use crate::scouts::{Look, Scouts};
 use crate::wire::{ViewRequest, longest_poll_ms};
 use crate::{LeaseFile, LedgerClient, ledger_thread};
 
@@ -92,6 +93,35 @@ impl Poll<'_> {
         tracing::debug!(id = %dispute.id(), ?result, "offered a dispute between two polls");
     }
 
+    /// Asks on the kept connection until it answers. None if the queries have ended.
+    async fn look(
+        &mut self,
+        queries: &mut watch::Receiver<Option<ViewQuery>>,
+        mut seen: Option<Seen>,
+        retry: &mut Retry,
+    ) -> Option<Look> {
+        self.offer_stranded().await;
+        loop {
+            let query = queries.borrow_and_update().clone()?;
+            let (wait_ms, timeout) = self.client.poll_times();
+            let wait_ms = seen.as_ref().map_or(wait_ms, |seen| wait_ms.min(seen.wait_ms));
+            let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
+            let request = ViewRequest { query, wait_past: wait_past.map(|tip| tip.hash), wait_ms };
+            let look = tokio::select! {
+                look = Look::take(self.call, request, timeout) => look,
+                // The lease must not wait for a block to hear of it.
+                Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
+            };
+            let Some(look) = retry.check(look).await else { continue };
+            if wait_past == Some(look.dated.view.tip) {
+                // A stuck endpoint may answer at once, for ever.
+                let block = Duration::from_millis(look.dated.view.block_ms);
+                sleep_until(look.began + LONGEST_RETRY.min(block)).await;
+            }
+            return Some(look);
+        }
+    }
+
     async fn run(
         mut self,
         mut queries: watch::Receiver<Option<ViewQuery>>,
@@ -100,39 +130,25 @@ impl Poll<'_> {
         let mut retry = Retry::new("the main ledger", LONGEST_RETRY);
         let mut seen: Option<Seen> = None;
         let (mut last_tip, mut undated_tips) = (None, 0u64);
+        let mut scouts = Scouts::new(self.client, self.call, &queries);
         while queries.changed().await.is_ok() {
-            self.offer_stranded().await;
-            let sighting = loop {
-                let Some(query) = queries.borrow_and_update().clone() else { return };
-                let (wait_ms, timeout) = self.client.poll_times();
-                let wait_ms = seen.as_ref().map_or(wait_ms, |seen| wait_ms.min(seen.wait_ms));
-                let wait_past = seen.take().and_then(|seen| seen.tip_to_wait_past(&query));
-                let (sent, began) = (now(), Instant::now());
-                let wait_past_hash = wait_past.map(|tip| tip.hash);
-                let request = ViewRequest { query, wait_past: wait_past_hash, wait_ms };
-                let view = tokio::select! {
-                    view = self.call.view(&request, timeout) => view,
-                    // The lease must not wait for a block to hear of it.
-                    Ok(()) = self.offer_answered.changed(), if wait_past.is_some() => continue,
-                };
-                let Some(Dated { view, tip_age_ms, time_ms }) = retry.check(view).await else {
-                    continue;
-                };
-                if wait_past == Some(view.tip) {
-                    // A stuck endpoint may answer at once, for ever.
-                    let block = Duration::from_millis(view.block_ms);
-                    sleep_until(began + LONGEST_RETRY.min(block)).await;
-                }
-                break Sighting {
-                    endpoint: self.call.endpoint.id(),
-                    sent,
-                    tip_age_ms,
-                    time_ms,
-                    known_final: request.query.known_final,
-                    view,
-                    inherited: None,
-                    offer_answered: *self.offer_answered.borrow_and_update(),
-                };
+            let look = tokio::select! {
+                biased;
+                look = self.look(&mut queries, seen.take(), &mut retry) => look,
+                look = scouts.better() => Some(look),
+            };
+            let Some(look) = look else { return };
+            scouts.note(&look);
+            let Look { request, sent, dated: Dated { view, tip_age_ms, time_ms }, .. } = look;
+            let sighting = Sighting {
+                endpoint: self.call.endpoint.id(),
+                sent,
+                tip_age_ms,
+                time_ms,
+                known_final: request.query.known_final,
+                view,
+                inherited: None,
+                offer_answered: *self.offer_answered.borrow_and_update(),
             };
             let Sighting { view, tip_age_ms, .. } = &sighting;
             if sighting.has_young_tip() && self.takes_offers.load(Relaxed) {

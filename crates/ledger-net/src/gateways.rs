@@ -79,9 +79,7 @@ impl Gateways {
         F: Future<Output = ()> + Send + 'static,
     {
         let this = self.clone();
-        self.endpoints
-            .clone()
-            .follow(among, move |it| task(Call::new(&this, it).on_new_connection()))
+        self.endpoints.clone().follow(among, move |it| task(Call::new(&this, it.apart())))
     }
 
     /// Whether more than one endpoint is known, or may yet be.
@@ -89,14 +87,17 @@ impl Gateways {
         self.endpoints.urls().len() > 1 || self.endpoints.of_url(0).await.len() > 1
     }
 
-    /// Finds the endpoint that is furthest, as one that is stuck would answer just as readily. Only
-    /// the first survey is waited for.
+    /// Finds how far the ledger is, on new connections, as an endpoint or a connection that is stuck
+    /// would answer just as readily. Only the first survey is waited for.
     async fn survey(&self) {
         let Some(expected) = self.expected.clone() else { return };
-        if !self.has_choice().await {
-            return;
-        }
         let mut has_survey = expected.has_survey.subscribe();
+        let is_first = !*has_survey.borrow();
+        // With one endpoint, the first question is itself a survey.
+        if is_first && !self.has_choice().await {
+            expected.begins_survey();
+            expected.has_survey.send_replace(true);
+        }
         if expected.begins_survey() {
             let this = self.clone();
             ledger_thread().spawn(async move {

@@ -19,12 +19,14 @@ mod offers;
 mod probe;
 mod record;
 mod routes;
+mod scouts;
 mod server;
 mod service;
 mod shared_fuel;
 mod stamp;
 mod start;
 mod threads;
+mod tries;
 mod wire;
 
 pub use apart::ledger_thread;

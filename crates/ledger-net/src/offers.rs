@@ -15,6 +15,7 @@ use tracing::{debug, warn};
 
 use crate::call::Call;
 use crate::follow::LONGEST_RETRY;
+use crate::tries::Tries;
 use crate::wire::OfferQuery;
 use crate::{LedgerClient, LedgerError, ledger_thread};
 
@@ -96,15 +97,16 @@ impl Outlet {
 
     /// An earlier attempt runs on, as it may have a place in the ledger's queue of checks.
     async fn offer_disputes(self: Arc<Self>, mut disputes: watch::Receiver<NewestDispute>) {
-        let slots = Arc::new(Semaphore::new(CONCURRENT_DISPUTES));
-        while let Ok(slot) = slots.clone().acquire_owned().await
-            && disputes.changed().await.is_ok()
-        {
+        let mut tries = Tries::new(CONCURRENT_DISPUTES);
+        loop {
+            tokio::select! {
+                changed = disputes.changed() => if changed.is_err() { return },
+                () = tries.next() => continue,
+            }
             let Some(dispute) = disputes.borrow_and_update().clone() else { continue };
             let (outlet, later) = (self.clone(), disputes.clone());
-            tokio::spawn(async move {
+            tries.begin(async move {
                 outlet.offer(dispute, || later.has_changed().is_ok_and(|has| !has)).await;
-                drop(slot);
             });
         }
     }
@@ -112,11 +114,23 @@ impl Outlet {
     async fn offer(&self, transfer: Arc<Transfer>, is_wanted: impl Fn() -> bool) {
         let mut backoff = Backoff::new(LONGEST_RETRY);
         for _ in 0..OFFER_ATTEMPTS {
-            // A dispute goes the way that the probes have tried.
             let is_dispute = is_dispute(&transfer);
-            let call = if is_dispute { self.call.on_new_connection() } else { self.call.clone() };
-            let (query, timeout) = (OfferQuery::default(), self.client.offer_timeout());
-            let result = call.offer(encode(&*transfer).into(), &query, timeout).await;
+            let send = |endpoint| {
+                let (call, bytes) =
+                    (Call::new(&self.client.gateways, endpoint), encode(&*transfer));
+                let (query, timeout) = (OfferQuery::default(), self.client.offer_timeout());
+                async move { call.offer(bytes.into(), &query, timeout).await }
+            };
+            let result = match is_dispute {
+                // It goes the way that the probes have tried.
+                true => send(self.call.endpoint.on_new_connection()).await,
+                // It may wait for its turn until the next block.
+                false => {
+                    let wait = self.client.block_time().unwrap_or(self.client.offer_timeout());
+                    let is_judged = |it: &_| matches!(it, Ok(_) | Err(LedgerError::Refused(_)));
+                    self.call.endpoint.ask(wait, send, is_judged).await
+                }
+            };
             debug!(id = %transfer.id(), ?result, "offered a transaction");
             match result {
                 Err(error @ LedgerError::Refused(OfferError::TooLarge { .. })) => {
@@ -128,7 +142,7 @@ impl Outlet {
                     self.log_failure(&error);
                     if is_dispute {
                         let stranded = &self.client.gateways.stranded;
-                        stranded.lock().insert(call.endpoint.id(), transfer.clone());
+                        stranded.lock().insert(self.call.endpoint.id(), transfer.clone());
                     }
                 }
             }

@@ -88,13 +88,13 @@ impl TowerClient {
     }
 
     fn request(&self, at: &Endpoint, method: Method, path: &str) -> RequestBuilder {
-        let request = at.url().join(path).request(at.http(), method);
+        let request = at.url().join(path).request(&at.http(), method);
         request.bearer_auth(&self.token).timeout(REPLY_TIMEOUT)
     }
 }
 
 async fn exchange(at: &Endpoint, request: RequestBuilder) -> Result<Response> {
-    let response = request.send().await.map_err(|error| silent(at, error))?;
+    let response = at.send(request).await.map_err(|error| silent(at, error))?;
     match response.status() {
         StatusCode::NOT_FOUND => {
             bail!("{at} is not a watchtower of this version: check the URL, or upgrade it")

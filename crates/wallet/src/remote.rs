@@ -153,7 +153,8 @@ impl RemoteWallet {
         request: &Request,
     ) -> Result<T> {
         let (silent, request) = (|| self.silence(), request.try_clone().context("it is a stream")?);
-        let response = to.http().execute(request).await.with_context(silent)?;
+        let response =
+            to.send(RequestBuilder::from_parts(to.http(), request)).await.with_context(silent)?;
         let is_success = response.status().is_success();
         let body = read_reply(response, MAX_REPLY_BYTES).await.map_err(|why| match why {
             ReadError::TooLong => anyhow!("{} sends more than a wallet would", self.url),

@@ -183,7 +183,7 @@ impl Webhook {
             .finalize();
         let request = (self
             .url
-            .request(endpoint.http(), Method::POST)
+            .request(&endpoint.http(), Method::POST)
             .timeout(TIMEOUT)
             .header(CONTENT_TYPE, "application/json"))
         .header("webhook-id", id)
@@ -193,22 +193,23 @@ impl Webhook {
             format!("v1,{}", BASE64_STANDARD.encode(signature.into_bytes())),
         );
         // The URL may hold a secret, and errors are logged.
-        let status = match request.body(body).send().await {
-            Ok(reply) => {
-                let status = reply.status();
-                // A connection is used again only once its reply has been read.
-                let _ = read_reply(reply, MAX_REPLY_BYTES).await;
-                Ok(status)
-            }
-            Err(error) => Err(error.without_url()),
+        let request = &request.body(body).build().map_err(reqwest::Error::without_url)?;
+        let send = |to: std::sync::Arc<headwater_http::Endpoint>| async move {
+            let request = request.try_clone().expect("its body is in memory");
+            let reply = to.http().execute(request).await.map_err(reqwest::Error::without_url)?;
+            let status = reply.status();
+            // A connection is used again only once its reply has been read.
+            let _ = read_reply(reply, MAX_REPLY_BYTES).await;
+            reqwest::Result::Ok(status)
         };
+        let status =
+            endpoint.ask(TIMEOUT, send, |it| it.as_ref().is_ok_and(|it| it.is_success())).await;
         let is_taken = status.as_ref().is_ok_and(|status| status.is_success());
         if is_taken {
             delivered.posted.fetch_add(count as u64, Relaxed);
         } else {
             delivered.failures.fetch_add(1, Relaxed);
-            self.endpoints.prefer(&endpoint);
-            self.endpoints.move_on();
+            self.endpoints.leave(&endpoint);
         }
         let status = status?;
         ensure!(is_taken, "it answers {status}");

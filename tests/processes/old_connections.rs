@@ -1,0 +1,82 @@
+//! Whenever a new connection to the ledger would work, a guard sees the tip within three blocks.
+
+use anyhow::{Result, ensure};
+use headwater_devnet::{Plan, wait_for};
+use headwater_ledger_net::LedgerClient;
+use headwater_tower::TowerClient;
+
+use crate::balancer::{Balancer, Failure};
+use crate::support::*;
+
+const FAILURES: [Failure; 4] = [Failure::Hangs, Failure::Trickles, Failure::Errs, Failure::Sticks];
+/// A busy machine can only make a guard later, so the best of these counts.
+const TRIALS: usize = 8;
+
+#[tokio::test]
+async fn a_node_a_group_and_a_watchtower_see_the_tip_whatever_old_connections_do() -> Result<()> {
+    let (mut of, spare) = (spec(2), Plan::new(spec(2))?);
+    of.groups.insert(member(1));
+    of.ledger.block_ms = 500;
+    let net = Net::lay_out(Plan::new(of)?);
+    let direct = net.plan().ledger_url();
+    let balancer = Balancer::before(&direct).await?;
+    let mut nodes = Vec::new();
+    for (id, _) in net.machines() {
+        let path = net.machine_folder(id).join("node.toml");
+        std::fs::write(&path, std::fs::read_to_string(&path)?.replace(&direct, &balancer.url))?;
+        nodes.push(net.machine_client(id)?);
+    }
+    net.start_ledger().await?;
+    net.start_members()?;
+    run(net.root(), "keygen tower.key");
+    let (root, listen) = (net.root().display(), spare.member(member(0)).peer_address());
+    let watch = format!(
+        "watch {} --ledger {} --listen {listen} --fuel-key {root}/tower.key --data {root}/tower",
+        net.naming(),
+        balancer.url
+    );
+    let process = background(&Vec::from_iter(watch.split(' ')), &net.root().join("tower.log"));
+    wait_for_log(&process, "watching head").await;
+    let token = std::fs::read_to_string(net.root().join("tower/token"))?;
+    let tower = TowerClient::new(&format!("http://{listen}"), &token, None)?;
+    net.wait_until_all_saving().await?;
+
+    // Returns how many blocks have come since.
+    let all_see = async |height| {
+        let probe = || async {
+            for node in &nodes {
+                ensure!(node.status().await?.member.ledger.is_some_and(|it| it.height >= height));
+            }
+            ensure!(tower.status().await?.ledger_height >= Some(height));
+            Ok(net.ledger_client().info().await?.height - height)
+        };
+        wait_for(Some(&process), probe).await
+    };
+    for failure in FAILURES {
+        let mut lags = Vec::new();
+        while lags.last().is_none_or(|&lag| lag >= 3) {
+            ensure!(lags.len() < TRIALS, "{failure:?}: it was seen {lags:?} blocks late");
+            all_see(net.ledger_client().info().await?.height + 1).await?;
+            balancer.fail_open_connections(failure);
+            // A poll that is under way still brings the next block.
+            lags.push(all_see(net.ledger_client().info().await?.height + 2).await?);
+        }
+        println!("{failure:?}: {lags:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_single_question_is_not_asked_twice_of_a_gateway_that_has_failed() -> Result<()> {
+    let net = Net::lay_out(Plan::new(spec(2))?);
+    net.start_ledger().await?;
+    let balancer = Balancer::before(&net.plan().ledger_url()).await?;
+    let client = LedgerClient::new(&balancer.url, None)?;
+    client.info().await?;
+    balancer.fail_open_connections(Failure::Errs);
+    let _ = client.info().await;
+    client.info().await?;
+    balancer.fail_open_connections(Failure::Hangs);
+    client.info().await?;
+    Ok(())
+}
