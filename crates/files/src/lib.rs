@@ -5,6 +5,7 @@
 mod documents;
 mod draft;
 mod folders;
+mod found;
 mod keys;
 mod payout;
 mod settlement;
@@ -13,6 +14,7 @@ mod text;
 pub use documents::*;
 pub use draft::*;
 pub use folders::{create_folder, remove};
+pub use found::Found;
 pub use keys::*;
 pub use payout::*;
 pub use settlement::{SETTLEMENT_FILE, Settlement};
