@@ -9,14 +9,25 @@ use std::sync::LazyLock;
 use clap::Parser;
 use clap::error::ErrorKind;
 use headwater_http::ServiceUrl;
+use headwater_release::Program;
 
 static SECRETS: LazyLock<Vec<String>> =
     LazyLock::new(|| args_os().flat_map(|it| secrets_in(&it.to_string_lossy())).collect());
 
+/// Whether an earlier release asks if this staged program could start in its place. It adds `--help`
+/// to its own command line for that.
+pub fn is_trial() -> bool {
+    let command = args_os().skip(1).find(|it| it != "--json");
+    Program::started_as().is_some()
+        && command.is_some_and(|it| it == "node" || it == "watch")
+        && args_os().next_back().is_some_and(|it| it == "--help")
+}
+
 /// Exits after a mistake. The parser may quote any piece of an argument, so the complaint that is
 /// shown is its second, about the same line without the secrets.
 pub fn parse<T: Parser>() -> T {
-    T::try_parse().unwrap_or_else(|error| {
+    let arguments = args_os().take(args_os().len() - usize::from(is_trial()));
+    T::try_parse_from(arguments).unwrap_or_else(|error| {
         if SECRETS.is_empty() {
             error.exit();
         }

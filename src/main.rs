@@ -3,6 +3,7 @@
 mod arguments;
 mod commands;
 mod output;
+mod signals;
 mod stderr;
 
 use std::backtrace::{Backtrace, BacktraceStatus};

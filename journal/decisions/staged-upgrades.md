@@ -17,7 +17,7 @@ The second was the plan, and only the third was built. A release must take up th
 A node with a staged program asks all members once a second, with a new nonce. All their signed answers are an *agreement*, which it stores and passes on.
 Going over on the mere sight of a peer in the new release would be simpler. But one liar could then split the honest members for good.
 
-A member can still say yes and then take the program back within that second. The head then stalls until it stages it again, as it would if that member stopped its node.
+A yes cannot be called back, so `take-back` first stops the yeses and then waits for those already given.
 
 ## How a process goes over
 

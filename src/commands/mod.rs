@@ -39,10 +39,8 @@ mod watch;
 mod watch_token;
 mod withdraw;
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
-
 use crate::output::Output;
+use crate::signals::{end_start_at_signals, stop_signal};
 
 macro_rules! commands {
     ($($variant:ident => $module:ident,)*) => {
@@ -106,30 +104,4 @@ fn block_on_runtime<T>(runtime: tokio::runtime::Runtime, work: impl Future<Outpu
     let result = runtime.block_on(work);
     runtime.shutdown_background();
     result
-}
-
-/// Has SIGTERM and Ctrl-C end the process at once, while the flag is set. A container's first
-/// process has no such default.
-fn end_start_at_signals() -> anyhow::Result<Arc<AtomicBool>> {
-    use signal_hook::consts::{SIGINT, SIGTERM};
-    static IS_STARTING: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
-    for number in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_shutdown(number, 0, IS_STARTING.clone())?;
-    }
-    Ok(IS_STARTING.clone())
-}
-
-/// Completes at SIGTERM or Ctrl-C. Call it inside the runtime, before any slow start-up.
-///
-/// Until it is first awaited, those end the process at once. A start can hang anywhere, and has
-/// promised nothing yet.
-pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
-    use tokio::signal::unix::{SignalKind, signal};
-    let is_starting = end_start_at_signals()?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    Ok(async move {
-        is_starting.store(false, SeqCst);
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
-    })
 }

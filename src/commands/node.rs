@@ -26,8 +26,9 @@ pub fn run(args: Args, out: Output) -> anyhow::Result<()> {
         out.result(&json!({ "head": head, "member": member, "warnings": warnings }), text);
         return Ok(());
     }
-    headwater_http::listen_for_hangups()?;
-    super::end_start_at_signals()?;
-    out.start_logging();
-    headwater_node::run(&args.config, super::stop_signal).and_then(super::upgrade::give_way)
+    let fuel_key = || Ok(Setup::load(&args.config)?.fuel_key);
+    super::upgrade::run_guard(out, fuel_key, || match crate::arguments::is_trial() {
+        true => headwater_node::check_start(&args.config).map(|()| None),
+        false => headwater_node::run(&args.config, super::stop_signal),
+    })
 }

@@ -2,11 +2,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use headwater_files::{ExitKit, KIT_FILE, read_key};
+use headwater_format::SecretKey;
 use headwater_node::{Setup, release};
-use headwater_release::{Folder, Program};
+use headwater_release::{Folder, Image, Program};
 use serde_json::json;
 
 use crate::output::Output;
+use crate::signals::Signals;
 
 /// Stage a new release. The head goes over to it by itself, once every member has staged it.
 #[derive(clap::Args)]
@@ -27,7 +29,7 @@ enum Step {
         #[arg(long, value_name = "FILE")]
         fuel_key: Option<PathBuf>,
     },
-    /// Remove the staged program, unless every member has staged it.
+    /// Remove the staged program, unless every member has staged it. It takes 15 s.
     TakeBack(Target),
     /// Only check that this program could run with those files. It is safe beside the running process.
     Check(Target),
@@ -74,7 +76,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
             (staged.context("nothing was staged")?.release, text)
         }
         Step::TakeBack(target) => {
-            let mut removed = target.folder()?.take_back()?;
+            let mut removed = super::block_on(target.folder()?.take_back())?;
             ensure!(!removed.is_empty(), "no release is staged, or every member has agreed on it");
             (removed.remove(0).release, "is no longer staged")
         }
@@ -83,10 +85,18 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     Ok(())
 }
 
-/// Ends a node or a watchtower, which may have named a program to take its place.
-pub fn give_way(successor: Option<Program>) -> Result<()> {
-    successor.map_or(Ok(()), |program| {
-        crate::stderr::flush(crate::LAST_WORDS_PATIENCE / 20);
-        Err(program.take_over())
-    })
+/// Runs a node or a watchtower, which may name a program to take its place.
+pub fn run_guard(
+    out: Output,
+    fuel_key: impl FnOnce() -> Result<SecretKey>,
+    run: impl FnOnce() -> Result<Option<Image>>,
+) -> Result<()> {
+    let mut signals = Signals::take()?;
+    out.start_logging();
+    Image::leave_data_disk(fuel_key, |image| signals.give_way(image))?;
+    if Program::started_as().is_some() {
+        // The system names a program in memory after its file descriptor.
+        rustix::thread::set_name(c"headwater")?;
+    }
+    run()?.map_or(Ok(()), |successor| Err(signals.give_way(&successor)))
 }

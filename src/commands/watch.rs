@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use headwater_files::{read_key, read_manifest};
-use headwater_http::{TlsFiles, Token, listen_for_hangups, on_hangup};
-use headwater_release::Folder;
+use headwater_http::{Listener, TlsFiles, Token, may_listen, on_hangup};
+use headwater_release::{Folder, Image};
 use headwater_tower::{Tower, TowerConfig, guard_early};
 use serde_json::json;
 use tokio::sync::watch;
 
 use super::client::LedgerArgs;
-use super::upgrade::give_way;
+use super::upgrade::run_guard;
 use super::watch_token::DefaultToken;
 use crate::output::Output;
 
@@ -48,8 +48,35 @@ pub struct Args {
 }
 
 pub fn run(args: Args, out: Output) -> Result<()> {
-    listen_for_hangups()?;
-    out.start_logging();
+    let key_file = args.fuel_key.clone();
+    run_guard(
+        out,
+        || read_key(&key_file),
+        || match crate::arguments::is_trial() {
+            true => check_start(&args).map(|()| None),
+            false => watch(args, out),
+        },
+    )
+}
+
+impl Args {
+    fn tls(&self) -> Option<TlsFiles> {
+        Some(TlsFiles { certificate: self.tls_certificate.clone()?, key: self.tls_key.clone()? })
+    }
+}
+
+/// Reads all that a start needs from outside the data folder. It is safe beside a running watchtower.
+fn check_start(args: &Args) -> Result<()> {
+    read_manifest(&args.manifest)?;
+    read_key(&args.fuel_key)?;
+    args.ledger.client()?;
+    args.token_file.as_deref().map(Token::read).transpose()?;
+    Listener::check(args.listen, args.tls().as_ref())?;
+    may_listen(args.listen)
+}
+
+fn watch(args: Args, out: Output) -> Result<Option<Image>> {
+    let tls = args.tls();
     let runtime = tokio::runtime::Runtime::new()?;
     let shutdown = runtime.block_on(async { super::stop_signal() })?;
     let (manifest, fuel_key) = (read_manifest(&args.manifest)?, read_key(&args.fuel_key)?);
@@ -59,7 +86,7 @@ pub fn run(args: Args, out: Output) -> Result<()> {
     if let Some(program) =
         runtime.block_on(Folder(args.data.clone()).successor(&release, &fuel_key))
     {
-        return give_way(Some(program));
+        return Ok(Some(program));
     }
     let default =
         args.token_file.is_none().then(|| DefaultToken::new(&args.data, &args.fuel_key, head));
@@ -72,10 +99,6 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         Some(default) => default.open().inspect_err(complain).ok(),
         None => Some(Token::read(&token_file)?),
     });
-    let tls = args
-        .tls_certificate
-        .zip(args.tls_key)
-        .map(|(certificate, key)| TlsFiles { certificate, key });
     let reloaded = ledger.clone();
     let config = TowerConfig {
         manifest,
@@ -114,5 +137,4 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         );
         tower.run(shutdown).await
     })
-    .and_then(give_way)
 }

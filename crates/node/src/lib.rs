@@ -34,5 +34,5 @@ pub use group::{GroupConfig, check_node_name};
 pub use headwater_group::GROUP_SIZE;
 pub use key_reuse::check_keys_unused;
 pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC, Securer};
-pub use node::{check, check_with_data, run};
+pub use node::{check, check_start, check_with_data, run};
 pub use upgrading::release;

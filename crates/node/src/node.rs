@@ -11,11 +11,11 @@ use headwater_files::fingerprint;
 use headwater_format::hash_of;
 use headwater_group::{Core, Replica};
 use headwater_head::{Incarnation, Member, Tuning};
-use headwater_http::{Server, on_hangup};
+use headwater_http::{Server, may_listen, on_hangup};
 use headwater_ledger_net::{
     LeaseFile, LedgerClient, Offers, Polls, Stamp, ledger_thread, watch_fuel_key,
 };
-use headwater_release::{Program, Staging};
+use headwater_release::{Image, Staging};
 use headwater_server::Backend;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -43,7 +43,7 @@ const STOP_STEP_PATIENCE: Duration = Duration::from_secs(2);
 /// Runs the member that the file at `path` configures, until the future that `stop` makes
 /// completes. `stop` is called inside the runtime, and its future is first polled once the
 /// member runs. Returns the program that is to take this one's place, if that is why it stopped.
-pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<Option<Program>>
+pub fn run<F>(path: &Path, stop: fn() -> Result<F>) -> Result<Option<Image>>
 where
     F: Future + Send + 'static,
 {
@@ -63,6 +63,14 @@ pub fn check(path: &Path) -> Result<Setup> {
     Bucket::new(&setup.config, &setup.seat, setup.member)?;
     Server::check(&setup.config.api).context("`api`")?;
     Ok(setup)
+}
+
+/// Fails if this very process could not start with those settings. It is as safe as [`check`].
+pub fn check_start(path: &Path) -> Result<()> {
+    let Config { api, listen, group, .. } = check(path)?.config;
+    may_listen(api.listen).context("`api`")?;
+    may_listen(listen).context("`listen`")?;
+    group.map_or(Ok(()), |group| may_listen(group.listen)).context("`group.listen`")
 }
 
 /// Also fails if this release would refuse the data folder. It only reads that.
@@ -93,7 +101,7 @@ async fn start(
     pools: Pools,
     tray: Tray,
     stop: impl Future,
-) -> Result<impl Future<Output = Result<Option<Program>>>> {
+) -> Result<impl Future<Output = Result<Option<Image>>>> {
     let Setup { config, manifest, seat, member, head_key, fuel_key, next_keys, directory } = setup;
     let config = Arc::new(config);
     let membership = Membership::new(manifest.clone(), seat.clone(), directory);
@@ -205,7 +213,7 @@ async fn start(
             let (name, nodes) = (group.name.clone(), group.nodes.keys().cloned().collect());
             let group = headwater_group::Config { name, nodes };
             let replica = Replica::new(group, core_config, stored.summary, &stored.db, now)
-                .inheriting(Program::inherited());
+                .inheriting(Image::inherited());
             (Core::Grouped(Box::new(replica)), Some(links))
         }
     };
@@ -220,7 +228,14 @@ async fn start(
     let (calls, call_queue) = mpsc::channel(CALL_CAPACITY);
     let keys = membership.clone();
     let staging = Staging::start(release(), programs, path.clone(), move || keys.fuel_keys());
-    let upgrader = Upgrader::new(staging, config.clone(), membership.clone(), nodes, calls.clone());
+    let upgrader = Upgrader::new(
+        staging,
+        config.clone(),
+        membership.clone(),
+        nodes,
+        calls.clone(),
+        ledger.clone(),
+    );
     let outlets = Outlets {
         release_calls: upgrader.start(),
         inputs: inputs.clone(),

@@ -1,7 +1,7 @@
 //! Finds out when every member has staged this node's next release, and tells the others.
 //!
-//! It goes on beside the rounds, and so also in a head that is stalled. Each node asks for itself,
-//! so one that missed the switch needs no rule of its own. See `journal/decisions/staged-upgrades.md`.
+//! It goes on beside the rounds, and so also in a head that is stalled. A node that missed the switch
+//! finds out by asking, or is told, as it may be able to dial nobody. See `journal/decisions/staged-upgrades.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, select_ok};
+use headwater_api::{Condition, NodeRole, Status};
 use headwater_format::{Hash, Manifest};
 use headwater_head::Request;
+use headwater_ledger_net::LedgerClient;
 use headwater_release::words::{Agreement, Call, Question, Reply};
-use headwater_release::{Program, Release, Staged, Staging};
+use headwater_release::{Duty, Image, Release, Staged, Staging};
 use headwater_server::UpgradeStatus;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -23,7 +25,8 @@ use crate::group::Nodes;
 use crate::link::{ReleaseCall, spoken_version};
 
 const ASK_GAP: Duration = Duration::from_secs(1);
-/// Whoever is not told by then finds out by asking.
+const TELL_GAP: Duration = Duration::from_secs(3);
+/// Whoever is not told by then is told by the new release.
 const TELL_PATIENCE: Duration = Duration::from_millis(300);
 /// Every node of 16 groups may call at once.
 const MAX_CALLS: usize = 64;
@@ -38,7 +41,10 @@ pub struct Upgrader {
     membership: Arc<Membership>,
     nodes: watch::Receiver<Nodes>,
     member: mpsc::Sender<headwater_server::Call>,
+    ledger: LedgerClient,
     status: watch::Sender<Option<UpgradeStatus>>,
+    /// A release that the head has gone over to, if only under an earlier manifest.
+    missed: watch::Sender<Option<String>>,
     /// Where each member last answered. Its group's other nodes would take a call for a knock.
     answered: watch::Sender<BTreeMap<usize, String>>,
 }
@@ -50,9 +56,20 @@ impl Upgrader {
         membership: Arc<Membership>,
         nodes: watch::Receiver<Nodes>,
         member: mpsc::Sender<headwater_server::Call>,
+        ledger: LedgerClient,
     ) -> Arc<Self> {
-        let (status, answered) = Default::default();
-        Arc::new(Self { staging, config, membership, nodes, member, status, answered })
+        let (status, missed, answered) = Default::default();
+        Arc::new(Self {
+            staging,
+            config,
+            membership,
+            nodes,
+            member,
+            ledger,
+            status,
+            missed,
+            answered,
+        })
     }
 
     /// Returns where the calls of other nodes go.
@@ -71,6 +88,9 @@ impl Upgrader {
             }
         });
         tokio::spawn(self.clone().keep_asking());
+        tokio::spawn(self.clone().keep_telling());
+        let this = self.clone();
+        tokio::spawn(self.staging.clone().serve_probation(move || this.clone().duty()));
         sender
     }
 
@@ -79,53 +99,98 @@ impl Upgrader {
     }
 
     /// Completes once this process is to give way, and the others have been told.
-    pub async fn successor(&self) -> Program {
+    pub async fn successor(&self) -> Image {
         let program = self.staging.successor().await;
-        let call = &Call::Switch(self.staging.agreement().expect("it has led to the switch"));
-        let peers: Vec<_> =
-            self.membership.addresses.borrow().values().flatten().cloned().collect();
-        let all: Vec<_> = peers.into_iter().chain(self.mates().into_values()).collect();
-        let nodes = join_all(all.iter().map(|address| ReleaseCall::make(address, call)));
-        let _ = timeout(TELL_PATIENCE, async { tokio::join!(nodes, self.call_tower(call)) }).await;
+        let _ = timeout(TELL_PATIENCE, self.tell(|_| true, |_| true)).await;
         program
     }
 
     async fn keep_asking(self: Arc<Self>) {
-        let mut has_tower_heard = false;
         loop {
             let status = match self.staging.staged() {
                 Some(staged) => Some(self.ask_all(staged).await),
                 None => None,
             };
             self.status.send_replace(status);
-            // It may have been down at the switch.
-            if let Some(agreement) = self.staging.agreement().filter(|_| !has_tower_heard) {
-                has_tower_heard = self.call_tower(&Call::Switch(agreement)).await.is_ok();
-            }
             sleep(ASK_GAP).await;
         }
     }
 
-    async fn ask_all(&self, Staged { program, flaw }: Staged) -> UpgradeStatus {
-        let (seat, release) = (self.membership.seat(), program.release.to_string());
-        let question = Question {
-            head: seat.head_id(),
-            release: release.clone(),
-            nonce: Hash(rand::random()),
+    /// Tells whoever may still run an earlier release. Such a node has no link to this one.
+    async fn keep_telling(self: Arc<Self>) -> Result<()> {
+        let own = self.staging.own.to_string();
+        sleep(ASK_GAP).await;
+        loop {
+            if let Some(agreement) =
+                self.staging.agreement().filter(|it| it.question.release == own)
+            {
+                // Nobody heeds it once members or keys have changed.
+                if !agreement.is_by(&self.membership.seat()) {
+                    self.gather(self.question(own.clone()), async { true }).await;
+                }
+                let status = self.member_status().await?;
+                let nodes = status.group.iter().flat_map(|group| &group.nodes);
+                let away = Vec::from_iter(nodes.filter(|it| it.role == NodeRole::Unreachable));
+                let is_away = |name: &str| away.iter().any(|it| it.name == name);
+                self.tell(|member| status.unreachable.contains(&member), is_away).await;
+            }
+            sleep(TELL_GAP).await;
+        }
+    }
+
+    /// Passes the agreement on to those peers and mates, and to the watchtower.
+    async fn tell(&self, is_peer: impl Fn(usize) -> bool, is_mate: impl Fn(&str) -> bool) {
+        let Some(call) = &self.staging.agreement().map(Call::Switch) else { return };
+        let peers = self.membership.addresses.borrow().clone();
+        let peers = peers.into_iter().filter(|it| is_peer(it.0)).flat_map(|it| it.1);
+        let mates = self.mates().into_iter().filter(|it| is_mate(&it.0)).map(|it| it.1);
+        let all = Vec::from_iter(peers.chain(mates));
+        let nodes = join_all(all.iter().map(|address| ReleaseCall::make(address, call)));
+        let _ = tokio::join!(nodes, self.call_tower(call));
+    }
+
+    async fn duty(self: Arc<Self>) -> Option<Duty> {
+        let Status { ledger, lanes, condition, .. } = self.member_status().await.ok()?;
+        let ledger = ledger?;
+        let is_closed = ledger.window_blocks_left.or(ledger.paid_height).is_some();
+        Some(Duty {
+            height: ledger.height,
+            is_loaded: !lanes.is_empty() || condition == Condition::Settled,
+            is_closing: condition == Condition::Closing
+                || (is_closed && condition != Condition::Settled),
+        })
+    }
+
+    fn question(&self, release: String) -> Question {
+        Question { head: self.manifest().head_id(), release, nonce: Hash(rand::random()) }
+    }
+
+    async fn ask_all(&self, Staged { release, flaw }: Staged) -> UpgradeStatus {
+        let question = self.question(release.to_string());
+        let mut obstacle = flaw.map(|why| format!("the staged program cannot be used, as {why}"));
+        let is_ready = async {
+            let unready = self.require_ready(&question).await.err();
+            obstacle = obstacle.take().or(unready.map(|why| format!("{why:#}")));
+            obstacle.is_none()
         };
-        let (key, call) = (self.membership.head_keys().remove(0), &Call::Ask(question.clone()));
+        let waiting_for = self.gather(question.clone(), is_ready).await;
+        UpgradeStatus { release: question.release, waiting_for, obstacle }
+    }
+
+    /// Asks every member, and heeds the agreement if all say yes. Returns those that do not.
+    async fn gather(&self, question: Question, is_ready: impl Future<Output = bool>) -> Vec<usize> {
+        let (seat, call) = (self.membership.seat(), &Call::Ask(question.clone()));
+        let key = self.membership.head_keys().remove(0);
         let me = seat.member_of(&key.public());
         let ask = async |member| {
             if Some(member) == me { Reply::default() } else { self.ask_member(member, call).await }
         };
-        let (replies, own) =
-            tokio::join!(join_all((0..seat.members.len()).map(ask)), self.require_ready(&question));
-        let obstacle = flaw
-            .map(|why| format!("the staged program cannot be used, as {why}"))
-            .or(own.err().map(|why| format!("{why:#}")));
+        let (replies, is_ready) =
+            tokio::join!(join_all((0..seat.members.len()).map(ask)), is_ready);
+        let is_ready = is_ready && self.staging.has(&question.release);
         let (mut signatures, mut waiting_for) = (Vec::new(), Vec::new());
         for (member, reply) in replies.into_iter().enumerate() {
-            let own = (Some(member) == me && obstacle.is_none()).then(|| question.yes(None, &key));
+            let own = (Some(member) == me && is_ready).then(|| question.yes(None, &key));
             match own
                 .or(reply.member)
                 .filter(|it| question.is_yes(None, seat.members[member].keys.head, *it))
@@ -135,7 +200,7 @@ impl Upgrader {
             }
         }
         self.heed(Agreement { question, signatures }).await;
-        UpgradeStatus { release, waiting_for, obstacle }
+        waiting_for
     }
 
     /// Fails unless the rest of this member could go over too.
@@ -152,15 +217,32 @@ impl Upgrader {
         };
         join_all(self.mates().into_iter().map(ask)).await.into_iter().collect::<Result<()>>()?;
         self.call_tower(call).await?;
-        // A firm that joins has no say here, and would be left behind.
+        let has_missed_it = self.missed.borrow().as_ref() == Some(&question.release);
+        ensure!(
+            has_missed_it || !self.is_amending().await?,
+            "an amendment must end first, or be taken back"
+        );
+        Ok(())
+    }
+
+    /// A firm that joins has no say until its manifest is in force, and would be left behind. A node
+    /// that is behind may take an amendment for unfinished that the ledger shows to be over.
+    async fn is_amending(&self) -> Result<bool> {
+        let Some(amendment) = self.member_status().await?.amendment else { return Ok(false) };
+        let seat = self.membership.seat();
+        let head = timeout(TELL_GAP, self.ledger.head(seat.head_id())).await;
+        let Ok(Ok(Some(head))) = head else { return Ok(true) };
+        let is_in_force = head.manifest.with_hash(amendment.manifest).is_some();
+        Ok(!is_in_force || head.announced.is_some() || !seat.speaks_for(&head.manifest))
+    }
+
+    async fn member_status(&self) -> Result<Status> {
         let (reply, status) = oneshot::channel();
-        let _ = self
-            .member
-            .send(headwater_server::Call::Request { request: Request::Status, reply })
-            .await;
+        let call = headwater_server::Call::Request { request: Request::Status, reply };
+        let _ = self.member.send(call).await;
         match status.await? {
-            headwater_head::Reply::Status(status) if status.amendment.is_none() => Ok(()),
-            _ => bail!("an amendment must end first, or be taken back"),
+            headwater_head::Reply::Status(status) => Ok(*status),
+            _ => bail!("the member gives no status"),
         }
     }
 
@@ -205,14 +287,27 @@ impl Upgrader {
         }
     }
 
+    /// An agreement needs every present member, or former ones could split the head.
     async fn heed(&self, agreement: Agreement) {
-        let is_later =
-            agreement.question.release.parse().is_ok_and(|it: Release| it > self.staging.own);
-        if is_later
-            && agreement.is_by(&self.membership.seat())
-            && let Err(why) = self.staging.switch(agreement).await
-        {
-            tracing::error!("the head goes over to a new release without this node: {why:#}");
+        let (seat, release) = (self.membership.seat(), agreement.question.release.clone());
+        let is_later = agreement.is_after(&self.staging.own);
+        let is_renewal = self
+            .staging
+            .agreement()
+            .is_some_and(|held| held.question.release == release && !held.is_by(&seat));
+        if !is_later && !is_renewal {
+            return;
+        }
+        if seat.editions().any(|manifest| agreement.is_by(manifest)) {
+            self.missed.send_replace(Some(release.clone()));
+        }
+        let heeded = match agreement.is_by(&seat) {
+            true if is_later => self.staging.switch(agreement).await,
+            true => self.staging.renew(agreement).await,
+            false => Ok(()),
+        };
+        if let Err(why) = heeded {
+            tracing::error!("this node cannot follow the agreement on release {release}: {why:#}");
         }
     }
 

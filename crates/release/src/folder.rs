@@ -4,7 +4,7 @@
 //! and after it in the new one.
 
 use std::fs::{File, Permissions};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,16 +14,14 @@ use headwater_files::{Readers, pretty_json, read_json, remove, replace};
 use headwater_format::SecretKey;
 use tokio::task::spawn_blocking;
 
-use crate::program::{check, hash_of};
 use crate::words::Agreement;
-use crate::{Program, Release};
+use crate::{Image, Program, Release, tries};
 
 const AGREEMENT_FILE: &str = "headwater-release.json";
-/// It has a byte for each start of the new program that has not got as far as guarding.
-const TRIES_FILE: &str = "headwater-release.tries";
-const MOST_TRIES: usize = 3;
-/// A block's time, which is ample for a contest.
-const GUARDING: Duration = Duration::from_secs(20);
+/// While it is there, the running process says yes to no staged program.
+const WITHHELD_FILE: &str = "headwater-release.withheld";
+/// By then the process has stopped its yeses, and any agreement that they led to has reached it.
+const LAST_YES_LIFE: Duration = Duration::from_secs(15);
 
 #[derive(Clone)]
 pub struct Folder(pub PathBuf);
@@ -61,36 +59,50 @@ impl Folder {
         own: &Release,
         fuel: &SecretKey,
     ) -> Result<Program> {
-        let mut source =
-            File::open(binary).with_context(|| format!("cannot read {}", binary.display()))?;
+        let bytes =
+            std::fs::read(binary).with_context(|| format!("cannot read {}", binary.display()))?;
         let unwritable = || format!("cannot write to {}", self.0.display());
         let mut draft = tempfile::NamedTempFile::new_in(&self.0).with_context(unwritable)?;
-        std::io::copy(&mut source, draft.as_file_mut()).with_context(unwritable)?;
+        draft.write_all(&bytes).with_context(unwritable)?;
         // The node may run as another user.
         draft.as_file().set_permissions(Permissions::from_mode(0o755))?;
         draft.as_file().sync_all().with_context(unwritable)?;
         let draft = draft.into_temp_path();
-        let release = check(&draft, target).await.with_context(|| binary.display().to_string())?;
+        let release = Image::of_file(draft.to_path_buf()).check_data(target).await;
+        let release = release.with_context(|| binary.display().to_string())?;
         ensure!(
             release > *own && Some(&release) >= self.agreed().as_ref(),
             "it is release {release}, which is not later than the one in use. Run this command with the \
              program that is installed now"
         );
-        let hash = hash_of(draft.to_path_buf(), &release, fuel).await?;
-        let program = Program::new(&self.0, release, hash);
+        let program = Program::named(&self.0, release, &bytes, fuel);
+        self.withdraw(|it| it.release != program.release).await?;
         draft.persist(&program.path).with_context(unwritable)?;
         File::open(&self.0)?.sync_all().with_context(unwritable)?;
-        let agreed = self.agreed();
-        self.remove_if(|it| {
-            *it != program && (Some(&it.release) > agreed.as_ref() || it.release == program.release)
-        })?;
+        self.remove_if(|it| *it != program && it.release == program.release)?;
         Ok(program)
     }
 
     /// Returns the programs that it has removed. One that all have agreed on stays.
-    pub fn take_back(&self) -> Result<Vec<Program>> {
-        let agreed = self.agreed();
-        self.remove_if(|it| Some(&it.release) > agreed.as_ref())
+    pub async fn take_back(&self) -> Result<Vec<Program>> {
+        self.withdraw(|_| true).await
+    }
+
+    /// A yes that is under way may complete an agreement, and the head would stall without the program.
+    async fn withdraw(&self, is_meant: impl Fn(&Program) -> bool) -> Result<Vec<Program>> {
+        let is_spare = |it: &Program| is_meant(it) && Some(&it.release) > self.agreed().as_ref();
+        let withheld = self.0.join(WITHHELD_FILE);
+        if self.programs()?.iter().any(is_spare) {
+            replace(&withheld, "", Readers::Anyone)?;
+            tokio::time::sleep(LAST_YES_LIFE).await;
+        }
+        let removed = self.remove_if(is_spare)?;
+        withheld.exists().then(|| remove(&withheld)).transpose()?;
+        Ok(removed)
+    }
+
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.0.join(WITHHELD_FILE).try_exists().unwrap_or(true)
     }
 
     pub(crate) fn remove_if(&self, is_spare: impl Fn(&Program) -> bool) -> Result<Vec<Program>> {
@@ -100,7 +112,7 @@ impl Folder {
 
     /// The program that a process of the release `own` must give way to as it starts. The caller must
     /// guard meanwhile: if that program keeps failing to start, this leaves it time to.
-    pub async fn successor(&self, own: &Release, fuel: &SecretKey) -> Option<Program> {
+    pub async fn successor(&self, own: &Release, fuel: &SecretKey) -> Option<Image> {
         let folder = self.clone();
         let find = move || {
             let agreed = folder.agreed()?;
@@ -111,26 +123,18 @@ impl Folder {
         let complain = |why: &anyhow::Error| {
             tracing::error!("the head has gone over to release {}, but {why:#}", program.release);
         };
-        program.require_sound(std::slice::from_ref(fuel)).await.inspect_err(complain).ok()?;
-        let folder = self.clone();
-        if spawn_blocking(move || folder.count_try()).await.ok()? > MOST_TRIES {
+        let checked = async {
+            let image = Image::load(&program, std::slice::from_ref(fuel)).await?;
+            image.check_start().await.map(|()| image)
+        };
+        let (image, folder) = (checked.await.inspect_err(complain).ok()?, self.0.clone());
+        if spawn_blocking(move || tries::count(&folder)).await.ok()? {
             tracing::error!(
                 "release {} keeps failing to start, so this one guards before the next try",
                 program.release
             );
-            tokio::time::sleep(GUARDING).await;
+            tokio::time::sleep(tries::GUARDING).await;
         }
-        Some(program)
-    }
-
-    fn count_try(&self) -> usize {
-        let path = self.0.join(TRIES_FILE);
-        let tries = path.metadata().map_or(0, |it| it.len() as usize) + 1;
-        let _ = std::fs::write(path, vec![b'.'; if tries > MOST_TRIES { 0 } else { tries }]);
-        tries
-    }
-
-    pub(crate) fn forget_tries(&self) {
-        let _ = std::fs::remove_file(self.0.join(TRIES_FILE));
+        Some(image)
     }
 }

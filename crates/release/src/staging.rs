@@ -8,29 +8,51 @@ use anyhow::{Context, Result};
 use headwater_format::SecretKey;
 use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
-use crate::program::check;
+use crate::tries::{self, Probation};
 use crate::words::Agreement;
-use crate::{Folder, Program, Release};
+use crate::{Duty, Folder, Image, Program, Release};
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
+/// A yes needs a look this recent, as `take-back` goes by the clock.
+const LOOK_LIFE: Duration = Duration::from_secs(3);
 /// The settings or the file may change while it waits for the other firms.
-const CHECK_GAP: Duration = Duration::from_secs(600);
-const FAILED_CHECK_GAP: Duration = Duration::from_secs(5);
+const CHECK_GAP: Duration = Duration::from_secs(4);
+const CHECK_LIFE: Duration = Duration::from_secs(10);
+/// That check reads the whole log.
+const DATA_CHECK_GAP: Duration = Duration::from_secs(600);
+const DUTY_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Staged {
-    pub program: Program,
-    /// Why this process could not go over to it.
+    pub release: Release,
+    /// Why this process says no yes to it.
     pub flaw: Option<String>,
+}
+
+/// The newest program in the folder.
+#[derive(Clone)]
+struct Found {
+    program: Program,
+    is_withheld: bool,
+    at: Instant,
+}
+
+struct Checked {
+    program: Program,
+    flaw: Option<String>,
+    at: Instant,
 }
 
 pub struct Staging {
     pub own: Release,
     folder: Folder,
-    staged: watch::Sender<Option<Staged>>,
+    fuel_keys: Box<dyn Fn() -> Vec<SecretKey> + Send + Sync>,
+    found: watch::Sender<Option<Found>>,
+    checked: watch::Sender<Option<Checked>>,
     agreement: watch::Sender<Option<Agreement>>,
-    successor: watch::Sender<Option<Program>>,
+    successor: watch::Sender<Option<Image>>,
     switching: Mutex<()>,
 }
 
@@ -40,75 +62,113 @@ impl Staging {
         own: Release,
         folder: Folder,
         target: PathBuf,
-        fuel_keys: impl Fn() -> Vec<SecretKey> + Send + 'static,
+        fuel_keys: impl Fn() -> Vec<SecretKey> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let (staged, agreement, successor, switching) = Default::default();
-        let this = Arc::new(Self { own, folder, staged, agreement, successor, switching });
-        tokio::spawn(this.clone().keep_looking(target, fuel_keys));
+        let (found, checked, agreement, successor, switching) = Default::default();
+        let fuel_keys = Box::new(fuel_keys);
+        let this = Self { own, folder, fuel_keys, found, checked, agreement, successor, switching };
+        let this = Arc::new(this);
+        tokio::spawn(this.clone().keep_looking());
+        tokio::spawn(this.clone().keep_checking(target));
         this
     }
 
-    async fn keep_looking(
-        self: Arc<Self>,
-        target: PathBuf,
-        fuel_keys: impl Fn() -> Vec<SecretKey>,
-    ) -> Result<()> {
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> Result<T> {
         let this = self.clone();
-        let tidy = move || {
+        Ok(spawn_blocking(move || work(&this)).await?)
+    }
+
+    async fn keep_looking(self: Arc<Self>) -> Result<()> {
+        let tidy = |this: &Self| {
             this.agreement.send_replace(this.folder.agreement());
-            this.folder.forget_tries();
             let _ = this.folder.remove_if(|it| it.release < this.own);
         };
-        spawn_blocking(tidy).await?;
-        let (mut seen, mut next_check) = (None, Instant::now());
+        self.on_disk(tidy).await?;
         let mut marked_for = 1;
-        while Arc::strong_count(&self) > 1 {
-            let keys = fuel_keys();
+        loop {
+            let keys = (self.fuel_keys)();
             if std::mem::replace(&mut marked_for, keys.len()) < keys.len() {
-                let folder = self.folder.clone();
-                for program in spawn_blocking(move || folder.programs()).await?.unwrap_or_default()
-                {
-                    let _ = program.mark(&keys).await;
-                }
+                let mark_all = move |this: &Self| {
+                    for program in this.folder.programs().unwrap_or_default() {
+                        let _ = program.read().and_then(|bytes| program.mark(&bytes, &keys));
+                    }
+                };
+                self.on_disk(mark_all).await?;
             }
-            let this = self.clone();
-            let newest = move || {
-                let program =
-                    this.folder.programs().ok()?.pop().filter(|it| it.release > this.own)?;
-                Some((program.path.metadata().ok()?.modified().ok(), program))
-            };
-            let found = spawn_blocking(newest).await?;
-            if std::mem::replace(&mut seen, found.clone()) != found {
-                self.staged.send_replace(None);
-                next_check = Instant::now();
-            }
-            if let Some((_, program)) = found.filter(|_| Instant::now() >= next_check) {
+            let found = self.on_disk(Self::look).await?;
+            self.found.send_if_modified(|known| {
+                let before = std::mem::replace(known, found).map(|it| it.program);
+                before.as_ref() != known.as_ref().map(|it| &it.program)
+            });
+            sleep(LOOK_GAP).await;
+        }
+    }
+
+    fn look(&self) -> Option<Found> {
+        let (at, is_withheld) = (Instant::now(), self.folder.is_withheld());
+        let program = self.folder.programs().ok()?.pop().filter(|it| it.release > self.own)?;
+        Some(Found { program, is_withheld, at })
+    }
+
+    async fn keep_checking(self: Arc<Self>, target: PathBuf) {
+        let (mut found, mut data_checked) = (self.found.subscribe(), None::<(Program, Instant)>);
+        loop {
+            let program = found.borrow_and_update().clone().map(|it| it.program);
+            data_checked.take_if(|(of, at)| {
+                Some(&*of) != program.as_ref() || at.elapsed() > DATA_CHECK_GAP
+            });
+            if let Some(program) = program {
                 let checking = async {
-                    program.require_sound(&keys).await?;
-                    check(&program.path, &target).await
+                    let image = Image::load(&program, &(self.fuel_keys)()).await?;
+                    if data_checked.is_none() {
+                        image.check_data(&target).await?;
+                        data_checked = Some((program.clone(), Instant::now()));
+                    }
+                    image.check_start().await
                 };
                 let flaw = checking.await.err().map(|why| format!("{why:#}"));
-                next_check =
-                    Instant::now() + if flaw.is_some() { FAILED_CHECK_GAP } else { CHECK_GAP };
-                self.staged.send_replace(Some(Staged { program, flaw }));
+                self.checked.send_replace(Some(Checked { program, flaw, at: Instant::now() }));
             }
-            tokio::time::sleep(LOOK_GAP).await;
+            let _ = timeout(CHECK_GAP, found.changed()).await;
         }
-        Ok(())
     }
 
+    /// Has the installed program forget this one's failed starts, once `duty` shows it to be sound.
+    pub async fn serve_probation<F>(self: Arc<Self>, duty: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Option<Duty>>,
+    {
+        if !self.on_disk(|this| tries::are_counted(&this.folder.0)).await? {
+            return Ok(());
+        }
+        let mut probation = Probation::default();
+        while !duty().await.is_some_and(|it| probation.is_over_with(it)) {
+            sleep(DUTY_GAP).await;
+        }
+        self.on_disk(|this| tries::forget(&this.folder.0)).await
+    }
+
+    /// None until its first check has ended.
     pub fn staged(&self) -> Option<Staged> {
-        self.staged.borrow().clone()
-    }
-
-    fn ready(&self, release: &str) -> Option<Program> {
-        let sound = self.staged().filter(|it| it.flaw.is_none())?.program;
-        (sound.release.to_string() == release).then_some(sound)
+        let (found, checked) = (self.found.borrow().clone()?, self.checked.borrow());
+        let checked = checked.as_ref().filter(|it| it.program == found.program)?;
+        let flaw = if found.is_withheld {
+            Some("it is being taken back: if that was broken off, repeat it or stage again".into())
+        } else if found.at.elapsed() > LOOK_LIFE || checked.at.elapsed() > CHECK_LIFE {
+            checked.flaw.clone().or(Some("its check is overdue".into()))
+        } else {
+            checked.flaw.clone()
+        };
+        Some(Staged { release: found.program.release, flaw })
     }
 
     /// Whether it runs that release, or could go over to it.
     pub fn has(&self, release: &str) -> bool {
-        self.own.to_string() == release || self.ready(release).is_some()
+        let is_ready = |it: Staged| it.flaw.is_none() && it.release.to_string() == release;
+        self.own.to_string() == release || self.staged().is_some_and(is_ready)
     }
 
     /// The last one that it acted on.
@@ -116,24 +176,50 @@ impl Staging {
         self.agreement.borrow().clone()
     }
 
-    /// Makes a verified agreement durable, and then names the [`Self::successor`].
-    pub async fn switch(&self, agreement: Agreement) -> Result<()> {
-        let (_alone, release) = (self.switching.lock().await, &agreement.question.release);
-        if self.own.to_string() == *release || self.successor.borrow().is_some() {
+    /// Makes a verified agreement durable, and then names the [`Self::successor`], unless it runs
+    /// that release already. It goes on if its caller does not wait.
+    pub async fn switch(self: &Arc<Self>, agreement: Agreement) -> Result<()> {
+        tokio::spawn(self.clone().switch_alone(agreement)).await?
+    }
+
+    async fn switch_alone(self: Arc<Self>, agreement: Agreement) -> Result<()> {
+        let (_alone, release) = (self.switching.lock().await, agreement.question.release.clone());
+        if self.own.to_string() == release || self.successor.borrow().is_some() {
             return Ok(());
         }
-        let program =
-            self.ready(release).with_context(|| format!("release {release} is not staged here"))?;
-        let (folder, written) = (self.folder.clone(), agreement.clone());
-        spawn_blocking(move || folder.write(&written)).await??;
+        let sound = |it: &Checked| it.flaw.is_none().then(|| it.program.clone());
+        let program = self.checked.borrow().as_ref().and_then(sound);
+        let program = program.filter(|it| it.release.to_string() == release);
+        let program = program.with_context(|| format!("release {release} is not ready here"))?;
+        // A process that stays behind only stalls the head. One that ends guards nothing.
+        let image = Image::load(&program, &(self.fuel_keys)()).await?;
+        image.check_start().await?;
+        self.write(agreement).await?;
         tracing::info!("every member has release {release}, so this process goes over to it");
+        self.successor.send_replace(Some(image));
+        Ok(())
+    }
+
+    /// Replaces the agreement on the release that it runs, by one of later members.
+    pub async fn renew(self: &Arc<Self>, agreement: Agreement) -> Result<()> {
+        let _alone = self.switching.lock().await;
+        match self.agreement() {
+            Some(held) if held.question.release == agreement.question.release => {
+                self.write(agreement).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn write(self: &Arc<Self>, agreement: Agreement) -> Result<()> {
+        let written = agreement.clone();
+        self.on_disk(move |this| this.folder.write(&written)).await??;
         self.agreement.send_replace(Some(agreement));
-        self.successor.send_replace(Some(program));
         Ok(())
     }
 
     /// Completes once the process is to stop, and run that program in its place.
-    pub async fn successor(&self) -> Program {
+    pub async fn successor(&self) -> Image {
         let mut named = self.successor.subscribe();
         let named = named.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         named.expect("the sender is in `self`")
@@ -155,7 +241,7 @@ mod tests {
 
         let staging =
             Staging::start(own.clone(), folder.clone(), binary, move || vec![key(1), key(2)]);
-        staging.staged.subscribe().wait_for(Option::is_some).await.unwrap();
+        staging.checked.subscribe().wait_for(Option::is_some).await.unwrap();
         let question = Question {
             head: Default::default(),
             release: "99.0.0+9".into(),

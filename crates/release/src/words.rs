@@ -58,6 +58,10 @@ impl Question {
 }
 
 impl Agreement {
+    pub fn is_after(&self, release: &crate::Release) -> bool {
+        self.question.release.parse().is_ok_and(|it: crate::Release| it > *release)
+    }
+
     pub fn is_by(&self, manifest: &Manifest) -> bool {
         let mut words = manifest.members.iter().zip(&self.signatures);
         self.question.head == manifest.head_id()

@@ -14,7 +14,7 @@ use headwater_guard::Guard;
 use headwater_http::retry::Retry;
 use headwater_http::{Listener, TlsFiles, Token};
 use headwater_ledger_net::{LeaseFile, LedgerClient, Lookout, Stamp, Views, watch_fuel_key};
-use headwater_release::{Program, Release, Staging};
+use headwater_release::{Duty, Image, Release, Staging};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -90,9 +90,18 @@ impl Tower {
     }
 
     /// Returns the program that is to take its place, if that is why it stopped.
-    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<Option<Program>> {
+    pub async fn run(self, shutdown: impl Future<Output = ()>) -> Result<Option<Image>> {
         let Self { sentry, listener, token, mut views, guard, kit_path, staging } = self;
+        let (duty, last_duty) = watch::channel(None);
+        tokio::spawn(
+            staging.clone().serve_probation(move || std::future::ready(*last_duty.borrow())),
+        );
         let at_view = |view: &HeadView, guard: &Guard, lookout: &Lookout| {
+            duty.send_replace(Some(Duty {
+                height: view.tip.height,
+                is_loaded: best_number(&sentry).is_some(),
+                is_closing: view.shows_close() && view.final_certificate().is_none(),
+            }));
             sentry.on_view(view, guard, lookout);
             ControlFlow::Continue(())
         };

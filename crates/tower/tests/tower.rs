@@ -131,7 +131,7 @@ struct RunningTower {
     http: reqwest::Client,
     client: TowerClient,
     stop: oneshot::Sender<()>,
-    task: JoinHandle<anyhow::Result<Option<headwater_release::Program>>>,
+    task: JoinHandle<anyhow::Result<Option<headwater_release::Image>>>,
 }
 
 impl RunningTower {

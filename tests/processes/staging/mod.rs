@@ -1,5 +1,8 @@
 //! Staged upgrades, to a build whose peer protocol differs.
 
+mod latecomers;
+mod trust;
+
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
