@@ -2,6 +2,7 @@
 
 mod tree;
 
+use std::collections::BTreeSet;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,14 +49,6 @@ impl Records {
         }
     }
 
-    /// An account of `owner` from which a key can spend that is not in its address. It reads all.
-    pub fn rekeyed_account(&self, owner: &PublicKey) -> Option<Address> {
-        let own = self.0.iter().filter(|(address, _)| address.owner == *owner);
-        let rekeyed =
-            own.filter(|(address, (it, _))| it.key.is_some() && it.key != address.account);
-        rekeyed.map(|it| *it.0).min()
-    }
-
     pub fn payable(&self, to: Address) -> Address {
         if mutant("withdraw-to-replaced-keys") { to } else { self.or_initial(&to).payable(to) }
     }
@@ -75,6 +68,8 @@ impl Records {
 pub struct Accounts {
     records: Records,
     tree: Tree,
+    /// Those from which a key can spend that is not in their address.
+    rekeyed: BTreeSet<Address>,
 }
 
 /// The records of a frozen image.
@@ -117,6 +112,19 @@ impl Accounts {
         self.tree.len().into()
     }
 
+    /// An account of `owner` from which a key can spend that is not in its address.
+    pub fn rekeyed_account(&self, owner: &PublicKey) -> Option<Address> {
+        let first = self.rekeyed.range(Address::owner_only(*owner)..).next();
+        first.copied().filter(|it| it.owner == *owner)
+    }
+
+    fn note_key(&mut self, account: Address, key: Option<PublicKey>) {
+        match key.is_some() && key != account.account {
+            true => self.rekeyed.insert(account),
+            false => self.rekeyed.remove(&account),
+        };
+    }
+
     /// For a transfer that has passed every check, in a round with the digest `inputs`.
     pub fn apply(&mut self, id: TransferId, transfer: &TransferView, inputs: Hash) {
         for account in transfer.body.accounts() {
@@ -126,6 +134,9 @@ impl Accounts {
                 (Account::initial(&account), self.tree.insert(leaf))
             });
             let after = (transfer.body.record_after(id, &account, before), leaf);
+            if after.0.key != before.key {
+                self.note_key(account, after.0.key);
+            }
             if found != Some(after) {
                 self.records.0.insert_mut(account, after);
                 self.tree.mark_changed(leaf);
@@ -164,6 +175,7 @@ impl Accounts {
                 if leaf.account.is_sub_account() || self.records.get(&leaf.account).is_some() {
                     return Err(damaged("an account has two records"));
                 }
+                self.note_key(leaf.account, record.key);
                 self.records.0.insert_mut(leaf.account, (record, self.tree.insert(leaf)));
             }
         }

@@ -202,12 +202,12 @@ impl State {
         self.accounts.records().of_owner(owner)
     }
 
-    /// Whether `key` is the owner's, or the present key of this address's account.
-    /// See [`Records::rekeyed_account`].
+    /// An account of `owner` from which a key can spend that is not in its address.
     pub fn rekeyed_account(&self, owner: &PublicKey) -> Option<Address> {
-        self.accounts.records().rekeyed_account(owner)
+        self.accounts.rekeyed_account(owner)
     }
 
+    /// Whether `key` is the owner's, or the present key of this address's account.
     pub fn can_spend(&self, address: &Address, key: &PublicKey) -> bool {
         self.accounts.records().or_initial(address).can_spend(address, key)
     }

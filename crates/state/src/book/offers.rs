@@ -74,15 +74,13 @@ impl Offers {
         )
     }
 
-    /// It looks at every offer, which is cheap enough for a head that has settled.
     pub fn made_by(
         &self,
         owner: &PublicKey,
         after: Option<u64>,
         limit: usize,
     ) -> (Vec<OpenOffer>, Option<u64>) {
-        let later = self.all.range(after.unwrap_or(0).saturating_add(1)..);
-        let offers = later.map(|(sequence, (offer, _))| (*sequence, *offer));
+        let offers = self.under(self.owner_hash(owner), after.unwrap_or(0).saturating_add(1));
         page(offers.filter(|(_, it)| it.entry.address.owner == *owner), limit)
     }
 
@@ -90,14 +88,41 @@ impl Offers {
         self.index.range((hash, first)..=(hash, u64::MAX)).map(|(_, it)| (*it, self.all[it].0))
     }
 
-    fn hashes(&self, open: &OpenOffer) -> [u64; 5] {
+    fn hashes(&self, open: &OpenOffer) -> [u64; 6] {
         let [maker, taker] =
             [open.entry.address, open.offer.taker].map(|it| self.party_hashes(&it));
-        [self.hasher.key(&open.id.0), maker[0], maker[1], taker[0], taker[1]]
+        let owner = self.owner_hash(&open.entry.address.owner);
+        [self.hasher.key(&open.id.0), owner, maker[0], maker[1], taker[0], taker[1]]
+    }
+
+    fn owner_hash(&self, owner: &PublicKey) -> u64 {
+        self.hasher.owner(&owner.0, 0)
     }
 
     /// For the address by itself, and for its account together with all sub-accounts.
     fn party_hashes(&self, address: &Address) -> [u64; 2] {
         [self.hasher.address(address, 0), self.hasher.address(&address.account(), 1)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_owners_offers_are_found_without_a_walk_through_all() {
+        let (mut offers, owner) = (Offers::new(KeyHasher::new(1)), PublicKey([1; 32]));
+        let open = |number: u8, maker: u8| {
+            let address = Address::new(PublicKey([maker; 32]), Some(PublicKey([number; 32])));
+            let offer = Offer { taker: Address::owner_only(owner), price: None, until: None };
+            OpenOffer { id: EntryId([number; 32]), entry: Entry::new(1, address), offer }
+        };
+        (1..=9).for_each(|number| offers.insert(number.into(), open(number, number % 3), 0));
+        offers.remove(4);
+        // Only a walk could find this one.
+        offers.all.insert_mut(10, (open(10, 1), 0));
+        let (first, next) = offers.made_by(&owner, None, 1);
+        assert_eq!(first, [open(1, 1)]);
+        assert_eq!(offers.made_by(&owner, next, 9), (vec![open(7, 1)], None));
     }
 }
