@@ -141,6 +141,27 @@ paths:
           description: One list for each number
           content: { application/json: { schema: { $ref: "#/components/schemas/SubEntries" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/addresses/{address}/origins:
+    get:
+      operationId: origins
+      summary: Get the bodies of the transfers and deposits that made an address's entries
+      x-scope: read
+      parameters:
+        - $ref: "#/components/parameters/address"
+        - { name: entries, in: query, required: true, description: "Up to 64 ids, with commas between them.", schema: { type: string } }
+        - { name: before, in: query, description: "The previous page's.", schema: { type: integer, minimum: 0 } }
+      responses:
+        "200":
+          description: One page. A body is left out if its history is gone, and a deposit's while the main ledger is away.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [bodies, before]
+                properties:
+                  bodies: { type: array, items: { type: string, description: "A body in Borsh, as hex." } }
+                  before: { type: [integer, "null"], description: Earlier snapshots have not been searched yet. }
+        default: { $ref: "#/components/responses/Error" }
   /v1/addresses/{address}/offers:
     get:
       operationId: offers

@@ -682,8 +682,10 @@ components:
         scope: { enum: [read, pay] }
     Token:
       type: object
-      required: [token, scope, id_prefix]
+      required: [account, sub, token, scope, id_prefix]
       properties:
+        account: { type: string }
+        sub: { type: integer }
         token: { type: string }
         scope: { enum: [read, pay] }
         id_prefix: { type: string }

@@ -64,9 +64,13 @@ impl Output {
         text: impl Display,
         journal: Option<Journal>,
     ) -> anyhow::Result<()> {
-        self.result(value, text);
-        self.check_results()
-            .context("the payment was made: run the same command again to see it")?;
+        match self.is_step {
+            true => self.progress(text),
+            // It is written at one go, so a broken pipe means that nobody has read any of it.
+            false => self.print(value, text).context(
+                "the payment was made: run the same command again to see it, as its result cannot be written",
+            )?,
+        }
         journal.map_or(Ok(()), Journal::finish)
     }
 
@@ -78,12 +82,11 @@ impl Output {
 
     fn print(self, value: &impl Serialize, text: impl Display) -> io::Result<()> {
         stderr::flush(PROGRESS_PATIENCE);
-        if self.json {
-            let line = serde_json::to_string(value).expect("results have string keys");
-            writeln!(stdout(), "{line}")
-        } else {
-            writeln!(stdout(), "{text}")
-        }
+        let lines = match self.json {
+            true => serde_json::to_string(value).expect("results have string keys") + "\n",
+            false => format!("{text}\n"),
+        };
+        stdout().write_all(lines.as_bytes())
     }
 
     pub fn progress(self, text: impl Display) {

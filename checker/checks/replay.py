@@ -88,12 +88,11 @@ class Truth:
         self.told = Highest(self._snapshots_told())
 
     def _learn_wallet_transfers(self) -> None:
-        """Only books and feeds show the transfers that wallets build. A change of key has one possible body."""
+        """Only books and feeds show the transfers that wallets build. `rekey` prints what it has signed."""
         bodies = [link["body"] for page in self.record["links"] for link in page["reply"].get("links", [])]
-        counts: Counter[str] = Counter()
         for event in self.record["rekey"]:
-            bodies.append(rekey_body(self.head, event["account"], event["key"], counts[event["account"]]))
-            counts[event["account"]] += 1
+            body = rekey_body(self.head, event["account"], event["key"], event["rekeys"])
+            bodies.append(body | {"valid_until": event["nonce"]})
         self.bodies |= {transfer_id(body): body for body in bodies}
         for page in sorted(self.record["feed"], key=lambda page: not page.get("is_wide")):
             for item in page["reply"].get("payments", []):

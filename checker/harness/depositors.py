@@ -27,7 +27,7 @@ async def _race(traders: Traders, rng: random.Random, folder: Path) -> None:
             node = rng.choice(cluster.machines)
             options = ["--key", "whole.key", "--to", to, "--fee", 1, "--id", number, "--timeout", rng.choice([0, 1, 4])]
             options += ["--url", node.url, "--token-file", node.token_file]
-            options += ["--ledger", cluster.ledger_url(node)]
+            options += ["--manifest", cluster.manifest_file, "--ledger", cluster.ledger_url(node)]
             status, _, errors = await cluster.try_cli(folder, "deposit", amount, *options)
             ids.update(re.findall(r"deposit,? ([0-9a-f]{64})", errors))
             cluster.deposits.update(dict.fromkeys(ids, key))

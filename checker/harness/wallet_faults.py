@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -46,13 +47,17 @@ class WalletFaults:
         """By the runbook for a stolen key, with payments open. Each wallet runs on, restarts, or loses its journal."""
         callers, cluster = self.callers, self.cluster
         file, key = await callers.new_key(account)
-        cluster.recorder.write("rekey", account=callers.accounts[account], key=key)
 
         async def changed() -> bool:
             node = self.rng.choice(cluster.machines)
             options = [callers.accounts[account], "--new-key", key, "--key", callers.owner_file, "--timeout", 3]
             options += ["--url", node.url, "--token-file", node.token_file]
-            return (await cluster.try_cli(file.parent, "rekey", *options))[0] == 0
+            options += ["--manifest", cluster.manifest_file, "--ledger", cluster.ledger_url(node)]
+            status, _, errors = await cluster.try_cli(file.parent, "rekey", *options)
+            for rekeys, nonce in re.findall(r"follows (\d+) changes, with the nonce (\d+)", errors):
+                signed = {"account": callers.accounts[account], "key": key, "rekeys": int(rekeys), "nonce": int(nonce)}
+                cluster.recorder.write("rekey", **signed)
+            return status == 0
 
         await until("an account had its new key", changed, REKEY_PATIENCE_S)
         callers.key_files[account] = file

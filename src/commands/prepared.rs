@@ -36,7 +36,7 @@ pub struct Prepared {
 
 /// What a file does, taken only from what is signed.
 pub enum Purpose<'a> {
-    Rekey { rekey: Rekey, transfer: &'a Transfer },
+    Rekey { rekey: Rekey, rekeys: u32, transfer: &'a Transfer },
     Deposit { deposit: &'a Deposit, entry: Entry, transfer: &'a Transfer },
 }
 
@@ -100,9 +100,9 @@ impl Prepared {
         }
         if let ([transfer], Some(rekeys)) = (&self.transfers[..], self.rekeys)
             && let Some(&rekey) = transfer.body.rekey()
-            && rekey.into_body(self.head, rekeys) == transfer.body
+            && super::rekey::is_body_of(&transfer.body, rekey, self.head, rekeys)
         {
-            return Ok(Purpose::Rekey { rekey, transfer });
+            return Ok(Purpose::Rekey { rekey, rekeys, transfer });
         }
         bail!("the file is neither one deposit nor one change of key: prepare it again")
     }

@@ -6,15 +6,19 @@ use headwater_client::Client;
 use headwater_client::api::explain;
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    Account, Address, Answer, HeadAddress, Manifest, PublicKey, Rejection, Rekey, Transfer, encode,
+    Account, Address, Answer, Body, HeadAddress, HeadId, Manifest, PublicKey, Rejection, Rekey,
+    Transfer, encode,
 };
 use headwater_wallet::Verifier;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, within};
+use super::client::{HEAD_TIMEOUT, LedgerArgs, NodeArgs, naming_stalls, patiently, within};
 use super::prepared::Prepared;
 use crate::output::Output;
+
+/// A nonce is a height from this one to twice it. No ledger gets there, and any JSON reader keeps it exact.
+const LEAST_NONCE: u64 = 1 << 52;
 
 /// Give an account another key in this head, as when its key is stolen.
 ///
@@ -43,7 +47,7 @@ pub struct Args {
     /// Send nothing: write it to this file, for `headwater sign`. It stays good until the account's next change of key.
     #[arg(long, value_name = "FILE")]
     prepare: Option<PathBuf>,
-    /// Refuse a member that is not in this head.
+    /// The head's manifest. It is needed unless the account's address names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// Stop after this many seconds with no answer [default: 60].
@@ -62,10 +66,14 @@ pub fn run(args: Args, out: Output) -> Result<()> {
 
 async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
     let patience = args.timeout.map_or(HEAD_TIMEOUT, |seconds| Duration::from_secs(seconds.into()));
+    ensure!(
+        args.manifest.is_some() || args.account != args.account.plain().into(),
+        "this run changed nothing, as it needs its head named: set --manifest or \
+         HEADWATER_MANIFEST, or give the account as `headwater address` prints it"
+    );
     let shown = within(patience, client.newest_manifest()).await?;
     let trusted = match &args.manifest {
         Some(file) => read_manifest(file)?,
-        None if args.account == args.account.plain().into() => shown.on_its_word(),
         None => shown.first(),
     };
     let manifest =
@@ -86,55 +94,92 @@ async fn rekey(client: &Client, args: Args, out: Output) -> Result<()> {
         owner.as_ref().is_none_or(|it| it.public() == account.owner),
         "--key is not the account's owner key, and no other can change its key"
     );
-    let record = record_of((client, &manifest), account, patience).await?;
-    let key = if args.no_key { None } else { args.new_key.or(record.key) };
-    let change = Rekey { account, key, book };
-    let body = change.into_body(head, record.rekeys);
-    if let Some(file) = &args.prepare {
-        let prepared = Prepared::new(head, account, vec![body.sign([])]);
-        return prepared.after_rekeys(record.rekeys).hand_over(file, out);
+    let (mut lost_at, deadline) = (None, Instant::now() + patience);
+    loop {
+        let record = record_of((client, &manifest), account, patience).await?;
+        ensure!(
+            lost_at < Some(record.rekeys),
+            "the key may not be changed, as the member shows an old record of the account: use another"
+        );
+        let key = if args.no_key { None } else { args.new_key.or(record.key) };
+        let change = Rekey { account, key, book };
+        if let Some(file) = &args.prepare {
+            let is_same = |it: &Body| is_body_of(it, change, head, record.rekeys);
+            let earlier = Prepared::read(file).ok();
+            let earlier = earlier.and_then(|it| it.bodies().find(|it| is_same(it)).cloned());
+            let body = earlier.unwrap_or_else(|| fresh_body(change, head, record.rekeys));
+            let prepared = Prepared::new(head, account, vec![body.sign([])]);
+            return prepared.after_rekeys(record.rekeys).hand_over(file, out);
+        }
+        let transfer = fresh_body(change, head, record.rekeys).sign(&owner);
+        let (id, nonce) = (transfer.id(), transfer.body.valid_until.unwrap_or_default());
+        out.progress(format_args!(
+            "transfer {id} follows {} changes, with the nonce {nonce}",
+            record.rekeys
+        ));
+        if is_saved((client, &manifest), &transfer, deadline).await? {
+            return report(
+                change,
+                transfer.body.view().record_after(transfer.id(), &account, record),
+                out,
+            );
+        }
+        lost_at = Some(record.rekeys);
     }
-    if is_done(change, record) {
-        return report(change, record, out);
-    }
-    send((client, manifest), change, &body.sign(&owner), patience, out).await
 }
 
+/// A member can replay any old proof. Only the receipt of a body that is new shows the present.
+fn fresh_body(change: Rekey, head: HeadId, rekeys: u32) -> Body {
+    let nonce = LEAST_NONCE + rand::random::<u64>() % LEAST_NONCE;
+    Body { valid_until: Some(nonce), ..change.into_body(head, rekeys) }
+}
+
+/// Files that release 0.8.0 prepared have no nonce.
+pub fn is_body_of(body: &Body, change: Rekey, head: HeadId, rekeys: u32) -> bool {
+    let valid_until = body.valid_until.filter(|it| *it >= LEAST_NONCE);
+    *body == Body { valid_until, ..change.into_body(head, rekeys) }
+}
+
+/// For a change that was signed offline, after so many `rekeys`.
 pub async fn send(
     (client, manifest): (&Client, Manifest),
-    change: Rekey,
+    (change, rekeys): (Rekey, u32),
     transfer: &Transfer,
     patience: Duration,
     out: Output,
 ) -> Result<()> {
-    report(change, deliver((client, &manifest), change, transfer, patience).await?, out)
+    let is_saved = is_saved((client, &manifest), transfer, Instant::now() + patience).await?;
+    let record = record_of((client, &manifest), change.account, patience).await?;
+    ensure!(
+        is_saved && record.rekeys > rekeys && is_done(change, record),
+        "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
+    );
+    report(change, record, out)
 }
 
-/// Succeeds only if the head is then proven to have the change.
-pub async fn deliver(
+/// True on a receipt for this very transfer. False if the member says that an earlier change stands
+/// in its place.
+pub async fn is_saved(
     (client, manifest): (&Client, &Manifest),
-    change: Rekey,
     transfer: &Transfer,
-    patience: Duration,
-) -> Result<Account> {
-    match client.deliver(&encode(transfer), Instant::now() + patience).await? {
-        Answer::Saved { .. } | Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => {}
+    deadline: Instant,
+) -> Result<bool> {
+    let again = "The key may not be changed: run the same command again";
+    match client.deliver(&encode(transfer), deadline).await? {
+        Answer::Saved { .. } => {}
+        Answer::Rejected(Rejection::Spent { .. }) | Answer::Forgotten => return Ok(false),
         Answer::Rejected(Rejection::Settled) => {
             bail!(
                 "the head has settled, and the main ledger pays what was left to the account's owner"
             )
         }
         answer @ Answer::Rejected(_) => bail!("the key is not changed: {}", explain(answer)),
-        answer => {
-            bail!("{}. The key may not be changed: run the same command again", explain(answer))
-        }
+        answer => bail!("{}. {again}", explain(answer)),
     }
-    let record = record_of((client, manifest), change.account, patience).await?;
-    ensure!(
-        is_done(change, record),
-        "the account's key has been changed in another way since this was signed: run `headwater rekey` again"
-    );
-    Ok(record)
+    let verifier = Verifier::new(manifest.clone(), None, false);
+    let proof =
+        patiently(deadline, async || verifier.saved_body(client, transfer.id()).await).await;
+    proof.map(|_| true).map_err(|why| anyhow::anyhow!("{why:#}. {again}"))
 }
 
 async fn record_of(

@@ -39,11 +39,11 @@ pub fn run(args: Args, out: Output) -> Result<()> {
         let client = client.for_head(prepared.head);
         let manifest = args.ledger.follow_amendments(&client, first.clone()).await;
         match prepared.purpose()? {
-            Purpose::Rekey { rekey, transfer } => {
+            Purpose::Rekey { rekey, rekeys, transfer } => {
                 let patience = timeout.unwrap_or(HEAD_TIMEOUT);
                 // A stolen key must not wait for the ledger. The proof then says what it lacks.
                 let manifest = manifest.unwrap_or(first);
-                rekey::send((&client, manifest), rekey, transfer, patience, out).await
+                rekey::send((&client, manifest), (rekey, rekeys), transfer, patience, out).await
             }
             Purpose::Deposit { entry, transfer, .. } => {
                 let (ledger, patience) = (args.ledger.client()?, timeout.unwrap_or(LEDGER_TIMEOUT));

@@ -196,7 +196,7 @@ async fn a_deposit_and_an_exit_outlast_another_ledger_at_their_url() -> Result<(
     admin.faucet(&[Entry::new(10_000, net.address(member(0)))]).await?;
     let deposit = format!(
         "deposit 1000 --id top-up --key {at}/funds.key --journal {at}/journal --url {} \
-         --token-file {at}/token --ledger {}",
+         --token-file {at}/token --manifest {at}/manifest.json --ledger {}",
         net.plan().member(member(0)).api_url(),
         relay.url
     );

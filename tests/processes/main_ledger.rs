@@ -96,7 +96,11 @@ async fn a_refund_waits_out_a_flood_that_would_cost_more_than_it_is_worth() -> R
 async fn a_result_that_cannot_be_written_is_a_failure_and_the_rerun_pays_nothing() -> Result<()> {
     let net = Net::funded(spec(2)).await;
     let node = format!("--url {} --token-file token", net.plan().member(member(0)).api_url());
-    let pay = format!("pay {} 7 --key funds.key --journal journal {node}", net.address(member(1)));
+    let pay = format!(
+        "pay {} 7 --key funds.key --journal journal {node} {}",
+        net.address(member(1)),
+        net.naming()
+    );
     for arguments in [&format!("status {node}"), &pay] {
         let mut command = Command::new(BINARY);
         command.current_dir(net.folder(member(0))).args(arguments.split_whitespace()).env_clear();

@@ -25,7 +25,8 @@ fn desk_of(net: &Net) -> (PathBuf, String, Address) {
 
 async fn spend(net: &Net, from: Address, outputs: Vec<Output>) -> u64 {
     let key = net.plan().member(member(0)).funds_key.clone();
-    let wallet = Wallet::new(net.client(member(0)).unwrap(), key, from).unwrap();
+    let wallet =
+        Wallet::new(net.client(member(0)).unwrap(), key, from).unwrap().at_own_member(true);
     let transfer = wallet
         .prepare_with_change(outputs, Instant::now() + Duration::from_secs(120))
         .await

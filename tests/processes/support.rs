@@ -119,10 +119,23 @@ pub async fn wait_for_log(process: &Process, text: &str) -> String {
 }
 
 /// Runs the program in `folder` with `--json`, and returns its last result or its error.
+///
+/// As in a firm's own shell, `HEADWATER_MANIFEST` names the manifest beside the token, if there is one.
 pub fn try_run(folder: &Path, arguments: &str) -> Result<Value, String> {
+    let token = arguments.split_whitespace().skip_while(|it| *it != "--token-file").nth(1);
+    let manifest = token.map(|it| folder.join(it).with_file_name("manifest.json"));
+    try_run_with(manifest.as_deref().filter(|it| it.exists()), folder, arguments)
+}
+
+pub fn try_run_with(
+    manifest: Option<&Path>,
+    folder: &Path,
+    arguments: &str,
+) -> Result<Value, String> {
     let mut command = Command::new(BINARY);
+    command.env_clear().envs(manifest.map(|it| ("HEADWATER_MANIFEST", it)));
     command.current_dir(folder).arg("--json").args(arguments.split_whitespace());
-    let output = command.env_clear().stdin(Stdio::null()).output().unwrap();
+    let output = command.stdin(Stdio::null()).output().unwrap();
     let printed = if output.status.success() { &output.stdout } else { &output.stderr };
     let printed = String::from_utf8_lossy(printed);
     let last: Value = serde_json::from_str(printed.lines().last().unwrap_or_default())

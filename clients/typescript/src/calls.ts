@@ -16,7 +16,9 @@ const UPGRADING: Answer = {
   message: "the node cannot read this transfer until it is upgraded; send it again later",
 };
 
-export interface Call extends Sending {
+export interface Call<R = unknown> extends Sending {
+  /** Whether a reply names what was asked. Any other counts as no reply. */
+  isForIt?: (reply: R) => boolean;
   query?: Record<string, string | number | null | undefined>;
 }
 
@@ -24,7 +26,7 @@ export async function call<S extends z.ZodType>(
   nodes: Nodes,
   reply: S,
   path: (string | number)[],
-  options: Call = {},
+  options: Call<z.output<S>> = {},
 ): Promise<z.output<S>> {
   // No node is asked to wait past the deadline.
   const leftMs = Math.max(0, Math.floor((options.deadline ?? Infinity) - performance.now()));
@@ -36,7 +38,9 @@ export async function call<S extends z.ZodType>(
   }
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${query.toString()}`;
   try {
-    return await nodes.request(target, { ...options, waitMs }, (got) => read(reply, got));
+    return await nodes.request(target, { ...options, waitMs }, (got) =>
+      read(reply, got, options.isForIt),
+    );
   } catch (error) {
     if (error instanceof LacksHistory) return error.answer as z.output<S>;
     throw error;
@@ -61,10 +65,17 @@ export function forAllTries(answer: Answer, misses: HeadwaterError[]): Answer {
   return { id: answer.id, outcome: "unknown", final: false, message };
 }
 
-function read<S extends z.ZodType>(shape: S, { ok, status, text }: Reply): z.output<S> {
+function read<S extends z.ZodType>(
+  shape: S,
+  { ok, status, text }: Reply,
+  isForIt?: (reply: z.output<S>) => boolean,
+): z.output<S> {
   try {
     if (!ok) throw new ApiError(status, fromJson(ErrorBody, text).error);
     const reply = fromJson(shape, text, parseQuickly);
+    if (isForIt?.(reply) === false) {
+      throw new Unreachable("the reply is to another request: check what stands before the server");
+    }
     const code = Object.is(shape, Answer) && (reply as { code?: string }).code;
     if (code === "history_gone") throw new LacksHistory("pruned", reply);
     if (code === "not_here_yet") throw new LacksHistory(code, reply);

@@ -13,6 +13,7 @@ import * as replies from "./replies.js";
 import { bodyId, type Transfer } from "./transfer.js";
 
 const PAGE_ITEMS = 1000;
+const NAMED_ORIGINS = 64;
 const LONG_POLL_MS = 10_000;
 // With several nodes, short waits show soon that one has frozen.
 const FIRST_SHORT_WAIT_MS = 150;
@@ -135,12 +136,33 @@ export class Client {
     } while (query.after !== null);
   }
 
+  /** The encoded bodies that made these entries, as far as the member still has them. */
+  async *origins(address: string, entries: readonly string[]): AsyncGenerator<Uint8Array, void> {
+    const path = ["addresses", tidyAddress(address), "origins"];
+    for (let at = 0; at < entries.length; at += NAMED_ORIGINS) {
+      const query = {
+        entries: entries.slice(at, at + NAMED_ORIGINS).join(),
+        before: null as number | null,
+      };
+      for (;;) {
+        const { bodies, before } = await call(this.#nodes, replies.Origins, path, { query });
+        yield* bodies;
+        if (before === null || before >= (query.before ?? Infinity)) break;
+        query.before = before;
+      }
+    }
+  }
+
   lookup(transferId: string): Promise<replies.Answer> {
-    return call(this.#nodes, replies.Answer, ["transfers", transferId]);
+    return call(this.#nodes, replies.Answer, ["transfers", transferId], {
+      isForIt: names(transferId),
+    });
   }
 
   receipt(transferId: string): Promise<Receipt> {
-    return call(this.#nodes, Receipt, ["transfers", transferId, "receipt"]);
+    return call(this.#nodes, Receipt, ["transfers", transferId, "receipt"], {
+      isForIt: names(transferId),
+    });
   }
 
   deposit(depositId: string): Promise<replies.Progress> {
@@ -158,7 +180,12 @@ export class Client {
   }
 
   #submit(transfer: Transfer, options: Sending): Promise<replies.Answer> {
-    const sending = { ...options, body: transfer.toBytes(), head: transfer.head };
+    const sending = {
+      ...options,
+      body: transfer.toBytes(),
+      head: transfer.head,
+      isForIt: names(transfer.id),
+    };
     return call(this.#nodes, replies.Answer, ["transfers"], sending);
   }
 
@@ -215,6 +242,7 @@ export class Client {
   /**
    * Pages of the feed, across outages, until `signal` aborts. It throws if history was pruned.
    * Store each page's `next` with what you did about the page, also if the page is empty.
+   * From "now", it throws if its first request fails.
    */
   async *follow(
     address: string,
@@ -229,7 +257,8 @@ export class Client {
       const page = await this.payments(address, cursor, options).catch(ownError);
       if (signal?.aborted) return;
       if (page instanceof HeadwaterError) {
-        if (!page.isTransient) throw page;
+        // A later "now" would skip what is saved meanwhile.
+        if (!page.isTransient || cursor === "now") throw page;
         await sleep(pauseMs(failures++));
       } else {
         [cursor, failures, waitMs] = [page.next, 0, pollMs];
@@ -249,6 +278,10 @@ function asking({ asset = 0, subAccounts, offers }: FeedOptions) {
     sub_accounts: flag(subAccounts),
     offers: flag(offers),
   };
+}
+
+function names(transferId: string) {
+  return ({ id }: { id?: string }) => id === undefined || id === transferId.toLowerCase();
 }
 
 function ownError(error: unknown): HeadwaterError {

@@ -21,7 +21,13 @@ export type SubAccount = z.output<typeof SubAccount>;
 
 export const SubAccounts = z.object({ sub_accounts: z.array(SubAccount), next: Count.nullish() });
 
-export const SubAccountToken = z.object({ token: z.string(), scope: Scope, id_prefix: z.string() });
+export const SubAccountToken = z.object({
+  token: z.string(),
+  scope: Scope,
+  id_prefix: z.string(),
+  account: z.string().optional(),
+  sub: Count.optional(),
+});
 /** The wallet shows `token` only once. Its holder's ids must start with `id_prefix`. */
 export type SubAccountToken = z.output<typeof SubAccountToken>;
 

@@ -27,6 +27,17 @@ export class TooLittle extends HeadwaterError {
   }
 }
 
+/** Too few of the listed entries are shown to be the address's. Nobody was paid. */
+export class Unproven extends HeadwaterError {
+  constructor(address: string) {
+    super(
+      `the member has not shown that the entries it lists are at ${address}: its history or ` +
+        "its main ledger is away, it is older than release 0.9.0, or it lies. " +
+        "Use another, or ownMember: true if it is your own",
+    );
+  }
+}
+
 /** No usable reply came. The request may still have been carried out. */
 export class Unreachable extends HeadwaterError {
   override readonly isTransient = true;

@@ -17,7 +17,7 @@ export {
 } from "./address.js";
 export { Client, type ClientOptions, type Delivery, type FeedOptions } from "./client.js";
 export type { StatementPage, SubAccount, SubAccountToken } from "./customers.js";
-export { ApiError, HeadwaterError, Invalid, TooLittle, Unreachable } from "./errors.js";
+export { ApiError, HeadwaterError, Invalid, TooLittle, Unproven, Unreachable } from "./errors.js";
 export { parseHeader, type Header } from "./header.js";
 export { keep } from "./kept.js";
 export { SecretKey } from "./keys.js";
@@ -68,3 +68,4 @@ export {
 } from "./transfer.js";
 export { COIN, parseAmount, showAmount, type Unit } from "./units.js";
 export { Wallet, type Payout } from "./wallet.js";
+export { entriesMade } from "./origins.js";

@@ -26,6 +26,7 @@ export class OneHead {
   async requireAllInIt(unpaidId: string, hasSettled: boolean, deadline?: number): Promise<void> {
     if (this.#isCertain || this.head === undefined) return;
     const advice = `one may have paid ${unpaidId}: give the client the order's \`head\``;
+    let haveAllAnswered = true;
     for (const wallet of this.#nodes.each(PARTNER_WAIT_MS)) {
       try {
         await call(wallet, z.unknown(), ["payments", unpaidId], { head: this.head, deadline });
@@ -40,8 +41,9 @@ export class OneHead {
           const message = `the head has settled, a wallet does not answer, and ${advice}`;
           throw new Unreachable(message, { cause });
         }
+        haveAllAnswered &&= !isSilent;
       }
     }
-    this.#isCertain = true;
+    this.#isCertain = haveAllAnswered;
   }
 }

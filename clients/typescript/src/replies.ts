@@ -58,6 +58,8 @@ export type Unspent = z.output<typeof Unspent>;
 
 export const Entries = z.object({ entries: z.array(Unspent), next: z.string().nullable() });
 
+export const Origins = z.object({ bodies: z.array(Reference), before: Count.nullable() });
+
 const OpenOffer = Sum.extend({ entry: Hex32, maker: z.string(), offer: Offer });
 /** One that nobody has spent. It may have lapsed. */
 export type OpenOffer = z.output<typeof OpenOffer>;

@@ -150,13 +150,13 @@ export class WalletService {
   }
 
   /** Sends the order until its report is final, or time is up. */
-  pay(order: Order, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["payments"], { body: encoded(order) }, timeoutMs);
+  async pay(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["payments"], { body: encoded(order) }, timeoutMs);
   }
 
   /** As `pay`. It is final only once the main ledger has paid it for good. */
-  withdraw(order: Order, timeoutMs = 3_600_000): Promise<Report> {
-    return this.#settle(["withdrawals"], { body: encoded(order) }, timeoutMs);
+  async withdraw(order: Order, timeoutMs = 3_600_000): Promise<Report> {
+    return this.#settle(order.id, ["withdrawals"], { body: encoded(order) }, timeoutMs);
   }
 
   /** As `withdraw`, in lists of up to 100. The results are in the same order. */
@@ -166,38 +166,38 @@ export class WalletService {
   }
 
   /** The order needs a `price`. Once it is saved, its report has the `offer`. */
-  offer(order: Order, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["offers"], { body: encoded(order) }, timeoutMs);
+  async offer(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["offers"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Likewise, with an `until` and no price. */
-  reserve(order: Order, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["reservations"], { body: encoded(order) }, timeoutMs);
+  async reserve(order: Order, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["reservations"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Pays the offer's price and gets its amount, in one transfer. */
-  accept(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["offers", "accept"], { body: encoded(order) }, timeoutMs);
+  async accept(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["offers", "accept"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Gives the offer back to its maker. */
-  decline(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["offers", "decline"], { body: encoded(order) }, timeoutMs);
+  async decline(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["offers", "decline"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Takes back your own. It is refused while its `until` binds you. */
-  retract(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["offers", "retract"], { body: encoded(order) }, timeoutMs);
+  async retract(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["offers", "retract"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Takes `amount` of a reservation, or all. The rest goes back. */
-  capture(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["reservations", "capture"], { body: encoded(order) }, timeoutMs);
+  async capture(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["reservations", "capture"], { body: encoded(order) }, timeoutMs);
   }
 
   /** Gives the reservation back to its maker. */
-  release(order: Decision, timeoutMs = 60_000): Promise<Report> {
-    return this.#settle(["reservations", "release"], { body: encoded(order) }, timeoutMs);
+  async release(order: Decision, timeoutMs = 60_000): Promise<Report> {
+    return this.#settle(order.id, ["reservations", "release"], { body: encoded(order) }, timeoutMs);
   }
 
   /** The open offers and reservations that the address has made or can take. */
@@ -222,14 +222,17 @@ export class WalletService {
   }
 
   /** Takes an order or its id. The final report is `saved` if the payment won. */
-  cancel(order: Order | Decision | string, timeoutMs = 60_000): Promise<Report> {
+  async cancel(order: Order | Decision | string, timeoutMs = 60_000): Promise<Report> {
     const { id, query } = locate(order);
-    return this.#settle(["payments", id, "cancel"], { query, body: encoded({}) }, timeoutMs);
+    return this.#settle(id, ["payments", id, "cancel"], { query, body: encoded({}) }, timeoutMs);
   }
 
   async report(order: Order | Decision | string): Promise<Report> {
     const { id, query } = locate(order);
-    const report = await this.#call(Report, ["payments", id], { query });
+    const report = await this.#call(Report, ["payments", id], {
+      query,
+      isForIt: (it) => it.id === id,
+    });
     return noted(new OneHead(this.#nodes, this.#head), report);
   }
 
@@ -254,10 +257,14 @@ export class WalletService {
       const left = orders.filter(({ id }) => whole || !isOver(results.get(id)));
       const size = whole ? left.length : BATCH_ORDERS;
       for (let at = 0; at < left.length; at += size) {
-        const body = encoded({ payments: left.slice(at, at + size), ...(whole && { whole }) });
+        const payments = left.slice(at, at + size);
+        const body = encoded({ payments, ...(whole && { whole }) });
         const reply = await call(this.#nodes, BatchReport, ["batches"], {
           head: within.head,
           body,
+          isForIt: (it) =>
+            it.payments.length === payments.length &&
+            payments.every(({ id }, index) => it.payments[index]?.id === id),
           waitMs: WAIT_MS,
           deadline,
         });
@@ -328,14 +335,23 @@ export class WalletService {
   ): Promise<SubAccount[]> {
     const opened = [];
     for (let at = 0; at < subs.length; at += BATCH_SUB_ACCOUNTS) {
-      const body = encoded({ account, subs: subs.slice(at, at + BATCH_SUB_ACCOUNTS) });
-      opened.push(...(await this.#call(SubAccounts, ["sub-accounts"], { body })).sub_accounts);
+      const some = subs.slice(at, at + BATCH_SUB_ACCOUNTS);
+      const body = encoded({ account, subs: some });
+      const isForIt = ({ sub_accounts }: z.output<typeof SubAccounts>) =>
+        sub_accounts.length === some.length &&
+        sub_accounts.every((it, index) => isOf(account, some[index])(it));
+      opened.push(
+        ...(await this.#call(SubAccounts, ["sub-accounts"], { body, isForIt })).sub_accounts,
+      );
     }
     return opened;
   }
 
   subAccount(sub: number, { account }: InAccount = {}): Promise<SubAccount> {
-    return this.#call(SubAccount, ["sub-accounts", sub], { query: { account } });
+    return this.#call(SubAccount, ["sub-accounts", sub], {
+      query: { account },
+      isForIt: isOf(account, sub),
+    });
   }
 
   /** The open ones, by number. */
@@ -351,22 +367,30 @@ export class WalletService {
   /** A token for just that sub-account. It replaces the one before. */
   issueToken(sub: number, scope: Scope, { account }: InAccount = {}): Promise<SubAccountToken> {
     const body = encoded({ account, scope });
-    return this.#call(SubAccountToken, ["sub-accounts", sub, "token"], { body });
+    return this.#call(SubAccountToken, ["sub-accounts", sub, "token"], {
+      body,
+      isForIt: isOf(account, sub),
+    });
   }
 
   revokeToken(sub: number, { account }: InAccount = {}): Promise<SubAccount> {
     const path = ["sub-accounts", sub, "token"];
-    return this.#call(SubAccount, path, { method: "DELETE", query: { account } });
+    return this.#call(SubAccount, path, {
+      method: "DELETE",
+      query: { account },
+      isForIt: isOf(account, sub),
+    });
   }
 
-  #call<S extends z.ZodType>(reply: S, path: (string | number)[], options: Call = {}) {
+  #call<S extends z.ZodType>(reply: S, path: (string | number)[], options: Call<z.output<S>> = {}) {
     return call(this.#nodes, reply, path, { ...options, head: this.#head });
   }
 
-  #settle(path: string[], options: Call, timeoutMs: number): Promise<Report> {
+  #settle(id: string, path: string[], options: Call, timeoutMs: number): Promise<Report> {
     const within = new OneHead(this.#nodes, this.#head);
     const send = async (deadline: number) => {
-      const sending = { ...options, waitMs: WAIT_MS, head: within.head, deadline };
+      const isForIt = (it: Report) => it.id === id;
+      const sending = { ...options, isForIt, waitMs: WAIT_MS, head: within.head, deadline };
       return noted(within, await call(this.#nodes, Report, path, sending), deadline);
     };
     return this.#repeat(send, isOver, timeoutMs);
@@ -415,7 +439,7 @@ function signedText(secret: string, headers: PostHeaders, body: Uint8Array): str
   const header = (name: string) =>
     String((headers instanceof Headers ? headers.get(name) : headers[name]) ?? "");
   const [key, seconds] = [
-    base64.decode(secret.trim().replace(/^whsec_/, "")),
+    base64.decode(secret.replace(/\s/g, "").replace(/^whsec_/, "")),
     header("webhook-timestamp"),
   ];
   ensure(key.length > 0, "BadSecret", "the secret is empty");
@@ -442,9 +466,22 @@ function flags({ allAssets, offers }: Lens): Call["query"] {
   return { all_assets: allAssets ? "true" : null, offers: offers ? "true" : null };
 }
 
+/** A wallet before 0.9.0 names nobody beside a token. */
+function isOf(account: string | undefined, sub: number | undefined) {
+  return (it: { account?: string; sub?: number }) =>
+    it.sub === undefined || (it.sub === sub && (account ?? it.account) === it.account);
+}
+
 function encoded(value: object): Uint8Array<ArrayBuffer> {
-  const digits = (_: string, field: unknown) => (typeof field === "bigint" ? String(field) : field);
-  return new TextEncoder().encode(JSON.stringify(value, digits));
+  // JSON has null for NaN, infinities and invalid dates, and a wallet reads null as "not given".
+  function checked(this: Record<string, unknown>, name: string, field: unknown) {
+    const given = this[name];
+    const isLost =
+      (typeof given === "number" || given instanceof Date) && !Number.isFinite(Number(given));
+    ensure(!isLost, "NotANumber", `\`${name}\` is not a valid number or date`);
+    return typeof field === "bigint" ? String(field) : field;
+  }
+  return new TextEncoder().encode(JSON.stringify(value, checked));
 }
 
 function locate(order: Order | Decision | string): { id: string; query: Call["query"] } {

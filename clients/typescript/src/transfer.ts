@@ -168,15 +168,15 @@ const OUTPUT = P.wrap<Output>({
     return flags < OFFER_FLAG ? output : { ...output, offer: OFFER.decodeStream(reader) };
   },
 });
-const BODY = P.struct({
+export const BODY_START = {
   version: P.U8,
   inputs: wire.list(wire.HASH),
   outputs: wire.list(OUTPUT),
   fee: P.U64LE,
   valid_from: wire.option(P.U64LE),
   valid_until: wire.option(P.U64LE),
-  operation: OPERATION,
-});
+};
+export const BODY = P.struct({ ...BODY_START, operation: OPERATION });
 const TRANSFER = P.struct({
   body: BODY,
   witnesses: wire.list(P.struct({ key: wire.KEY, signature: wire.SIGNATURE })),

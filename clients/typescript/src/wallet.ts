@@ -4,8 +4,9 @@ import { randomBytes } from "@noble/hashes/utils.js";
 
 import { addressIn, addressOf, parseAddress, signpost, tidyAddress } from "./address.js";
 import type { Client } from "./client.js";
-import { ApiError, ensure, HeadwaterError, TooLittle } from "./errors.js";
+import { ApiError, ensure, HeadwaterError, TooLittle, Unproven } from "./errors.js";
 import type { SecretKey } from "./keys.js";
+import { entriesMade } from "./origins.js";
 import { headId } from "./proofs.js";
 import type { Unspent } from "./replies.js";
 import { checkOutputs, MAX_INPUTS, type Output, totalOf, Transfer } from "./transfer.js";
@@ -22,6 +23,8 @@ export type Payout = Pick<Output, "amount" | "address"> & Partial<Omit<Output, "
 /**
  * Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
  * It reserves nothing: of two open payments that chose the same entry, one is rejected.
+ * One key signs for many addresses, so it spends an entry only once the member has shown what
+ * made it. With `ownMember`, the member's word is enough.
  */
 export class Wallet {
   readonly address: string;
@@ -29,19 +32,26 @@ export class Wallet {
   readonly #client: Client;
   readonly #key: SecretKey;
   readonly #validBlocks: number;
+  readonly #isOwnMember: boolean;
   #isKeyChecked: boolean;
   #heights = { staleAt: -Infinity, head: "", valid_from: 0n, valid_until: 0n };
 
   constructor(
     client: Client,
     key: SecretKey,
-    { address = addressOf(key.public), asset = 0, validBlocks = VALID_BLOCKS } = {},
+    {
+      address = addressOf(key.public),
+      asset = 0,
+      validBlocks = VALID_BLOCKS,
+      ownMember = false,
+    } = {},
   ) {
     this.#isKeyChecked = Object.values(parseAddress(address)).includes(key.public);
     this.address = tidyAddress(address);
     this.asset = asset;
     this.#client = client;
     this.#key = key;
+    this.#isOwnMember = ownMember;
     this.#validBlocks = validBlocks;
   }
 
@@ -106,17 +116,38 @@ export class Wallet {
 
   async #gather(needs: bigint): Promise<Unspent[]> {
     const coins: Unspent[] = [];
-    let has = 0n;
+    const unchecked: Unspent[] = [];
+    let [has, listed] = [0n, 0n];
     for await (const coin of this.#client.entries(this.address, { asset: this.asset })) {
-      coins.push(coin);
-      has += coin.amount;
+      unchecked.push(coin);
+      [has, listed] = [has + coin.amount, listed + coin.amount];
+      if (has < needs) continue;
+      for (const it of await this.#proven(unchecked.splice(0))) coins.push(it);
+      has = totalOf(coins);
       if (has >= needs) break;
     }
-    if (has < needs) throw new TooLittle(this.address, has, needs);
+    if (listed < needs) throw new TooLittle(this.address, listed, needs);
+    if (has < needs) throw new Unproven(this.address);
     coins.sort((a, b) => Number(b.amount - a.amount));
     let missing = needs;
     const last = coins.findIndex((coin) => (missing -= coin.amount) <= 0n);
     return coins.slice(0, last + 1);
+  }
+
+  async #proven(coins: Unspent[]): Promise<Unspent[]> {
+    if (this.#isOwnMember) return coins;
+    const made = new Map<string, bigint>();
+    try {
+      for await (const body of this.#client.origins(this.address, idsOf(coins))) {
+        for (const { id, amount } of entriesMade(body, this.address, this.asset))
+          made.set(id, amount);
+        if (coins.every(({ id }) => made.has(id))) break;
+      }
+    } catch (error) {
+      // A node before release 0.9.0 has no such route.
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+    }
+    return coins.filter(({ id, amount }) => made.get(id) === amount);
   }
 
   #back(amount: bigint): Output {

@@ -185,6 +185,12 @@ impl Client {
         self.json(self.get_in_asset(&format!("/v1/addresses/{address}/entries")).query(&page)).await
     }
 
+    /// Not yet verified: each body must hash to its entries' ids.
+    pub async fn origins(&self, address: &Address, query: &OriginsQuery) -> Result<Origins, Error> {
+        let request = self.get(&format!("/v1/addresses/{address}/origins")).query(query);
+        self.page(request, sizes::ORIGINS, from_json, |_| true).await
+    }
+
     /// The entries of many sub-accounts at once.
     pub async fn sub_entries(
         &self,

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_files::{Readers, create_folder, pretty_json, read_json, remove, replace};
-use headwater_format::{SecretKey, Transfer, hash_of};
+use headwater_format::{Body, EntryId, SecretKey, Transfer, TransferId, hash_of};
 use serde::{Deserialize, Serialize};
 
 const NAMED_FOLDER: &str = "named";
@@ -40,6 +40,10 @@ pub struct Signed {
     pub split: Option<Transfer>,
     pub transfer: Transfer,
     pub saved_in: Option<u64>,
+    /// Other tries of the same payment. They exclude this one and each other, but any may be the
+    /// one that is saved.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rivals: Vec<Signed>,
 }
 
 impl Signed {
@@ -50,13 +54,57 @@ impl Signed {
             true => it,
             false => it.body.sign([key]),
         };
-        Self { split: self.split.map(sign), transfer: sign(self.transfer), saved_in: self.saved_in }
+        let rivals = self.rivals.into_iter().map(|it| it.witnessed_by(key)).collect();
+        Self {
+            split: self.split.map(sign),
+            transfer: sign(self.transfer),
+            saved_in: self.saved_in,
+            rivals,
+        }
+    }
+
+    /// A further try, valid until another height. It spends what this one does: the split's entry if
+    /// that `is_split`, and else the split's own inputs.
+    pub fn renewed(mut self, key: &SecretKey, valid_until: u64, is_split: bool) -> Self {
+        let renew = |it: &Transfer, inputs| {
+            Body { inputs, valid_until: Some(valid_until), ..it.body.clone() }.sign([key])
+        };
+        let fresh =
+            self.split.as_ref().filter(|_| !is_split).map(|it| renew(it, it.body.inputs.clone()));
+        let inputs = match &fresh {
+            Some(split) => vec![EntryId::of_output(split.id(), 0)],
+            None => self.transfer.body.inputs.clone(),
+        };
+        let (split, transfer) = (fresh.or(self.split.clone()), renew(&self.transfer, inputs));
+        let mut rivals = std::mem::take(&mut self.rivals);
+        rivals.push(self);
+        Self { split, transfer, saved_in: None, rivals }
+    }
+
+    /// This payment with that other try in front, if one of them has the transfer `id`.
+    pub fn turned_to(&self, id: TransferId) -> Option<Self> {
+        let place = self.rivals.iter().rposition(|it| it.transfers().any(|it| it.id() == id))?;
+        let mut rivals = self.rivals.clone();
+        let front = rivals.remove(place);
+        rivals.push(Self { rivals: Vec::new(), ..self.clone() });
+        Some(Self { rivals, ..front })
+    }
+
+    /// Whether no try can be saved beside `saved`.
+    pub fn is_excluded_by(&self, saved: &Body) -> bool {
+        let mut own = self.rivals.iter().chain([self]).flat_map(Self::transfers);
+        let mut inputs = self.transfers().flat_map(|it| &it.body.inputs);
+        own.all(|it| it.body != *saved) && inputs.any(|it| saved.inputs.contains(it))
+    }
+
+    fn transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.split.iter().chain([&self.transfer])
     }
 }
 
 impl From<Transfer> for Signed {
     fn from(transfer: Transfer) -> Self {
-        Self { split: None, transfer, saved_in: None }
+        Self { split: None, transfer, saved_in: None, rivals: Vec::new() }
     }
 }
 
@@ -217,8 +265,6 @@ fn lock(path: &Path) -> io::Result<Option<File>> {
 
 #[cfg(test)]
 mod tests {
-    use headwater_format::{Body, EntryId};
-
     use super::*;
 
     #[test]

@@ -14,6 +14,8 @@ pub const PLAIN: usize = 1 << 20;
 pub const PAYMENTS: usize = 16 << 20;
 /// A page of links, which stops at 4 MiB.
 pub const LINKS: usize = 5 << 20;
+/// The largest body for each entry that a request can name, in hex.
+pub const ORIGINS: usize = 4 << 20;
 /// It goes on to a certificate, and so may have every round that can be open.
 pub const ROUNDS: usize = (MAX_OPEN_ROUNDS as usize + 1) * ROUND;
 

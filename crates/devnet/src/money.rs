@@ -80,7 +80,8 @@ impl Devnet {
     pub async fn prepare(&self, from: MemberId, output: Output) -> Result<Transfer> {
         let key = self.plan().member(from).funds_key.clone();
         let wallet =
-            Wallet::new(self.client(from)?.in_asset(output.asset), key, self.address(from))?;
+            Wallet::new(self.client(from)?.in_asset(output.asset), key, self.address(from))?
+                .at_own_member(true);
         Ok(wallet.prepare_with_change(vec![output], Instant::now() + PAYMENT_PATIENCE).await?)
     }
 

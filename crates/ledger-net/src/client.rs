@@ -212,6 +212,16 @@ impl LedgerClient {
         self.get(&format!("transfers/{id}")).await
     }
 
+    /// The transaction itself. None if no block on the chain has it.
+    pub async fn included(&self, id: TransferId) -> Answer<Option<Transfer>> {
+        let TransferStatus::Included { height, .. } = self.transfer(id).await? else {
+            return Ok(None);
+        };
+        let block = self.blocks(height).await?.into_iter().take(1);
+        let found = block.flat_map(|it| it.transactions).find(|it| it.id == id);
+        Ok(found.map(|it| Transfer::clone(&it.transfer)))
+    }
+
     /// None if no block on the chain has made it.
     pub async fn deposit(&self, id: DepositId) -> Answer<Option<DepositStatus>> {
         self.get(&format!("deposits/{id}")).await

@@ -4,6 +4,7 @@ mod amounts;
 mod journaled;
 mod named;
 mod payer;
+mod plain;
 mod stall;
 
 use std::path::PathBuf;
@@ -20,7 +21,7 @@ pub use amounts::{AssetArg, amount, amount_in, naming, reference};
 pub use journaled::describe_entry;
 pub use named::{saved_by, why_unpaid};
 pub use payer::{HEAD_TIMEOUT, LEDGER_TIMEOUT, PayerArgs, Payment, journal_beside};
-pub use stall::{naming_stalls, within};
+pub use stall::{naming_stalls, patiently, within};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

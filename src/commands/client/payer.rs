@@ -6,15 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use headwater_client::api::{ErrorCode, TransferAnswer, explain};
-use headwater_client::wallet::{Wallet, WalletError};
-use headwater_client::{Client, Error, Journal, Signed};
+use headwater_client::api::{TransferAnswer, explain};
+use headwater_client::{Client, Journal, Signed};
 use headwater_files::{read_key, read_manifest};
 use headwater_format::{
-    self as format, Address, Answer, HeadAddress, HeadId, Manifest, Rejection, SecretKey, Transfer,
+    self as format, Address, Answer, HeadAddress, HeadId, Manifest, SecretKey, Transfer,
     TransferId, Unit,
 };
-use headwater_http::retry::Backoff;
 use headwater_wallet::engine::old::Memo;
 use headwater_wallet::engine::{Action, Order, Scope, Signer};
 use headwater_wallet::{Time, Verifier, keep_formers};
@@ -22,6 +20,7 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::named::pay_once;
+use super::plain::Plain;
 use super::{LedgerArgs, Member, NodeArgs, within};
 use crate::output::Output;
 
@@ -58,10 +57,10 @@ pub struct PayerArgs {
     /// Stop waiting after this many seconds [default: 60 for the head, 3600 for the main ledger].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
-    /// The head's manifest. A payment with an id needs it, or a --from that names the head.
+    /// The head's manifest. It is needed unless --from names the head.
     #[arg(long, env = "HEADWATER_MANIFEST", value_name = "FILE")]
     manifest: Option<PathBuf>,
-    /// The member is your firm's own. With an id, only the snapshots that it names are then read.
+    /// The member is your firm's own. Its lists of entries and of snapshots, and its answers to a payment with no id, then need no proof.
     #[arg(long, env = "HEADWATER_OWN_MEMBER", value_parser = clap::builder::BoolishValueParser::new())]
     own_member: bool,
     /// A snapshot from before this key existed. With an id, every later one is read.
@@ -204,6 +203,7 @@ impl PayerArgs {
     }
 
     pub async fn manifest(&self, client: &Client) -> Result<Manifest> {
+        self.require_head()?;
         self.note_formers()?;
         let shown = within(self.head_patience(), client.newest_manifest()).await?;
         let trusted = match &self.manifest {
@@ -213,13 +213,9 @@ impl PayerArgs {
                 given
             }
             None => {
+                self.check_from(shown.head_id())?;
                 (!self.former.is_empty()).then(|| self.formers(shown.head_id())).transpose()?;
-                // If nothing names the head, the member could as well have made up its first manifest.
-                if self.require_head().is_ok() {
-                    shown.first()
-                } else {
-                    return Ok(shown.on_its_word());
-                }
+                shown.first()
             }
         };
         if trusted.edition() >= shown.edition() {
@@ -236,19 +232,18 @@ impl PayerArgs {
         }
     }
 
-    /// Fails unless the user has said which head it is. A member could make one up, with keys of its
-    /// own and any history. A payee could be in league with it, so its address does not count.
-    pub fn require_head(&self) -> Result<()> {
+    /// Fails unless the user has said which head it is. A member could make one up, with keys and
+    /// decimals of its own. A payee could be in league with it, so its address does not count.
+    fn require_head(&self) -> Result<()> {
         ensure!(
             self.manifest.is_some() || self.from.is_some_and(|from| from != from.plain().into()),
-            "this run paid nothing, as ids need their head named: set --manifest or \
+            "this run paid nothing, as it needs its head named: set --manifest or \
              HEADWATER_MANIFEST, or give --from as `headwater address` prints it"
         );
         Ok(())
     }
 
     pub async fn member(&self, node: &NodeArgs, client: &Client) -> Result<Member> {
-        self.has_id().then(|| self.require_head()).transpose()?;
         let ledger = self.ledger.is_given().then(|| self.ledger.client()).transpose()?;
         let verifier = Arc::new(Verifier::new(self.manifest(client).await?, ledger, self.read_all));
         let nodes = node.nodes(client, verifier.head(), self.own_member)?;
@@ -343,145 +338,36 @@ impl PayerArgs {
         action: Action,
         out: Output,
     ) -> Result<(Payment, Option<Journal>)> {
-        let Member { client, verifier, .. } = member;
-        let ((key, from), deadline) =
-            (self.key_and_address()?, Instant::now() + self.head_patience());
-        let (journal, order) = self.journal_of(verifier.head(), &action)?;
-        let unit = verifier.manifest().unit(order.output.asset);
+        let deadline = Instant::now() + self.head_patience();
+        let (journal, order) = self.journal_of(member.verifier.head(), &action)?;
+        let unit = member.verifier.manifest().unit(order.output.asset);
+        let (key, from) = self.key_and_address()?;
+        let earlier =
+            journal.recall()?.map(|it| if order.from == from { it.witnessed_by(&key) } else { it });
+        let plain = Plain { member, is_own_member: self.own_member, key, order, deadline, out };
+        let Some(id) = &self.id else { return plain.pay(earlier, journal, &unit).await };
         // Release 0.4.0 left no memo in history, so only its journal knows what it paid.
         // A transfer with a memo is now refused, and the book adopts it if it was saved.
         let has_memo = |it: &Signed| {
             it.transfer.body.outputs.iter().any(|it| Memo::in_reference(&it.reference).is_some())
         };
-        let mut earlier =
-            journal.recall()?.filter(|it| !self.has_id() || it.saved_in.is_some() || !has_memo(it));
-        loop {
-            let resumed = earlier.is_some();
-            let signed = match (earlier.take(), &self.id) {
-                (Some(recalled), _) => {
-                    out.progress("an earlier run signed this payment: asking about that one");
-                    if order.from == from { recalled.witnessed_by(&key) } else { recalled }
-                }
-                (None, Some(id)) => {
-                    let command = self.engine(member, deadline, out).await?;
-                    let request = (self.request(id, action), &unit);
-                    let patience = deadline.saturating_duration_since(Instant::now());
-                    return Ok((pay_once(command, request, journal, patience, out).await?, None));
-                }
-                (None, None) => {
-                    let preparing = prepare((client, &key, from), &order.output, deadline, out);
-                    let prepared = within(self.head_patience(), preparing).await;
-                    let (split, transfer) =
-                        prepared.map_err(|it| in_unit(it, &unit)).context("nothing was paid")?;
-                    let signed = Signed { split: Some(split), ..transfer.into() };
-                    journal.record(&signed)?;
-                    signed
-                }
-            };
-            let verifier = self.has_id().then_some(&**verifier);
-            let answer = follow_up((client, verifier), &journal, &signed, deadline, out).await?;
-            let transfer = signed.transfer;
-            let report = TransferAnswer::new(Some(transfer.id()), answer);
-            let payment = Payment {
-                answer: report,
-                resumed,
-                transfer: Some(transfer),
-                order: order.clone(),
-                place: None,
-            };
-            match answer {
+        if let Some(signed) = earlier.filter(|it| it.saved_in.is_some() || !has_memo(it)) {
+            let payment = plain.follow_named(signed, &journal).await?;
+            match payment.answer.answer() {
                 Answer::Saved { .. } => return Ok((payment, Some(journal))),
                 // Another transfer may have paid the id, which history will show.
-                Answer::Rejected(_) if self.id.is_some() => {
+                Answer::Rejected(_) => {
                     journal.discard()?;
                     return Box::pin(self.pay(member, action, out)).await;
                 }
-                // Proven dead, so a new transfer cannot pay twice.
-                Answer::Rejected(Rejection::Spent { .. } | Rejection::Expired)
-                    if Instant::now() < deadline => {}
                 _ => return Err(give_up(&payment, Some(journal), out)),
             }
         }
+        let command = self.engine(member, deadline, out).await?;
+        let request = (self.request(id, action), &unit);
+        let patience = deadline.saturating_duration_since(Instant::now());
+        Ok((pay_once(command, request, journal, patience, out).await?, None))
     }
-}
-
-/// The library knows amounts only in their smallest parts.
-fn in_unit(error: anyhow::Error, unit: &Unit) -> anyhow::Error {
-    let Some(WalletError::TooLittle { address, has, needs }) = error.downcast_ref() else {
-        return error;
-    };
-    let [has, needs] = [has, needs].map(|it| unit.show(*it));
-    anyhow::anyhow!("{address} has {has}, and needs {needs}: deposit more, or pay less")
-}
-
-/// Reading the payer's entries needs the head too, so a stall is waited out here as well.
-async fn prepare(
-    (client, key, from): (&Client, &SecretKey, Address),
-    output: &format::Output,
-    deadline: Instant,
-    out: Output,
-) -> Result<(Transfer, Transfer), WalletError> {
-    let (mut backoff, mut told) = (Backoff::new(Duration::from_secs(1)), None);
-    loop {
-        let preparing = async {
-            let wallet = Wallet::open(client.in_asset(output.asset), key.clone(), from).await?;
-            wallet.prepare_with_split(output.clone(), deadline).await
-        };
-        match preparing.await {
-            Err(WalletError::Client(Error::Api(error)))
-                if error.code == ErrorCode::Stalled && Instant::now() < deadline =>
-            {
-                if told.as_ref() != Some(&error) {
-                    out.progress(told.insert(error));
-                }
-                backoff.wait().await;
-            }
-            prepared => return prepared,
-        }
-    }
-}
-
-/// Sends a journal's transfer until it has an outcome, unless the journal has that too.
-///
-/// A payment with no id has no `verifier`, as it must work with a token that can read no rounds.
-async fn follow_up(
-    (client, verifier): (&Client, Option<&Verifier>),
-    journal: &Journal,
-    Signed { split, transfer, saved_in }: &Signed,
-    deadline: Instant,
-    out: Output,
-) -> Result<Answer> {
-    if let Some(snapshot) = *saved_in {
-        let saved = Answer::Saved { snapshot };
-        let Some(verifier) = verifier.filter(|_| journal.is_old()) else { return Ok(saved) };
-        let left = deadline.saturating_duration_since(Instant::now());
-        let stands = within(left, verifier.bears_out(client, transfer.id(), snapshot)).await;
-        if stands.map_err(|cause| still_open(transfer.id(), cause))? {
-            return Ok(saved);
-        }
-        out.progress(format_args!(
-            "the journal was damaged: an older release took transfer {} for saved in snapshot \
-             {snapshot}, and history shows otherwise",
-            transfer.id()
-        ));
-    }
-    let bytes = format::encode(transfer);
-    let answer = match split {
-        Some(split) => client.deliver_after(&format::encode(split), &bytes, deadline).await,
-        None => client.deliver(&bytes, deadline).await,
-    };
-    let answer = answer.map_err(|cause| still_open(transfer.id(), cause))?;
-    if let Some(verifier) = verifier {
-        let checked = verifier.check_answer(client, &transfer.body, answer).await;
-        checked.map_err(|cause| still_open(transfer.id(), cause))?;
-    }
-    // The payment is made either way, and the bytes on disk stop a second one.
-    if let Answer::Saved { snapshot } = answer
-        && let Err(error) = journal.record_saved(transfer, snapshot)
-    {
-        out.progress(format_args!("{error:#}"));
-    }
-    Ok(answer)
 }
 
 pub(super) fn give_up(payment: &Payment, journal: Option<Journal>, out: Output) -> anyhow::Error {
@@ -500,7 +386,7 @@ pub(super) fn give_up(payment: &Payment, journal: Option<Journal>, out: Output) 
 }
 
 /// Even a refused token proves nothing: an earlier try may have got through.
-fn still_open(transfer: TransferId, cause: impl Display) -> anyhow::Error {
+pub(super) fn still_open(transfer: TransferId, cause: impl Display) -> anyhow::Error {
     anyhow::anyhow!(
         "{cause}. Transfer {transfer} may be saved, so do not pay another way; \
          run the same command again, which cannot pay twice"

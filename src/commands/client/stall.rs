@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use headwater_client::Client;
 use headwater_client::api::Condition;
-use tokio::time::timeout;
+use headwater_client::{Client, Error};
+use headwater_http::retry::Backoff;
+use tokio::time::{Instant, timeout};
 
 use crate::output::Output;
 
@@ -40,4 +41,20 @@ pub async fn within<T, E: Into<anyhow::Error>>(
     let patience = patience.max(PATIENCE);
     let late = |_| anyhow!("the member has not answered for {} s", patience.as_secs());
     timeout(patience, call).await.map_err(late)?.map_err(Into::into)
+}
+
+/// As [`within`], and asks again after an error that may pass.
+pub async fn patiently<T>(deadline: Instant, call: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut backoff = Backoff::new(Duration::from_secs(1));
+    loop {
+        match within(deadline.saturating_duration_since(Instant::now()), call()).await {
+            Err(error)
+                if error.downcast_ref().is_some_and(Error::is_transient)
+                    && Instant::now() < deadline =>
+            {
+                backoff.wait().await
+            }
+            answer => return answer,
+        }
+    }
 }

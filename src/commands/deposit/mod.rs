@@ -25,6 +25,8 @@ use purse::{
 };
 
 const DEADLINE_BLOCKS: u32 = 60;
+/// For a failure that shows nothing of earlier runs.
+const NOT_THIS_RUN: &str = "this run deposited nothing";
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Move money from the main ledger into the head, and wait until it is spendable or refunded.
@@ -99,7 +101,7 @@ impl Order {
         }
         let to = args.to.unwrap_or(from.into());
         let verifier = Verifier::new(manifest.clone(), None, false);
-        let address = verifier.payee(&client, to).await.context("nothing was deposited")?;
+        let address = verifier.payee(&client, to).await.context(NOT_THIS_RUN)?;
         let unit = args.asset.among(&manifest.units())?;
         let entry = Entry { amount: amount_in(&unit, amount)?, address, asset: unit.asset };
         let id = args.payer.id().map(Into::into);
@@ -258,9 +260,9 @@ async fn begin(
             return Ok(order.purse.signed(transfer));
         }
         if let Some(error) = failure {
-            return Err(error).context("nothing was deposited");
+            return Err(error).context(NOT_THIS_RUN);
         }
-        let Order { client, manifest, purse, entry, id, .. } = order;
+        let Order { manifest, purse, entry, id, .. } = order;
         if let Some(lost) = lost.take() {
             view = purse
                 .view_for_retry([entry.value(), (Asset::COIN, lost.body.fee)].into_iter().collect())
@@ -269,8 +271,7 @@ async fn begin(
         let tip = view.tip.height;
         let heights = (tip + VALID_BLOCKS, tip + u64::from(deadline_blocks));
         let locking = async {
-            let terms = (*entry, purse.refund(client, manifest).await?);
-            let draft = purse.draft(manifest, terms, heights, id.as_deref(), &view).await?;
+            let draft = purse.draft(manifest, *entry, heights, id.as_deref(), &view).await?;
             let transfer = purse.signed(draft);
             anyhow::Ok((purse.lock(&transfer, journal).await?, transfer))
         };
@@ -314,7 +315,6 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
         _ => {
             let valid_until = view.tip.height + u64::from(args.valid_blocks);
             let heights = (valid_until, valid_until + u64::from(args.deadline_blocks));
-            let terms = (order.entry, purse.refund(&order.client, &order.manifest).await?);
             let mut others = match args.payer.has_id() {
                 true => {
                     Journal::named_transfers(&args.payer.journal_folder(order.manifest.head_id())?)?
@@ -324,7 +324,7 @@ async fn prepare(args: &Args, file: &Path, out: Output) -> Result<()> {
             others.retain(|it| !has_expired(it, &view));
             let mut draft_beside = async |others: &[Transfer]| {
                 purse.spare(others);
-                purse.draft(&order.manifest, terms, heights, args.payer.id(), &view).await
+                purse.draft(&order.manifest, order.entry, heights, args.payer.id(), &view).await
             };
             // The user may have given up the others, so they hold no money back.
             let draft = match draft_beside(&others).await {
@@ -360,12 +360,12 @@ pub async fn send(
         Purse::new(Views::new(ledger, &manifest, file.from.owner), None, file.from, None);
     purse.note_tags(transfer, &file.former_tags);
     let offering = async {
-        purse.check_id_unused(transfer).await.context("nothing was deposited")?;
+        purse.check_id_unused(transfer).await.context(NOT_THIS_RUN)?;
         if let Err(refusal @ Refused(_)) = purse.offer(transfer).await
             && !purse.is_made(transfer.id()).await?
         {
             let is_used = matches!(refusal, Refused(OfferError::TagUsed { .. }));
-            ensure!(!is_used, "nothing was deposited: {refusal}");
+            ensure!(!is_used, "{NOT_THIS_RUN}: {refusal}");
             let last = transfer.body.valid_until.unwrap_or(u64::MAX);
             bail!(
                 "{refusal}. Send it again if that can be mended, or else prepare it again once block \

@@ -13,7 +13,6 @@ use headwater_ledger_net::LedgerError::Refused;
 use headwater_ledger_net::{
     DepositState, DepositStatus, LedgerClient, LedgerError, OfferError, Offered, Views,
 };
-use headwater_wallet::Verifier;
 use tokio::time::{Duration, sleep};
 
 use crate::commands::prepared::add_witness;
@@ -92,30 +91,11 @@ impl Purse {
         self.views.client()
     }
 
-    /// Where a new deposit's refund goes: back here, unless the head has replaced this address's key.
-    pub async fn refund(&self, client: &Client, manifest: &Manifest) -> Result<Address> {
-        if self.address.account.is_none() {
-            return Ok(self.address);
-        }
-        let proven =
-            Verifier::new(manifest.clone(), None, false).record(client, self.address).await;
-        proven.map(|it| it.record.payable(self.address)).or_else(|error| {
-            match error.downcast_ref() {
-                // It is no account of this token's, or the head has no records yet.
-                Some(Error::Api(ApiError {
-                    code: ErrorCode::Forbidden | ErrorCode::NotReady,
-                    ..
-                })) => Ok(self.address),
-                _ => Err(error),
-            }
-        })
-    }
-
     /// A new deposit, still unsigned, which a block can take up to `valid_until`.
     pub async fn draft(
         &self,
         manifest: &Manifest,
-        (entry, refund): (Entry, Address),
+        entry: Entry,
         (valid_until, deadline): (u64, u64),
         id: Option<&str>,
         view: &HeadView,
@@ -125,6 +105,8 @@ impl Purse {
         ensure!(entry.amount >= least, "this head takes no deposit below {}", unit.show(least));
         ensure!(view.head.is_some(), "the head is not open yet: see `headwater status`");
         ensure!(!view.shows_close(), "the head has closed");
+        // The account's key may be replaced by then, and would still spend on the main ledger.
+        let refund = Address::owner_only(self.address.owner);
         let deposit = Deposit { head, entries: vec![entry], refund, deadline };
         let fee =
             self.fee.unwrap_or(bid(view, worth_in_fees(&deposit).min(manifest.terms.dispute_fee)));

@@ -169,7 +169,11 @@ async fn first_rekey(
     }
     let change = Rekey { account, key, book: None };
     let transfer = change.into_body(verifier.head(), 0).sign([owner]);
-    rekey::deliver((client, &verifier.manifest()), change, &transfer, HEAD_TIMEOUT).await?;
+    let deadline = tokio::time::Instant::now() + HEAD_TIMEOUT;
+    ensure!(
+        rekey::is_saved((client, &verifier.manifest()), &transfer, deadline).await?,
+        "the key of {account} has just been changed in another way: run the same command again"
+    );
     key.iter().for_each(|key| out.progress(format_args!("{account} has the key {key} again")));
     Ok(key)
 }

@@ -70,7 +70,6 @@ impl File<'_> {
         }
         let client = node.client()?;
         super::block_on(naming_stalls(&client, out, async {
-            payer.require_head()?;
             let member = payer.member(node, &client).await?;
             let batch =
                 batch::Batch::new(&rows, unit, (payer, &member), self.is_withdrawals).await?;

@@ -55,8 +55,12 @@ async fn a_change_of_key_is_signed_offline_in_advance_and_takes_effect_once() {
     run(&folder, &pay("new"));
     let rekey =
         |account: Address, rest: &str| format!("rekey {account} {rest} --key funds.key {node}");
-    for _ in 0..2 {
-        assert_eq!(run(&folder, &rekey(desk, &format!("--new-key {newer}")))["rekeys"], 2);
+    for rekeys in [2, 3] {
+        let report = run(&folder, &rekey(desk, &format!("--new-key {newer}")));
+        assert_eq!(
+            (text(&report["key"]), &report["rekeys"]),
+            (&*newer.to_string(), &rekeys.into())
+        );
     }
     assert_fails(&folder, &send, "changed in another way");
     assert_fails(&folder, &rekey(desk.sub_account(1), "--no-key"), "give the account's address");

@@ -121,6 +121,9 @@ async fn every_path_answers_as_the_openapi_file_says() {
             continue;
         }
         let path = match template.as_str() {
+            "/v1/addresses/{address}/origins" => {
+                format!("{path}?entries={}", text(&items[0]["entry"]))
+            }
             "/v1/mentions" => {
                 format!("{path}?address={outsider}&after=0&last={}", answer["snapshot"])
             }

@@ -35,7 +35,7 @@ async fn money_goes_in_round_and_out_by_the_commands() {
     assert_eq!(all["accounts"].as_array().unwrap().len(), 2);
     fails(format!("pay {payee} 701 {as_desk}"), "has 700");
     fails(format!("pay {payee} 1 {node} --key desk.key --from {payee}"), "neither");
-    fails(format!("deposit 5 {node} --key desk.key {ledger}"), "nothing was deposited");
+    fails(format!("deposit 5 {node} --key desk.key {ledger}"), "this run deposited nothing");
 
     run(format!("receipt get {} --out receipt.json {node}", text(&payment["id"])));
     std::fs::write(folder.join("transfer.json"), payment["transfer"].to_string()).unwrap();
@@ -75,7 +75,9 @@ async fn money_goes_in_round_and_out_by_the_commands() {
 async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
     let net = Net::funded(spec(3)).await;
     let Shell { folder, payer, .. } = Shell::at(&net, 0);
-    let pay = format!("pay {} 10 {payer}", net.address(member(1)));
+    let pay = format!("pay {} 10 {payer} {}", net.address(member(1)), net.naming());
+    // With no ledger, a member cannot show whose a deposit's entry is.
+    net.send(0, 0, 1).await;
     let paid = async || DEPOSIT - net.balance(member(0)).await.unwrap();
     // With no lease, an idle head still serves the reads that build the payment, but cannot save it.
     net.ledger().unwrap().pause();
@@ -90,12 +92,12 @@ async fn a_payment_that_timed_out_or_was_killed_is_made_once() {
     assert_eq!(paid().await, 10);
 
     assert_eq!(run(&folder, &pay)["resumed"], false);
-    let named = format!("{pay} --id salary {}", net.naming());
+    let named = format!("{pay} --id salary");
     assert_eq!(run(&folder, &named)["id"], run(&folder, &named)["id"]);
     assert_fails(&folder, &format!("{named} --reference other"), "another payment");
     std::thread::scope(|scope| {
         for id in 0..6 {
-            let (folder, pay) = (&folder, format!("{pay} --id batch-{id} {}", net.naming()));
+            let (folder, pay) = (&folder, format!("{pay} --id batch-{id}"));
             scope.spawn(move || run(folder, &pay));
         }
     });

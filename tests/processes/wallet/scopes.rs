@@ -52,7 +52,9 @@ async fn an_id_needs_its_head_named() {
     let (own, payee) = (desk.account("own", 100).await, net.address(member(1)).named(head));
     desk.sheet(&[("wage", 5)]);
     for command in [&format!("pay {payee} 5 --id a"), "withdraw 5 --id b", "pay --csv wages.csv"] {
-        desk.fails(&format!("{command} --key own.key"), "need their head named");
+        let line = format!("{command} --key own.key {}", desk.node);
+        let error = try_run_with(None, folder.path(), &line).unwrap_err();
+        assert!(error.contains("needs its head named"), "{error}");
     }
     desk.run(&format!("pay {payee} 5 --id a --key own.key --from {}", own.named(head))).unwrap();
     assert_eq!(desk.paid().await, 5);

@@ -4,7 +4,7 @@ from .accounts import Account, AccountReceipt
 from .address import Address
 from .client import Client, Rejected, Saved, Undecided
 from .customers import StatementLine, StatementPage, SubAccount, SubAccountToken
-from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unreachable
+from .errors import ApiError, HeadwaterError, Invalid, TooLittle, Unproven, Unreachable
 from .header import Header
 from .kept import keep
 from .keys import SecretKey
@@ -70,6 +70,7 @@ __all__ = [
     "Transfer",
     "Undecided",
     "Unit",
+    "Unproven",
     "Unreachable",
     "Unspent",
     "Wallet",

@@ -4,7 +4,7 @@ import math
 import os
 import random
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import Self, TypeVar, cast
 from urllib.parse import quote, urlencode
@@ -62,8 +62,12 @@ def call(
     head: str | None = None,
     deadline: float = math.inf,
     misses: list[HeadwaterError] | None = None,
+    is_for_it: Callable[[_Reply], bool] | None = None,
 ) -> _Reply:
-    """No node is asked to wait past `deadline`, which is on the monotonic clock."""
+    """No node is asked to wait past `deadline`, which is on the monotonic clock.
+
+    `is_for_it` says whether a reply names what was asked. Any other counts as no reply.
+    """
     if wait_ms is not None:
         wait_ms = int(max(0, min(wait_ms, (deadline - time.monotonic()) * 1000)))
     given = {k: v for k, v in {**(query or {}), "wait_ms": wait_ms}.items() if v is not None}
@@ -73,7 +77,9 @@ def call(
     method = method or ("GET" if body is None else "POST")
     request = Request(method, target, headers, body, (wait_ms or 0) / 1000, deadline)
     try:
-        return nodes.request(request, partial(_read, reply), [] if misses is None else misses)
+        return nodes.request(
+            request, partial(_read, reply, is_for_it), [] if misses is None else misses
+        )
     except _LacksHistory as lack:
         return cast(_Reply, lack.answer)
 
@@ -96,7 +102,9 @@ def for_all_tries(answer: Answer, misses: Sequence[HeadwaterError]) -> Answer:
     return answer
 
 
-def _read(model: type[_Reply], status: int, data: bytes) -> _Reply:
+def _read(
+    model: type[_Reply], is_for_it: Callable[[_Reply], bool] | None, status: int, data: bytes
+) -> _Reply:
     try:
         if status >= 300:
             raise ApiError(status, **ErrorBody.model_validate_json(data).error.model_dump())
@@ -104,6 +112,8 @@ def _read(model: type[_Reply], status: int, data: bytes) -> _Reply:
     except ValidationError as error:
         message = f"the reply (HTTP {status}) is not Headwater's: check the URL"
         raise Unreachable(message) from error
+    if is_for_it and not is_for_it(reply):
+        raise Unreachable("the reply is to another request: check what stands before the server")
     if isinstance(reply, Answer) and reply.code in ("history_gone", "not_here_yet"):
         raise _LacksHistory(reply)
     if isinstance(reply, Answer) and reply.code == "undecodable":

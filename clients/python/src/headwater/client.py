@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from .accounts import AccountReceipt
@@ -18,6 +18,7 @@ from .replies import (
     Links,
     OpenOffer,
     OpenOffers,
+    Origins,
     OwnerBalance,
     Payments,
     Progress,
@@ -29,6 +30,7 @@ from .replies import (
 from .transfer import Transfer
 
 _PAGE_ITEMS = 1000
+_NAMED_ORIGINS = 64
 _LONG_POLL_MS = 10_000
 # With several nodes, short waits show soon that one has frozen.
 _FIRST_SHORT_WAIT_MS = 150
@@ -141,11 +143,33 @@ class Client(Connected):
             if (after := page.next) is None:
                 return
 
+    def origins(self, address: str, entries: Sequence[str]) -> Iterator[bytes]:
+        """The encoded bodies that made these entries, as far as the member still has them."""
+        path = f"/v1/addresses/{Address(address)}/origins"
+        for at in range(0, len(entries), _NAMED_ORIGINS):
+            named, before = ",".join(entries[at : at + _NAMED_ORIGINS]), None
+            while True:
+                page = call(self._nodes, Origins, path, {"entries": named, "before": before})
+                yield from page.bodies
+                if not page.before or page.before >= (before or math.inf):
+                    break
+                before = page.before
+
     def lookup(self, transfer_id: str) -> Answer:
-        return call(self._nodes, Answer, f"/v1/transfers/{segment(transfer_id)}")
+        return call(
+            self._nodes,
+            Answer,
+            f"/v1/transfers/{segment(transfer_id)}",
+            is_for_it=lambda it: it.id in (None, transfer_id.lower()),
+        )
 
     def receipt(self, transfer_id: str) -> Receipt:
-        return call(self._nodes, Receipt, f"/v1/transfers/{segment(transfer_id)}/receipt")
+        return call(
+            self._nodes,
+            Receipt,
+            f"/v1/transfers/{segment(transfer_id)}/receipt",
+            is_for_it=lambda it: it.id == transfer_id.lower(),
+        )
 
     def deposit(self, deposit_id: str) -> Progress:
         return call(self._nodes, Progress, f"/v1/deposits/{segment(deposit_id)}")
@@ -170,6 +194,7 @@ class Client(Connected):
             head=transfer.head,
             deadline=deadline,
             misses=misses,
+            is_for_it=lambda it: it.id in (None, transfer.id),
         )
 
     def deliver(self, transfer: Transfer, timeout_s: float = 60) -> Saved | Rejected | Undecided:
@@ -244,6 +269,7 @@ class Client(Connected):
         """Pages of the feed, without end and across outages. It raises if history was pruned.
 
         Store each page's `next` with what you did about the page, also if the page is empty.
+        From "now", it raises if its first request fails.
         """
         # The first reply comes at once, which turns "now" into a cursor that a retry can reuse.
         pauses, wait_ms = pauses_s(), 0
@@ -259,7 +285,8 @@ class Client(Connected):
                     offers=offers,
                 )
             except HeadwaterError as error:
-                if not error.is_transient:
+                # A later "now" would skip what is saved meanwhile.
+                if not error.is_transient or cursor == "now":
                     raise
                 time.sleep(next(pauses))
             else:

@@ -20,10 +20,19 @@ class SubAccount(Model):
     token_scope: Scope | None
     id_prefix: str
 
+    def is_of(self, account: str | None, sub: int) -> bool:
+        return self.sub == sub and account in (None, self.account)
+
 
 class SubAccounts(Model):
     sub_accounts: tuple[SubAccount, ...]
     next: int | None = None
+
+    def are(self, account: str | None, subs: list[int]) -> bool:
+        pairs = zip(self.sub_accounts, subs, strict=True)
+        return len(self.sub_accounts) == len(subs) and all(
+            it.is_of(account, sub) for it, sub in pairs
+        )
 
 
 class SubAccountToken(Model):
@@ -32,6 +41,12 @@ class SubAccountToken(Model):
     token: str
     scope: Scope
     id_prefix: str
+    account: str | None = None
+    sub: int | None = None
+    """A wallet before 0.9.0 names neither."""
+
+    def is_of(self, account: str | None, sub: int) -> bool:
+        return self.sub is None or (self.sub == sub and account in (None, self.account))
 
 
 class StatementLine(Model):

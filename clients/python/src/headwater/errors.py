@@ -27,6 +27,17 @@ class TooLittle(HeadwaterError):
         self.needs = needs
 
 
+class Unproven(HeadwaterError):
+    """Too few of the listed entries are shown to be the address's. Nobody was paid."""
+
+    def __init__(self, address: str) -> None:
+        super().__init__(
+            f"the member has not shown that the entries it lists are at {address}: its history or "
+            "its main ledger is away, it is older than release 0.9.0, or it lies. "
+            "Use another, or own_member=True if it is your own"
+        )
+
+
 class Unreachable(HeadwaterError):
     """No usable reply came. The request may still have been carried out."""
 

@@ -16,7 +16,7 @@ from urllib3.exceptions import TimeoutError as TimedOut
 from urllib3.util import parse_url
 
 from .errors import ApiError, HeadwaterError, Unreachable
-from .pools import new_pools
+from .pools import Pools
 
 _FIRST_PATIENCE_S = 0.25
 # Lets an answer arrive that a node gives at the caller's deadline.
@@ -72,10 +72,10 @@ class Nodes:
         self.are_several = len(self._urls) > 1
         self._current, self._timeout_s = 0, timeout_s
         self._headers = {"Authorization": f"Bearer {token}"}
-        self._http = new_pools(ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)))
+        self._http = Pools(ssl.create_default_context(cafile=ca_file and os.fspath(ca_file)))
 
     def close(self) -> None:
-        self._http.clear()
+        self._http.of_this_process().clear()
 
     def move_on(self) -> None:
         """Starts the next request at another node."""
@@ -132,7 +132,7 @@ class Nodes:
     def _send(self, index: int, request: Request, timeout_s: float) -> tuple[int, bytes]:
         url, data = self._urls[index], bytearray()
         try:
-            with self._http.urlopen(
+            with self._http.of_this_process().urlopen(
                 request.method,
                 url + request.target,
                 redirect=False,

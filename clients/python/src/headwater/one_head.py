@@ -23,6 +23,7 @@ class OneHead:
             return
         path = f"/v1/payments/{segment(unpaid_id)}"
         advice = f"one may have paid {unpaid_id}: give the client the order's `head`"
+        have_all_answered = True
         for wallet in self._nodes.each(_PARTNER_WAIT_MS / 1000):
             try:
                 call(wallet, Model, path, head=self.head, deadline=deadline)
@@ -34,4 +35,5 @@ class OneHead:
                 if has_settled and is_silent:
                     message = f"the head has settled, a wallet does not answer, and {advice}"
                     raise Unreachable(message) from error
-        self._is_certain = True
+                have_all_answered &= not is_silent
+        self._is_certain = have_all_answered

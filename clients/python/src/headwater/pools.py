@@ -1,6 +1,7 @@
 """Connections whose time-out is for a whole reply. The library's own is for each read."""
 
 import io
+import os
 import socket
 import ssl
 import time
@@ -54,8 +55,20 @@ class _SecurePool(HTTPSConnectionPool):
     ConnectionCls = _Secure
 
 
-def new_pools(trust: ssl.SSLContext) -> PoolManager:
+class Pools:
     """They follow no redirect and use no proxy, so only the URLs given see the token."""
-    pools = PoolManager(maxsize=_KEPT_CONNECTIONS, retries=False, ssl_context=trust)
-    pools.pool_classes_by_scheme = {"http": _PlainPool, "https": _SecurePool}
-    return pools
+
+    def __init__(self, trust: ssl.SSLContext) -> None:
+        self._trust = trust
+        self._owned = (os.getpid(), self._open())
+
+    def of_this_process(self) -> PoolManager:
+        """A forked child that shared its parent's connections would read others' replies."""
+        if self._owned[0] != os.getpid():
+            self._owned = (os.getpid(), self._open())
+        return self._owned[1]
+
+    def _open(self) -> PoolManager:
+        pools = PoolManager(maxsize=_KEPT_CONNECTIONS, retries=False, ssl_context=self._trust)
+        pools.pool_classes_by_scheme = {"http": _PlainPool, "https": _SecurePool}
+        return pools

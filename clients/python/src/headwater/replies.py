@@ -4,7 +4,7 @@ from typing import Literal
 
 from pydantic import Field
 
-from .model import U32, AddressField, Amount, Hex32, Model, Reference, Total
+from .model import U32, U64, AddressField, Amount, Hex32, Model, Reference, Total
 from .transfer import Body, Offer, Output
 from .units import Unit
 
@@ -62,6 +62,11 @@ class Entries(Model):
     snapshot: int
     entries: tuple[Unspent, ...]
     next: str | None
+
+
+class Origins(Model):
+    bodies: tuple[Reference, ...]
+    before: U64 | None
 
 
 class OpenOffer(Unit):

@@ -131,6 +131,9 @@ class _Batch(SparseModel):
     payments: tuple[Order, ...]
     whole: Literal[True] | None
 
+    def is_answered_by(self, reply: "_BatchReport") -> bool:
+        return [it.id for it in reply.payments] == [it.id for it in self.payments]
+
 
 class _Status(Model):
     ledger_height: int | None
@@ -172,11 +175,11 @@ class WalletService(Connected):
 
     def pay(self, order: Order, timeout_s: float = 60) -> Report:
         """Sends the order until its report is final, or time is up."""
-        return self._settle("/v1/payments", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/payments", order.id, order.model_dump_json(), timeout_s)
 
     def withdraw(self, order: Order, timeout_s: float = 3600) -> Report:
         """As `pay`. It is final only once the main ledger has paid it for good."""
-        return self._settle("/v1/withdrawals", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/withdrawals", order.id, order.model_dump_json(), timeout_s)
 
     def withdraw_all(
         self, orders: Sequence[Order], timeout_s: float = 7200
@@ -187,31 +190,35 @@ class WalletService(Connected):
 
     def offer(self, order: Order, timeout_s: float = 60) -> Report:
         """The order needs a `price`. Once it is saved, its report has the `offer`."""
-        return self._settle("/v1/offers", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/offers", order.id, order.model_dump_json(), timeout_s)
 
     def reserve(self, order: Order, timeout_s: float = 60) -> Report:
         """Likewise, with an `until` and no price."""
-        return self._settle("/v1/reservations", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/reservations", order.id, order.model_dump_json(), timeout_s)
 
     def accept(self, order: Decision, timeout_s: float = 60) -> Report:
         """Pays the offer's price and gets its amount, in one transfer."""
-        return self._settle("/v1/offers/accept", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/offers/accept", order.id, order.model_dump_json(), timeout_s)
 
     def decline(self, order: Decision, timeout_s: float = 60) -> Report:
         """Gives the offer back to its maker."""
-        return self._settle("/v1/offers/decline", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/offers/decline", order.id, order.model_dump_json(), timeout_s)
 
     def retract(self, order: Decision, timeout_s: float = 60) -> Report:
         """Takes back your own. It is refused while its `until` binds you."""
-        return self._settle("/v1/offers/retract", order.model_dump_json(), timeout_s)
+        return self._settle("/v1/offers/retract", order.id, order.model_dump_json(), timeout_s)
 
     def capture(self, order: Decision, timeout_s: float = 60) -> Report:
         """Takes `amount` of a reservation, or all. The rest goes back."""
-        return self._settle("/v1/reservations/capture", order.model_dump_json(), timeout_s)
+        return self._settle(
+            "/v1/reservations/capture", order.id, order.model_dump_json(), timeout_s
+        )
 
     def release(self, order: Decision, timeout_s: float = 60) -> Report:
         """Gives the reservation back to its maker."""
-        return self._settle("/v1/reservations/release", order.model_dump_json(), timeout_s)
+        return self._settle(
+            "/v1/reservations/release", order.id, order.model_dump_json(), timeout_s
+        )
 
     def offers(
         self, *, account: str | None = None, sub: int | Literal["all"] | None = None
@@ -234,10 +241,16 @@ class WalletService(Connected):
     def cancel(self, order: Order | Decision | str, timeout_s: float = 60) -> Report:
         """Takes an order or its id. The final report is `saved` if the payment won."""
         path, query = _locate(order)
-        return self._settle(f"{path}/cancel", "{}", timeout_s, query)
+        return self._settle(f"{path}/cancel", _id_of(order), "{}", timeout_s, query)
 
     def report(self, order: Order | Decision | str) -> Report:
-        report = call(self._nodes, Report, *_locate(order), head=self._head)
+        report = call(
+            self._nodes,
+            Report,
+            *_locate(order),
+            head=self._head,
+            is_for_it=lambda it: it.id == _id_of(order),
+        )
         _note(OneHead(self._nodes, self._head), report, math.inf)
         return report
 
@@ -264,6 +277,7 @@ class WalletService(Connected):
                     "/v1/batches",
                     wait_ms=_WAIT_MS,
                     body=batch.model_dump_json().encode(),
+                    is_for_it=batch.is_answered_by,
                     head=within.head,
                     deadline=deadline,
                 )
@@ -352,14 +366,29 @@ class WalletService(Connected):
         """You choose the numbers, from 1. Those that are open already stay as they are."""
         opened: list[SubAccount] = []
         for at in range(0, len(subs), _BATCH_SUB_ACCOUNTS):
-            body = _encoded(account=account, subs=list(subs[at : at + _BATCH_SUB_ACCOUNTS]))
-            reply = call(self._nodes, SubAccounts, "/v1/sub-accounts", body=body, head=self._head)
-            opened += reply.sub_accounts
+            opened += self._open_sub_accounts(list(subs[at : at + _BATCH_SUB_ACCOUNTS]), account)
         return opened
+
+    def _open_sub_accounts(self, subs: list[int], account: str | None) -> Sequence[SubAccount]:
+        return call(
+            self._nodes,
+            SubAccounts,
+            "/v1/sub-accounts",
+            body=_encoded(account=account, subs=subs),
+            head=self._head,
+            is_for_it=lambda it: it.are(account, subs),
+        ).sub_accounts
 
     def sub_account(self, sub: int, *, account: str | None = None) -> SubAccount:
         path = f"/v1/sub-accounts/{sub:d}"
-        return call(self._nodes, SubAccount, path, {"account": account}, head=self._head)
+        return call(
+            self._nodes,
+            SubAccount,
+            path,
+            {"account": account},
+            head=self._head,
+            is_for_it=lambda it: it.is_of(account, sub),
+        )
 
     def sub_accounts(self, *, account: str | None = None) -> Iterator[SubAccount]:
         """The open ones, by number."""
@@ -374,14 +403,34 @@ class WalletService(Connected):
     def issue_token(self, sub: int, scope: Scope, *, account: str | None = None) -> SubAccountToken:
         """A token for just that sub-account. It replaces the one before."""
         path, body = f"/v1/sub-accounts/{sub:d}/token", _encoded(account=account, scope=scope)
-        return call(self._nodes, SubAccountToken, path, body=body, head=self._head)
+        return call(
+            self._nodes,
+            SubAccountToken,
+            path,
+            body=body,
+            head=self._head,
+            is_for_it=lambda it: it.is_of(account, sub),
+        )
 
     def revoke_token(self, sub: int, *, account: str | None = None) -> SubAccount:
         path, query = f"/v1/sub-accounts/{sub:d}/token", {"account": account}
-        return call(self._nodes, SubAccount, path, query, method="DELETE", head=self._head)
+        return call(
+            self._nodes,
+            SubAccount,
+            path,
+            query,
+            method="DELETE",
+            head=self._head,
+            is_for_it=lambda it: it.is_of(account, sub),
+        )
 
     def _settle(
-        self, path: str, body: str, timeout_s: float, query: Mapping[str, str] | None = None
+        self,
+        path: str,
+        order_id: str,
+        body: str,
+        timeout_s: float,
+        query: Mapping[str, str] | None = None,
     ) -> Report:
         reports: list[Report] = []
         within = OneHead(self._nodes, self._head)
@@ -394,6 +443,7 @@ class WalletService(Connected):
                 query,
                 wait_ms=_WAIT_MS,
                 body=body.encode(),
+                is_for_it=lambda it: it.id == order_id,
                 head=within.head,
                 deadline=deadline,
             )
@@ -438,7 +488,7 @@ def verify_webhook_batch(secret: str, headers: Mapping[str, str], body: bytes) -
 def _require_signed(secret: str, headers: Mapping[str, str], body: bytes) -> None:
     given = {name.lower(): value for name, value in headers.items()}
     post, seconds = given.get("webhook-id", ""), given.get("webhook-timestamp", "")
-    key = base64.b64decode(secret.strip().removeprefix("whsec_"), validate=True)
+    key = base64.b64decode("".join(secret.split()).removeprefix("whsec_"), validate=True)
     require(len(key) > 0, "BadSecret", "the secret is empty")
     digest = hmac.digest(key, f"{post}.{seconds}.".encode() + body, "sha256")
     expected, signatures = b"v1," + base64.b64encode(digest), given.get("webhook-signature", "")
@@ -455,6 +505,10 @@ def _lens(all_assets: bool, offers: bool) -> dict[str, str]:
 
 def _encoded(**fields: object) -> bytes:
     return json.dumps({name: it for name, it in fields.items() if it is not None}).encode()
+
+
+def _id_of(order: Order | Decision | str) -> str:
+    return order if isinstance(order, str) else order.id
 
 
 def _locate(order: Order | Decision | str) -> tuple[str, dict[str, str]]:

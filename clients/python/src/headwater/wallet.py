@@ -7,8 +7,9 @@ from collections.abc import Sequence
 
 from .address import Address
 from .client import Client, Rejected, Saved
-from .errors import ApiError, HeadwaterError, TooLittle, require
+from .errors import ApiError, HeadwaterError, TooLittle, Unproven, require
 from .keys import SecretKey
+from .origins import entries_made
 from .replies import Unspent
 from .transfer import MAX_INPUTS, Body, Output, Transfer
 
@@ -22,6 +23,8 @@ class Wallet:
     """Spends one `asset` from `address`: by default the coin, from the key's owner-only one.
 
     It reserves nothing: of two open payments that chose the same entry, one is rejected.
+    One key signs for many addresses, so it spends an entry only once the member has shown what
+    made it. With `own_member`, the member's word is enough.
     """
 
     def __init__(
@@ -32,9 +35,10 @@ class Wallet:
         *,
         asset: int = 0,
         valid_blocks: int = VALID_BLOCKS,
+        own_member: bool = False,
     ) -> None:
         self.address = Address.of(key.public) if address is None else Address(address)
-        self.asset = asset
+        self.asset, self._is_own_member = asset, own_member
         self._is_key_checked = key.public in (self.address.owner, self.address.account)
         self._client, self._key, self._valid_blocks = client, key, valid_blocks
         self._heights, self._head, self._stale_at = (0, 0), "", -math.inf
@@ -122,18 +126,40 @@ class Wallet:
         return merge.output_id(len(outputs) - 1)
 
     def _gather(self, needs: int) -> list[Unspent]:
-        coins, has = [], 0
+        coins: list[Unspent] = []
+        unchecked: list[Unspent] = []
+        has = listed = hoped = 0
         for coin in self._client.entries(self.address, asset=self.asset):
-            coins.append(coin)
-            has += coin.amount
-            if has >= needs:
-                break
+            unchecked.append(coin)
+            listed, hoped = listed + coin.amount, hoped + coin.amount
+            if hoped >= needs:
+                coins, unchecked = coins + self._proven(unchecked), []
+                has = hoped = sum(it.amount for it in coins)
+                if has >= needs:
+                    break
         else:
-            raise TooLittle(self.address, has, needs)
+            raise (
+                TooLittle(self.address, listed, needs) if listed < needs else Unproven(self.address)
+            )
         coins.sort(key=lambda coin: coin.amount, reverse=True)
         while has - coins[-1].amount >= needs:
             has -= coins.pop().amount
         return coins
+
+    def _proven(self, coins: list[Unspent]) -> list[Unspent]:
+        if self._is_own_member:
+            return coins
+        made: dict[str, int] = {}
+        try:
+            for body in self._client.origins(self.address, [it.id for it in coins]):
+                made |= entries_made(body, self.address, self.asset)
+                if all(it.id in made for it in coins):
+                    break
+        except ApiError as error:
+            # A node before release 0.9.0 has no such route.
+            if error.code != "not_found":
+                raise
+        return [it for it in coins if made.get(it.id) == it.amount]
 
     def _sign(self, inputs: Sequence[str], outputs: Sequence[Output]) -> Transfer:
         # Two like payments from the same entries would share an id: both would be told `saved`.

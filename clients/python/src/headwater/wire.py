@@ -65,7 +65,7 @@ OUTPUT = c.Struct(
     offer=c.Default(c.If(c.this._flags & _OFFER_FLAG, _OFFER), None),
 )
 _REKEY = c.Struct(account=ADDRESS, key=_option(KEY), book=_option(ADDRESS))
-_OFFERED = c.Struct(entry=HASH, maker=ADDRESS, asset=U32, amount=U64, offer=_OFFER)
+_OFFERED = c.Struct(entry=HASH, maker=ADDRESS, asset=c.Default(U32, 0), amount=U64, offer=_OFFER)
 _LINK = c.Struct(
     "book" / ADDRESS, "from" / ADDRESS, note=_BYTES, takes=c.Default(_option(_OFFERED), None)
 )
@@ -73,14 +73,22 @@ _LINK = c.Struct(
 _OPERATION = c.Select(
     c.Struct(c.Const(8, c.Byte), rekey=_REKEY), c.Struct(c.Const(9, c.Byte), link=_LINK)
 )
-BODY = c.Struct(
-    version=c.Byte,
-    inputs=_list(HASH),
-    outputs=_list(OUTPUT),
-    fee=U64,
-    valid_from=_option(U64),
-    valid_until=_option(U64),
-    operation=c.Default(_option(_OPERATION), None),
+_BODY_START: dict[str, Layout] = {
+    "version": c.Byte,
+    "inputs": _list(HASH),
+    "outputs": _list(OUTPUT),
+    "fee": U64,
+    "valid_from": _option(U64),
+    "valid_until": _option(U64),
+}
+BODY = c.Struct(**_BODY_START, operation=c.Default(_option(_OPERATION), None))
+DEPOSIT_BODY = c.Struct(
+    **_BODY_START,
+    _operation=c.Const(bytes([1, 1])),
+    head=HASH,
+    entries=ENTRIES,
+    refund=ADDRESS,
+    deadline=U64,
 )
 TRANSFER = c.Struct(body=BODY, witnesses=_list(c.Struct(key=KEY, signature=SIGNATURE)))
 

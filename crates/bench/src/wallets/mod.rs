@@ -74,7 +74,7 @@ impl Firms {
             let client = stage.devnet.client(payer)?.in_asset(asset);
             let amount = FLOAT / all.len() as u64;
             let shares = all.iter().map(|it| Entry { amount, address: it.account, asset }.into());
-            let float = Wallet::new(client, key.clone(), *address)?;
+            let float = Wallet::new(client, key.clone(), *address)?.at_own_member(true);
             let transfer = float.prepare_with_change(shares.collect(), deadline.into()).await?;
             stage.devnet.save(payer, &transfer).await?;
         }

@@ -218,6 +218,8 @@ pub struct StatementQuery {
 pub enum LineKind {
     Deposit,
     Received,
+    /// The balance from an earlier head.
+    Moved,
     Paid,
     Withdrawn,
     /// Set aside as an offer or a reservation, and what came back from one.
@@ -273,6 +275,9 @@ pub struct SubAccounts {
 /// The wallet shows `token` only once. Its holder's ids must start with `id_prefix`.
 #[derive(Clone, Deserialize)]
 pub struct SubAccountToken {
+    /// A wallet before 0.9.0 names neither.
+    pub account: Option<String>,
+    pub sub: Option<u32>,
     pub token: String,
     pub scope: Scope,
     pub id_prefix: String,

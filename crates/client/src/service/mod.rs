@@ -57,13 +57,18 @@ impl WalletService {
     /// Needs only the order's `id` and `created_at`. The final report is `Saved` if the payment won.
     pub async fn cancel(&self, order: &Order, deadline: Instant) -> Result<Report, Error> {
         let path = format!("{}/cancel", path_of(order)?);
-        self.settle(|| self.0.post(&path).query(&[("created_at", &order.created_at)]), deadline)
-            .await
+        self.settle(
+            &order.id,
+            || self.0.post(&path).query(&[("created_at", &order.created_at)]),
+            deadline,
+        )
+        .await
     }
 
     /// Needs only the order's `id` and `created_at`.
     pub async fn report(&self, order: &Order) -> Result<Report, Error> {
-        self.call(self.0.get(&path_of(order)?).query(&[("created_at", &order.created_at)])).await
+        let request = self.0.get(&path_of(order)?).query(&[("created_at", &order.created_at)]);
+        if_for_it(self.call(request).await?, |it: &Report| it.id.as_ref() == Some(&order.id))
     }
 
     /// As [`Self::pay`], in batches. The results are in the same order.
@@ -150,7 +155,13 @@ impl WalletService {
         let body = json!({ "payments": orders, "whole": whole });
         let request = || self.0.post("/v1/batches").json(&body);
         let are_over = |batch: &Batch| batch.payments.iter().all(is_over);
-        Ok(self.repeat(request, are_over, deadline).await?.payments)
+        if_for_it(self.repeat(request, are_over, deadline).await?.payments, |items| {
+            let ids = items.iter().map(|item| match item {
+                BatchItem::Report(report) => report.id.as_ref(),
+                BatchItem::Refused { id, .. } => Some(id),
+            });
+            ids.eq(orders.iter().map(|it| Some(&it.id)))
+        })
     }
 
     async fn order(
@@ -159,15 +170,19 @@ impl WalletService {
         order: &impl Serialize,
         deadline: Instant,
     ) -> Result<Report, Error> {
-        self.settle(|| self.0.post(path).json(order), deadline).await
+        let order = json!(order);
+        let id = order["id"].as_str().expect("every order has an id");
+        self.settle(id, || self.0.post(path).json(&order), deadline).await
     }
 
     async fn settle(
         &self,
+        id: &str,
         request: impl Fn() -> RequestBuilder,
         deadline: Instant,
     ) -> Result<Report, Error> {
-        self.repeat(request, |report: &Report| report.is_final, deadline).await
+        let report = self.repeat(request, |report: &Report| report.is_final, deadline).await?;
+        if_for_it(report, |it| it.id.as_deref() == Some(id))
     }
 
     /// Until it is done or time is up. A passing error is returned only if no try worked.
@@ -222,6 +237,13 @@ impl WalletService {
     async fn call<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         Ok(self.0.nodes.fetch(request, sizes::PAYMENTS, from_json, |_| None).await?.reply)
     }
+}
+
+/// A reply must name what was asked, in case something on the way has mixed replies up.
+fn if_for_it<T>(reply: T, is_for_it: impl FnOnce(&T) -> bool) -> Result<T, Error> {
+    is_for_it(&reply)
+        .then_some(reply)
+        .ok_or_else(|| Error::BadReply("it is to another request".into()))
 }
 
 /// An id that a wallet would take needs no escaping. Any other could name another path.

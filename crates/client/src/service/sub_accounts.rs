@@ -6,7 +6,7 @@ use headwater_api::MAX_LIMIT;
 use reqwest::Method;
 use serde_json::json;
 
-use super::{Scope, SubAccount, SubAccountToken, SubAccounts, WalletService};
+use super::{Scope, SubAccount, SubAccountToken, SubAccounts, WalletService, if_for_it};
 use crate::Error;
 use crate::nodes::REPLY_TIMEOUT;
 
@@ -23,14 +23,17 @@ impl WalletService {
         for subs in subs.chunks(BATCH_SUB_ACCOUNTS) {
             let body = json!({ "account": account, "subs": subs });
             let reply: SubAccounts = self.call(self.0.post("/v1/sub-accounts").json(&body)).await?;
-            opened.extend(reply.sub_accounts);
+            opened.extend(if_for_it(reply.sub_accounts, |all| {
+                all.len() == subs.len()
+                    && all.iter().zip(subs).all(|(it, sub)| is_of(account, *sub)(it))
+            })?);
         }
         Ok(opened)
     }
 
     pub async fn sub_account(&self, account: Option<&str>, sub: u32) -> Result<SubAccount, Error> {
         let request = self.0.get(&format!("/v1/sub-accounts/{sub}"));
-        self.call(request.query(&[("account", account)])).await
+        if_for_it(self.call(request.query(&[("account", account)])).await?, is_of(account, sub))
     }
 
     /// One page of the open ones, by number. `from` is an earlier page's `next`.
@@ -51,11 +54,20 @@ impl WalletService {
         scope: Scope,
     ) -> Result<SubAccountToken, Error> {
         let body = json!({ "account": account, "scope": scope });
-        self.call(self.0.post(&format!("/v1/sub-accounts/{sub}/token")).json(&body)).await
+        let request = self.0.post(&format!("/v1/sub-accounts/{sub}/token")).json(&body);
+        if_for_it(self.call(request).await?, |it: &SubAccountToken| {
+            it.sub.is_none_or(|it| it == sub)
+                && it.account.as_deref().zip(account).is_none_or(|(its, ours)| its == ours)
+        })
     }
 
     pub async fn revoke_token(&self, account: Option<&str>, sub: u32) -> Result<SubAccount, Error> {
         let request = self.0.request(Method::DELETE, &format!("/v1/sub-accounts/{sub}/token"));
-        self.call(request.timeout(REPLY_TIMEOUT).query(&[("account", account)])).await
+        let request = request.timeout(REPLY_TIMEOUT).query(&[("account", account)]);
+        if_for_it(self.call(request).await?, is_of(account, sub))
     }
+}
+
+fn is_of(account: Option<&str>, sub: u32) -> impl Fn(&SubAccount) -> bool {
+    move |it| it.sub == sub && account.is_none_or(|name| name == it.account)
 }

@@ -5,6 +5,9 @@
 
 mod coins;
 mod deliver;
+mod origins;
+
+use std::collections::HashSet;
 
 use headwater_api::{MAX_LIMIT, PageQuery, Status, Unspent, explain};
 use headwater_format::limits::MAX_INPUTS;
@@ -29,6 +32,11 @@ pub enum WalletError {
     WrongKey(Box<Address>),
     #[error("{address} has {has}, and needs {needs}: deposit more, or pay less")]
     TooLittle { address: Box<Address>, has: u128, needs: u128 },
+    /// Nobody was paid. Try another member, or see [`Wallet::at_own_member`].
+    #[error(
+        "the member has not shown that the entries it lists are at {0}: its history or its main ledger is away, it is older than release 0.9.0, or it lies"
+    )]
+    Unproven(Box<Address>),
     #[error("the entries for the payment had to be merged or split first, and that failed: {}", explain(*.0))]
     Merge(Answer),
     #[error("an output is not of this wallet's asset: use a client from `Client::in_asset`")]
@@ -44,6 +52,7 @@ pub struct Wallet {
     client: Client,
     key: SecretKey,
     address: Address,
+    is_own_member: bool,
 }
 
 impl Wallet {
@@ -53,7 +62,7 @@ impl Wallet {
         if !address.is_spendable_by(&key.public()) {
             return Err(WalletError::WrongKey(address.into()));
         }
-        Ok(Self { client, key, address })
+        Ok(Self { client, key, address, is_own_member: false })
     }
 
     /// As [`Self::new`], but asks the member whose key it is. So a key that a `Rekey` has set is
@@ -70,7 +79,12 @@ impl Wallet {
                 return Err(WalletError::WrongKey(address.into()));
             }
         }
-        Ok(Self { client, key, address })
+        Ok(Self { client, key, address, is_own_member: false })
+    }
+
+    /// The firm's own member is believed when it lists entries. Any other must show what made each.
+    pub fn at_own_member(self, is_own_member: bool) -> Self {
+        Self { is_own_member, ..self }
     }
 
     /// Signs a transfer with just these outputs, and does not send it. Keep it on disk before
@@ -181,22 +195,37 @@ impl Wallet {
         self.sign(coins, Vec::new(), &self.client.status().await?.member)
     }
 
-    /// Reads no more pages than it must.
+    /// Reads no more pages than it must, and passes over entries that are not proven.
     async fn gather(&self, needs: u128) -> Result<Vec<Unspent>, WalletError> {
-        let (mut coins, mut after) = (Vec::new(), None);
+        let (mut coins, mut after, mut has) = (Vec::new(), None, 0);
+        let mut proven = HashSet::new();
         loop {
             let query = PageQuery { after, limit: Some(MAX_LIMIT) };
             let page = self.client.entries(&self.address, query).await?;
+            has += total(&page.entries);
             coins.extend(page.entries);
-            let has = total(&coins);
             after = page.next;
-            if has > needs || after.is_none() {
+            let mut has_missed = false;
+            while total(&coins) > needs || after.is_none() {
                 let address = self.address.into();
-                return select_coins(coins, needs).ok_or(WalletError::TooLittle {
-                    address,
-                    has,
-                    needs,
-                });
+                let chosen = match select_coins(coins.clone(), needs) {
+                    Some(chosen) => chosen,
+                    None if has < needs => Err(WalletError::TooLittle { address, has, needs })?,
+                    None => Err(WalletError::Unproven(address))?,
+                };
+                if self.is_own_member {
+                    return Ok(chosen);
+                }
+                // Where one has no proof many may have none, so the rest are asked for together.
+                let mut open = if has_missed { coins.clone() } else { chosen.clone() };
+                open.retain(|it| !proven.contains(&(it.id, it.amount)));
+                proven.extend(origins::proven(&self.client, self.address, &open).await?);
+                let is_proven = |it: &Unspent| proven.contains(&(it.id, it.amount));
+                if chosen.iter().all(is_proven) {
+                    return Ok(chosen);
+                }
+                coins.retain(|it| is_proven(it) || !open.contains(it));
+                has_missed = true;
             }
         }
     }

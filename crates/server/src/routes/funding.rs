@@ -74,7 +74,7 @@ async fn withdrawal(
 }
 
 /// Makes a call to the ledger once the caller's turn has come.
-async fn in_turn<T>(
+pub(super) async fn in_turn<T>(
     app: &App,
     call: impl Future<Output = std::result::Result<T, LedgerError>>,
 ) -> Result<T> {

@@ -7,6 +7,7 @@ mod excerpts;
 mod funding;
 mod health;
 mod links;
+mod origins;
 pub mod page;
 mod payments;
 mod prometheus;
@@ -31,7 +32,8 @@ use crate::problem::Problem;
 use crate::{Scope, extract, problem};
 
 /// How the routes end that take query parameters. Those refuse unknown ones themselves.
-const WITH_QUERY: [&str; 16] = [
+const WITH_QUERY: [&str; 17] = [
+    "/origins",
     "/mentions",
     "/excerpts",
     "/ancestors",
@@ -62,6 +64,7 @@ pub fn router(app: Arc<App>) -> axum::Router {
         .merge(accounts::routes())
         .merge(balances::routes())
         .merge(links::routes())
+        .merge(origins::routes())
         .merge(snapshots::routes())
         .merge(rounds::routes())
         .merge(excerpts::routes())

@@ -105,7 +105,8 @@ async fn make_token(
     body: Body,
 ) -> Result<Json<Value>> {
     let TokenRequest { account, scope } = body.json()?;
-    let address = service.whole_account(&grant, account.as_deref())?.1.sub_account(sub.get());
+    let (name, account) = service.whole_account(&grant, account.as_deref())?;
+    let address = account.sub_account(sub.get());
     service.require_open(address)?;
     if scope > Scope::Pay {
         return Err(bad("`scope` is `read` or `pay`"));
@@ -113,7 +114,10 @@ async fn make_token(
     let token = Token::generate();
     let id = token.id();
     tokens::replace(&service, &grant, address, Some((id, scope))).await?;
-    Ok(Json(json!({ "token": token.secret(), "scope": scope, "id_prefix": id_prefix(address) })))
+    Ok(Json(json!({
+        "account": name, "sub": sub,
+        "token": token.secret(), "scope": scope, "id_prefix": id_prefix(address),
+    })))
 }
 
 async fn remove_token(

@@ -3,14 +3,14 @@
 use anyhow::{Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::{Condition, ErrorCode};
-use headwater_format::{Answer, Body, TransferId};
+use headwater_format::{Answer, BadReceipt, Body, TransferId};
 
 use super::{Verifier, lie};
 use crate::questions::api_error;
 use crate::report::NEEDS_LEDGER;
 
 impl Verifier {
-    /// For a transfer with no memo, which release 0.4.0 signed. Fails if a final answer is not proven.
+    /// For a transfer that is in no book. Fails if a final answer is not proven.
     pub async fn check_answer(&self, client: &Client, body: &Body, answer: Answer) -> Result<()> {
         match answer {
             Answer::Saved { snapshot } => {
@@ -19,6 +19,23 @@ impl Verifier {
             Answer::Rejected(_) => self.check_rejection(client, body).await,
             _ => Ok(()),
         }
+    }
+
+    /// The body of a transfer that is said to be saved. Fails unless its receipt proves that.
+    pub async fn saved_body(&self, client: &Client, id: TransferId) -> Result<Body> {
+        let receipt = client.receipt(id).await?;
+        let verify =
+            |manifest: &_| receipt.verify(manifest, self.settled.get().map(|it| &it.header));
+        match self.check_proof(client, &receipt.snapshot, verify).await? {
+            Err(BadReceipt::NeedsSettlement) => {
+                self.require_settled(client).await?;
+                self.check_proof(client, &receipt.snapshot, verify).await?
+            }
+            verdict => verdict,
+        }
+        .map_err(lie)?;
+        let body = receipt.transfer.filter(|_| receipt.id == id);
+        Ok(body.ok_or_else(|| lie(format!("its receipt does not show transfer {id}")))?)
     }
 
     /// For what an older release took on a member's word. That stands where history is gone.

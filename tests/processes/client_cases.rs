@@ -1,0 +1,40 @@
+//! The cases that all three client libraries pass.
+
+use std::time::Duration;
+
+use headwater_client::Error;
+use headwater_client::service::{Order, Scope, WalletService};
+use headwater_format::HeadId;
+use serde_json::Value;
+use tokio::time::Instant;
+
+use crate::support::text;
+
+#[tokio::test]
+async fn a_reply_is_taken_only_if_it_names_what_was_asked() {
+    let cases = include_str!("../../clients/cases/replies.json");
+    for case in serde_json::from_str::<Vec<Value>>(cases).unwrap() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, reply) = (format!("http://{}", listener.local_addr().unwrap()), case["reply"].to_string());
+        let router = axum::Router::new().fallback(move || async move { reply });
+        tokio::spawn(axum::serve(listener, router).into_future());
+        let wallet = WalletService::new(&url, "token", None, HeadId([0xab; 32])).unwrap();
+        let order = Order { id: "mine".into(), ..Order::default() };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let outcome = match text(&case["call"]) {
+            "pay" => wallet.pay(&order, deadline).await.map(drop),
+            "cancel" => wallet.cancel(&order, deadline).await.map(drop),
+            "report" => wallet.report(&order).await.map(drop),
+            "pay_all" => wallet.pay_all(&[order], deadline).await.map(drop),
+            "sub_account" => wallet.sub_account(Some("desk"), 7).await.map(drop),
+            "issue_token" => wallet.issue_token(Some("desk"), 7, Scope::Pay).await.map(drop),
+            "statement" => wallet.statement(&Default::default()).await.map(drop),
+            other => panic!("there is no call {other}"),
+        };
+        match outcome {
+            Ok(()) if case["is_taken"] == true => {}
+            Err(Error::BadReply(_)) if case["is_taken"] == false => {}
+            _ => panic!("{}: {outcome:?}", case["name"]),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Commands with no id, at a member that lies and with a caller that goes away.
+
+use std::process::{Command, Stdio};
+
+use headwater_client::api::TransferAnswer;
+use headwater_format::{
+    Address, Answer, Output, Rejection, SecretKey, Transfer, TransferId, decode,
+};
+use serde_json::json;
+
+use crate::relay::relay;
+use crate::support::*;
+
+fn honest(net: &Net) -> String {
+    net.plan().member(member(0)).api_url()
+}
+
+fn at(net: &Net, url: &str, command: &str) -> String {
+    let folder = net.folder(member(0));
+    format!("{command} --url {url} --token-file {0}/token --key {0}/funds.key", folder.display())
+}
+
+fn stranger(seed: u8) -> Address {
+    Address::owner_only(SecretKey::from_seed([seed; 32]).public())
+}
+
+async fn balance(net: &Net, address: Address) -> u64 {
+    net.client(member(0)).unwrap().balance(&address).await.unwrap().amount
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_entry_that_is_listed_at_another_address_of_the_same_key_is_not_spent() {
+    let net = Net::funded(spec(2)).await;
+    let (own, client) = (net.address(member(0)), net.client(member(0)).unwrap());
+    let customer = own.sub_account(7);
+    net.pay(member(0), Output::new(5, customer)).await.unwrap();
+    let loot = json!(client.entries(&own, Default::default()).await.unwrap().entries[0]);
+    let liar = relay(honest(&net), move |path, _, said| {
+        if path.ends_with("/entries") {
+            said["entries"].as_array_mut().unwrap().push(loot.clone());
+        }
+    });
+    let liar = liar.await;
+    let pay = |amount| at(&net, &liar, &format!("pay {} {amount} --from {customer}", stranger(1)));
+    assert_fails(net.root(), &pay(1000), "has not shown that the entries");
+    run(net.root(), &pay(5));
+    assert_eq!([balance(&net, own).await, balance(&net, stranger(1)).await], [DEPOSIT - 5, 5]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_saved_payment_that_is_called_rejected_is_not_made_again() {
+    let net = Net::funded(spec(2)).await;
+    let other = run(net.root(), &at(&net, &honest(&net), &format!("pay {} 1", stranger(9))));
+    let rivals = [TransferId([1; 32]), text(&other["id"]).parse().unwrap()];
+    let lies =
+        [Rejection::Expired, Rejection::Settled, Rejection::Unbalanced, Rejection::InputNeverMade];
+    for (lie, seed) in rivals.map(|by| Rejection::Spent { by }).into_iter().chain(lies).zip(1..) {
+        let payee = stranger(seed);
+        let liar = relay(honest(&net), move |path, sent, said| {
+            if let Ok(transfer) = decode::<Transfer>(sent)
+                && transfer.body.outputs[0].address == payee
+                && said["outcome"] == "saved"
+            {
+                *said = json!(TransferAnswer::new(Some(transfer.id()), Answer::Rejected(lie)));
+            } else if path.starts_with("/v1/transfers/") && !path.ends_with("/receipt") {
+                *said = json!(TransferAnswer::new(None, Answer::Unknown));
+            }
+        });
+        let (liar, pay) = (liar.await, format!("pay {payee} 100"));
+        for _ in 0..2 {
+            assert_fails(net.root(), &at(&net, &liar, &pay), "may be saved");
+            net.ledger_admin().unwrap().mine(1).await.unwrap();
+        }
+        assert_eq!(run(net.root(), &at(&net, &honest(&net), &pay))["resumed"], true);
+        assert_eq!(balance(&net, payee).await, 100, "{lie:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_command_signs_for_a_head_that_only_the_member_names() {
+    let net = Net::funded(spec(2)).await;
+    let (to, own) = (net.head_address(member(1)), net.address(member(0)));
+    for command in
+        [&format!("pay {to} 5"), "withdraw 5", "deposit 5", &format!("rekey {own} --no-key")]
+    {
+        let command = format!("{command} --ledger {}", net.plan().ledger_url());
+        let error = try_run_with(None, net.root(), &at(&net, &honest(&net), &command)).unwrap_err();
+        assert!(error.contains("needs its head named"), "{error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_record_does_not_pass_for_a_change_of_key() {
+    let net = Net::funded(spec(2)).await;
+    let desk = Address::new(net.address(member(0)).owner, Some(stranger(1).owner));
+    let rekey = |url: &str, how: &str| at(&net, url, &format!("rekey {desk} {how}"));
+    run(net.root(), &rekey(&honest(&net), "--no-key"));
+    let old = json!(net.client(member(0)).unwrap().account(&desk).await.unwrap());
+    run(net.root(), &rekey(&honest(&net), &format!("--new-key {}", stranger(2).owner)));
+    let liar = relay(honest(&net), move |path, _, said| {
+        if path.ends_with("/account") {
+            said.clone_from(&old);
+        }
+    });
+    assert_fails(net.root(), &rekey(&liar.await, "--no-key"), "an old record");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_payment_whose_result_went_to_a_closed_pipe_is_not_made_again() {
+    let net = Net::funded(spec(2)).await;
+    let pay = at(&net, &honest(&net), &format!("pay {} 100 {}", stranger(1), net.naming()));
+    // A pipe's other end could live on in a process that is being started.
+    let (ours, _theirs) = std::os::unix::net::UnixStream::pair().unwrap();
+    ours.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut cut_off = Command::new(BINARY);
+    cut_off
+        .args(pay.split_whitespace())
+        .stdout(std::os::fd::OwnedFd::from(ours))
+        .stderr(Stdio::null());
+    assert_eq!(cut_off.status().unwrap().code(), Some(1));
+    assert_eq!(run(net.root(), &pay)["resumed"], true);
+    assert_eq!(balance(&net, stranger(1)).await, 100);
+}
