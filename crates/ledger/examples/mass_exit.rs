@@ -131,7 +131,7 @@ fn exit_all(rules: Rules, trouble: Trouble, leaves: impl Fn(u64) -> u64) -> Outc
             ledger.roll_back(&Rollback::new(FINALITY_BLOCKS, Erased::Drop)).expect("not final");
         }
     }
-    assert!(ledger.supply(Asset::COIN).adds_up());
+    assert!(ledger.counted_supply(Asset::COIN).adds_up());
 
     let won =
         |head: &&Exiting| ledger.head(head.keys.id).is_some_and(|h| h.certificate == head.stale);

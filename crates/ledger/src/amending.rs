@@ -1,15 +1,46 @@
 //! The rules by which a head's manifest is replaced. See `journal/decisions/amendments.md`.
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use headwater_format::{Amended, BadCertificate, Certificate, EventKind, Manifest};
+use headwater_format::{
+    Amended, BadAmendment, BadCertificate, Certificate, EventKind, Hash, Manifest,
+};
 use headwater_mutants::mutant;
 
 use crate::Violation;
 use crate::error::require;
 use crate::state::{HeadRecord, Stage};
 
+thread_local! {
+    static COMPARISONS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How often this thread has compared a manifest with all of its head's earlier ones.
+pub fn manifest_comparisons_of_this_thread() -> u64 {
+    COMPARISONS.get()
+}
+
+/// Whether the first of two manifests, by their hashes, may replace the second.
+type Verdict = ([Hash; 2], Result<(), BadAmendment>);
+
+/// The last one, shared by all copies of a head's record. Each waiting `Amend` needs it in every
+/// block, and it takes milliseconds for a head with many manifests.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct KeptVerdict(Arc<Mutex<Option<Verdict>>>);
+
 impl HeadRecord {
+    fn may_take(&self, manifest: &Manifest, hash: Hash) -> Result<(), BadAmendment> {
+        let pair = [hash, self.certificate.header.manifest_hash()];
+        let mut kept = self.verdict.0.lock().unwrap_or_else(PoisonError::into_inner);
+        kept.take_if(|(judged, _)| *judged != pair);
+        let judge = || {
+            COMPARISONS.set(COMPARISONS.get() + 1);
+            (pair, manifest.may_replace(&self.manifests(None)))
+        };
+        kept.get_or_insert_with(judge).1
+    }
+
     pub fn announce(&mut self, manifest: &Manifest) -> Result<EventKind, Violation> {
         let hash = manifest.hash();
         require(self.stage == Stage::Open, Violation::NotOpen)?;
@@ -17,8 +48,7 @@ impl HeadRecord {
         require(is_next || mutant("announce-any-manifest"), Violation::NotNext)?;
         let is_news = self.announced.as_ref().is_none_or(|it| it.hash() != hash);
         require(is_news, Violation::AlreadyAnnounced)?;
-        let replaces = manifest.may_replace(&self.manifests(None));
-        replaces.map_err(|bad| Violation::Manifest(bad.to_string()))?;
+        self.may_take(manifest, hash).map_err(|bad| Violation::Manifest(bad.to_string()))?;
         self.announced = Some(Arc::new(manifest.alone()));
         Ok(EventKind::Announced { manifest: hash })
     }

@@ -201,7 +201,8 @@ impl Ledger {
     pub fn from_snapshot(snapshot: &[u8], archive: Arc<dyn Archive>) -> Option<Self> {
         let mut ledger: Self = decode(snapshot).ok()?;
         ledger.retired.archive = Some(archive);
-        ledger.state.index_entries();
+        ledger.state.rebuild_indexes();
+        ledger.fees = ledger.count_fees();
         let first = &ledger.blocks[0];
         let has_parent = |height| ledger.block_hash(height) == Some(first.parent);
         first.height.checked_sub(1).is_none_or(has_parent).then_some(ledger)

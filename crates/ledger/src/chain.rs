@@ -47,6 +47,9 @@ pub struct Ledger {
     pub(crate) retired: Retired,
     /// By height, from the first that is not retired. Block 0 is empty.
     pub(crate) blocks: Vec<Arc<Block>>,
+    /// Of all blocks, also the retired ones.
+    #[borsh(skip)]
+    pub(crate) fees: u128,
     /// One for each block that is not final, oldest first.
     pub(crate) undo: VecDeque<Vec<Change>>,
     /// Since the last retirement, for tests that replay the chain.
@@ -72,6 +75,7 @@ impl Ledger {
             queue: Queue::default(),
             orphans: VecDeque::new(),
             blocks: vec![Arc::new(Block::genesis(id))],
+            fees: 0,
             undo: VecDeque::new(),
             retired: Retired::default(),
             grants: Vec::new(),
@@ -213,6 +217,7 @@ impl Ledger {
             self.undo.pop_front();
         }
         let block = Arc::new(block);
+        self.fees += block.fees();
         self.blocks.push(block.clone());
         block
     }

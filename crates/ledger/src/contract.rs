@@ -106,8 +106,15 @@ impl Plan {
         if let Some(Operation::Deposit(_)) = candidate.operation() {
             state.tagged_deposits.extend(transfer.witnesses.last().map(|tag| (tag.key, id)));
         }
-        self.deposits.into_iter().for_each(|(id, record)| state.set_deposit(id, record));
         self.events.into_iter().for_each(|kind| state.add_event(head, height, kind));
+        for (id, record) in self.deposits {
+            // Made only now, as a waiting transfer is planned in every block.
+            if let DepositState::Absorbed { number } = record.state {
+                let entries = record.terms.entries.clone();
+                state.add_event(head, height, EventKind::Absorbed { number, id, entries });
+            }
+            state.set_deposit(id, record);
+        }
         Included { id, transfer, payouts, is_void: self.is_void }
     }
 }
@@ -158,6 +165,7 @@ impl<'a> Planner<'a> {
             balance: Amounts::default(),
             absorbed: 0,
             lists: Default::default(),
+            verdict: Default::default(),
         })
     }
 
@@ -220,9 +228,7 @@ impl<'a> Planner<'a> {
             require(self.plan.height <= record.terms.deadline, Violation::DepositExpired(id))?;
             let asset = record.terms.asset();
             require(head.manifest.min_deposit(asset).is_some(), Violation::OtherAsset(id))?;
-            let (number, entries) = (head.absorbed, record.terms.entries.clone());
-            self.plan.events.push(EventKind::Absorbed { number, id, entries });
-            self.move_deposit(id, record, DepositState::Absorbed { number });
+            self.move_deposit(id, record, DepositState::Absorbed { number: head.absorbed });
             head.balance.add(asset, record.terms.value());
             head.absorbed += 1;
         }

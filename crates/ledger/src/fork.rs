@@ -67,6 +67,7 @@ impl Ledger {
         require(fits, ControlError::ForkLength { least, most })?;
 
         let erased = self.blocks.split_off(self.blocks.len() - rollback.depth as usize);
+        self.fees -= erased.iter().map(|block| block.fees()).sum::<u128>();
         let undo = self.undo.split_off(self.undo.len() - erased.len());
         undo.into_iter().rev().for_each(|changes| self.state.undo(changes));
         self.fork_from(&erased, rollback);
@@ -79,7 +80,8 @@ impl Ledger {
     pub fn break_finality(&mut self, depth: u64) -> Vec<Arc<Block>> {
         let kept = self.tip().height.saturating_sub(depth);
         let erased = self.blocks[kept as usize + 1..].to_vec();
-        Self { state: self.state, blocks: self.blocks, undo: self.undo, .. } = self.replayed(kept);
+        Self { state: self.state, blocks: self.blocks, fees: self.fees, undo: self.undo, .. } =
+            self.replayed(kept);
         let fork = vec![Vec::new(); erased.len()];
         self.fork_from(&erased, &Rollback { depth, erased: Erased::Requeue, fork });
         erased

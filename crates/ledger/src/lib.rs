@@ -22,6 +22,7 @@ mod tags;
 pub mod testkit;
 mod window;
 
+pub use amending::manifest_comparisons_of_this_thread;
 pub use archive::{Archive, Retirement, Rows, Shelf};
 pub use block::{Block, Diversion, Included, LedgerEntry, Payout, PayoutReason};
 pub use candidate::{Candidate, Verified};

@@ -309,32 +309,27 @@ impl Ledger {
         self.queue.turned_away_fee()
     }
 
-    /// Adds up the whole ledger, so it takes time in proportion to it.
+    /// From running totals, so it reads no block, entry, deposit or head.
     pub fn supply(&self, asset: Asset) -> Supply {
-        let state = &self.state;
-        let open = state.open_deposits.iter().map(|(_, _, id)| &state.deposits[id]);
-        let entries = state.entries.values().map(|found| found.entry);
-        let fees = self.blocks.iter().map(|block| block.fees()).chain([self.retired.fees]);
-        let lists = state.heads.values().flat_map(|head| head.lists.values());
-        let set_aside = lists.filter(|it| it.asset == asset).map(|it| u128::from(it.amount));
+        let totals = &self.state.totals;
         Supply {
             granted: self.granted.of(asset),
-            in_entries: entries
-                .filter(|it| it.asset == asset)
-                .map(|it| u128::from(it.amount))
-                .sum(),
-            in_deposits: open
-                .filter(|it| it.terms.asset() == asset)
-                .map(|it| it.terms.value())
-                .sum(),
-            in_heads: state
-                .heads
-                .values()
-                .map(|head| head.balance.of(asset))
-                .chain(set_aside)
-                .sum(),
-            fees: if asset.is_coin() { fees.sum() } else { 0 },
+            in_entries: totals.in_entries.of(asset),
+            in_deposits: totals.in_deposits.of(asset),
+            in_heads: totals.in_heads.of(asset),
+            fees: if asset.is_coin() { self.fees } else { 0 },
         }
+    }
+
+    /// For audits. It adds up the whole ledger, and panics unless the running totals agree.
+    pub fn counted_supply(&self, asset: Asset) -> Supply {
+        assert_eq!(self.state.count_totals(), self.state.totals);
+        assert_eq!(self.count_fees(), self.fees);
+        self.supply(asset)
+    }
+
+    pub(crate) fn count_fees(&self) -> u128 {
+        self.retired.fees + self.blocks.iter().map(|block| block.fees()).sum::<u128>()
     }
 
     fn is_final(&self, height: u64) -> bool {
@@ -399,4 +394,13 @@ impl Ledger {
         wanted.truncate(VIEW_DEPOSITS - rest.len().min(VIEW_REFUNDS));
         wanted.into_iter().chain(rest).take(VIEW_DEPOSITS).collect()
     }
+}
+
+#[test]
+fn the_supply_is_given_without_reading_an_entry() {
+    let mut ledger = Ledger::new(Default::default(), Default::default()).unwrap();
+    let address = Address::owner_only(headwater_format::SecretKey::generate().public());
+    ledger.faucet(&[headwater_format::Entry { amount: 7, address, asset: Asset::COIN }]).unwrap();
+    ledger.state.entries.clear();
+    assert_eq!(ledger.supply(Asset::COIN).in_entries, 7);
 }

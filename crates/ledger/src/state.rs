@@ -12,6 +12,7 @@ use headwater_format::{
 use headwater_mutants::mutant;
 use serde::{Deserialize, Serialize};
 
+use crate::amending::KeptVerdict;
 use crate::window::Window;
 use crate::{LedgerEntry, Rules};
 
@@ -22,7 +23,7 @@ pub(crate) enum Stage {
     Settled { height: u64 },
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HeadRecord {
     /// That of the header.
     pub manifest: Arc<Manifest>,
@@ -39,6 +40,8 @@ pub(crate) struct HeadRecord {
     pub absorbed: u64,
     /// By withdrawal number. Their sums have left `balance`, and wait for a `Payout`.
     pub lists: BTreeMap<u64, ListRef>,
+    #[borsh(skip)]
+    pub verdict: KeptVerdict,
 }
 
 impl HeadRecord {
@@ -113,6 +116,38 @@ pub(crate) enum Change {
     Transfer(TransferId),
 }
 
+/// Where the money is. Kept with each write, so that no reader has to add up the state.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Totals {
+    pub in_entries: Amounts,
+    pub in_deposits: Amounts,
+    pub in_heads: Amounts,
+}
+
+/// A record that holds money.
+trait Holder {
+    fn held(&self) -> impl Iterator<Item = (Asset, u128)>;
+}
+
+impl Holder for LedgerEntry {
+    fn held(&self) -> impl Iterator<Item = (Asset, u128)> {
+        std::iter::once((self.entry.asset, self.entry.amount.into()))
+    }
+}
+
+impl Holder for DepositRecord {
+    fn held(&self) -> impl Iterator<Item = (Asset, u128)> {
+        let is_open = self.state == DepositState::Open;
+        is_open.then(|| (self.terms.asset(), self.terms.value())).into_iter()
+    }
+}
+
+impl Holder for HeadRecord {
+    fn held(&self) -> impl Iterator<Item = (Asset, u128)> {
+        self.balance.iter().chain(self.lists.values().map(|list| (list.asset, list.amount.into())))
+    }
+}
+
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub ledger: LedgerId,
@@ -139,6 +174,8 @@ pub(crate) struct State {
     pub paid_pages: BTreeSet<(HeadId, u64)>,
     pub transfer_heights: BTreeMap<TransferId, u64>,
     changes: Vec<Change>,
+    #[borsh(skip)]
+    pub totals: Totals,
 }
 
 impl State {
@@ -180,9 +217,18 @@ impl State {
         }
     }
 
-    /// A snapshot leaves this index out.
-    pub fn index_entries(&mut self) {
+    /// Makes what a snapshot leaves out.
+    pub fn rebuild_indexes(&mut self) {
         self.by_address = self.entries.values().map(address_key).collect();
+        self.totals = self.count_totals();
+    }
+
+    pub fn count_totals(&self) -> Totals {
+        Totals {
+            in_entries: self.entries.values().flat_map(Holder::held).collect(),
+            in_deposits: self.deposits.values().flat_map(Holder::held).collect(),
+            in_heads: self.heads.values().flat_map(Holder::held).collect(),
+        }
     }
 
     /// Makes an entry that no rollback erases.
@@ -252,28 +298,45 @@ impl State {
     }
 
     fn swap_entry(&mut self, id: EntryId, new: Option<LedgerEntry>) -> Option<LedgerEntry> {
-        swap(&mut self.entries, &mut self.by_address, id, new, |it| Some(address_key(it)))
+        swap(&mut self.entries, &mut self.by_address, &mut self.totals.in_entries, id, new, |it| {
+            Some(address_key(it))
+        })
     }
 
     fn swap_head(&mut self, id: HeadId, new: Option<HeadRecord>) -> Option<HeadRecord> {
-        swap(&mut self.heads, &mut self.running_windows, id, new, |head| {
-            matches!(head.stage, Stage::Closed { window, .. } if window.blocks_left() > 0)
-                .then_some(id)
-        })
+        swap(
+            &mut self.heads,
+            &mut self.running_windows,
+            &mut self.totals.in_heads,
+            id,
+            new,
+            |head| {
+                matches!(head.stage, Stage::Closed { window, .. } if window.blocks_left() > 0)
+                    .then_some(id)
+            },
+        )
     }
 
     fn swap_deposit(&mut self, id: DepositId, new: Option<DepositRecord>) -> Option<DepositRecord> {
-        swap(&mut self.deposits, &mut self.open_deposits, id, new, |record| {
-            let key = (record.terms.head, record.made_height, id);
-            (record.state == DepositState::Open).then_some(key)
-        })
+        swap(
+            &mut self.deposits,
+            &mut self.open_deposits,
+            &mut self.totals.in_deposits,
+            id,
+            new,
+            |record| {
+                let key = (record.terms.head, record.made_height, id);
+                (record.state == DepositState::Open).then_some(key)
+            },
+        )
     }
 }
 
-/// Replaces or removes a value, and keeps an index over the map in step.
-fn swap<K: Ord, V, I: Ord>(
+/// Replaces or removes a value, and keeps the map's index and total in step.
+fn swap<K: Ord, V: Holder, I: Ord>(
     map: &mut BTreeMap<K, V>,
     index: &mut BTreeSet<I>,
+    total: &mut Amounts,
     key: K,
     new: Option<V>,
     index_key: impl Fn(&V) -> Option<I>,
@@ -282,7 +345,11 @@ fn swap<K: Ord, V, I: Ord>(
     if let Some(stale) = old.as_ref().and_then(&index_key) {
         index.remove(&stale);
     }
+    for (asset, amount) in old.iter().flat_map(V::held) {
+        total.take(asset, amount).expect("the total has each record's money");
+    }
     if let Some(new) = new {
+        total.extend(new.held());
         index.extend(index_key(&new));
         map.insert(key, new);
     }

@@ -216,7 +216,8 @@ impl World {
             let held = self.ledger.balance_in(&address, asset);
             require!(P2, held == owed, "{address:?} was paid {held} of {asset:?}, but owed {owed}");
         }
-        for supply in self.ledger.units().iter().map(|unit| self.ledger.supply(unit.asset)) {
+        for supply in self.ledger.units().iter().map(|unit| self.ledger.counted_supply(unit.asset))
+        {
             require!(P2, supply.adds_up(), "the ledger has {supply:?}");
         }
         Ok(())

@@ -224,7 +224,7 @@ impl World {
                 assert_eq!(self.ledger.balance(&head.funds(member)), total);
             }
         }
-        assert!(self.ledger.supply(Asset::COIN).adds_up());
+        assert!(self.ledger.counted_supply(Asset::COIN).adds_up());
     }
 
     /// Lets every guard act on the tip. Duplicates lose in the queue, as they should.

@@ -175,3 +175,18 @@ fn each_rule_is_missed_without_it() {
     ];
     tests.into_iter().for_each(|(rule, test)| assert!(with_mutant(rule, test).is_none(), "{rule}"));
 }
+
+#[test]
+fn waiting_copies_of_an_announcement_are_compared_with_earlier_manifests_once() {
+    let mut world = World::funded();
+    let (manifest, _) = next(&world);
+    name(&mut world, &manifest);
+    let before = headwater_ledger::manifest_comparisons_of_this_thread();
+    world.ledger.set_flood(headwater_ledger::Flood { blocks: 5, fee: 2 });
+    (0..20).for_each(|_| _ = world.bid(1, amend(&manifest)).unwrap());
+    world.mine(5);
+    assert_eq!(world.ledger.queued(), 20);
+    world.mine(1);
+    assert_eq!(world.view().manifest_after(&world.head.manifest), Some(&manifest));
+    assert_eq!(headwater_ledger::manifest_comparisons_of_this_thread() - before, 1);
+}

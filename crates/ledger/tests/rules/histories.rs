@@ -130,7 +130,7 @@ impl History {
         let addresses = members.chain([0, 1, 2, 10].map(stranger));
         let by_address =
             addresses.map(|address| ledger.entries(&address, Asset::COIN, None, usize::MAX));
-        let (view, supply) = (ledger.view(&self.world.query()), ledger.supply(Asset::COIN));
+        let (view, supply) = (ledger.view(&self.world.query()), ledger.counted_supply(Asset::COIN));
         (view, supply, by_id.collect::<Vec<_>>(), by_address.collect::<Vec<_>>())
     }
 }
@@ -211,7 +211,7 @@ proptest! {
                 (history.world.ledger.last_final(), matches!(step, Step::RollBack { .. }));
             history.take(step);
             let ledger = &history.world.ledger;
-            prop_assert!(ledger.supply(Asset::COIN).adds_up());
+            prop_assert!(ledger.counted_supply(Asset::COIN).adds_up());
             prop_assert!(ledger.queued() <= 5 + 1, "besides the head's dispute");
             prop_assert!(ledger.last_final().height >= last_final.height);
             prop_assert_eq!(ledger.block(last_final.height).unwrap().hash, last_final.hash);

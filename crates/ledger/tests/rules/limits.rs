@@ -160,7 +160,7 @@ fn the_faucet_grants_all_or_nothing_and_keeps_the_supply_within_64_bits() {
         ledger.faucet(&[good, to_stranger(0, u64::MAX)]),
         Err(ControlError::SupplyExhausted)
     );
-    assert_eq!(ledger.supply(Asset::COIN).granted, 0);
+    assert_eq!(ledger.counted_supply(Asset::COIN).granted, 0);
     ledger.faucet(&[good, to_stranger(0, u64::MAX - 5)]).unwrap();
     assert_eq!(ledger.balance(&stranger(0)), u64::MAX);
 }

@@ -30,14 +30,14 @@ fn a_list_is_paid_once_and_only_as_it_was_signed_also_after_the_settlement() {
         if settles {
             world.end();
         }
-        assert!(world.ledger.supply(Asset::COIN).adds_up());
+        assert!(world.ledger.counted_supply(Asset::COIN).adds_up());
         let diverted = List(vec![to_stranger(0, 3), to_stranger(9, 4)]);
         world.refuses(payout(&world, 0, diverted), Violation::ForgedList);
         world.refuses(payout(&world, 1, list()), Violation::NoSuchList);
         world.run(payout(&world, 0, list()));
         world.refuses(payout(&world, 0, list()), Violation::NoSuchList);
         assert_eq!([0, 1, 2].map(|it| world.ledger.balance(&stranger(it))), [3, 4, 5]);
-        assert!(world.ledger.supply(Asset::COIN).adds_up());
+        assert!(world.ledger.counted_supply(Asset::COIN).adds_up());
     };
     [false, true].into_iter().for_each(story);
     for rule in ["pay-any-list", "pay-lists-again"] {

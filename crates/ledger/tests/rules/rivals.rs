@@ -13,7 +13,7 @@ fn ids(transfers: &[&Transfer]) -> Vec<headwater_format::TransferId> {
 
 fn mine(world: &mut World) -> Vec<headwater_format::TransferId> {
     let block = world.ledger.mine();
-    assert!(world.ledger.supply(Asset::COIN).adds_up());
+    assert!(world.ledger.counted_supply(Asset::COIN).adds_up());
     assert_eq!(world.ledger.replayed(block.height).tip(), block.reference());
     block.transactions.iter().map(|included| included.id).collect()
 }

@@ -132,5 +132,5 @@ fn a_subscriber_learns_when_finality_is_broken() {
     world.ledger.break_finality(FINALITY_BLOCKS + 1);
     assert!(world.ledger.view(&query).final_erased);
     assert_eq!(world.on_ledger().absorbed, 0);
-    assert!(world.ledger.supply(Asset::COIN).adds_up());
+    assert!(world.ledger.counted_supply(Asset::COIN).adds_up());
 }

@@ -107,7 +107,9 @@ impl World {
         for _ in 0..blocks {
             assert!(self.ledger.mine().tx_count() <= self.ledger.config().tx_per_block);
         }
-        assert!(self.ledger.units().iter().all(|it| self.ledger.supply(it.asset).adds_up()));
+        assert!(
+            self.ledger.units().iter().all(|it| self.ledger.counted_supply(it.asset).adds_up())
+        );
     }
 
     pub fn coin(&mut self, amount: u64) -> EntryId {
