@@ -5,6 +5,7 @@
 
 mod pay;
 mod rebuild;
+mod stored_checkpoint;
 
 pub use headwater_state::Pages;
 pub use pay::{pay_all, pay_lists, pay_page};

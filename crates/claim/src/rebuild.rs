@@ -9,6 +9,8 @@ use headwater_reconcile::Archive;
 use headwater_state::{Pages, State};
 use headwater_store::{ReadOnlyDisk, open_what_reads};
 
+use crate::stored_checkpoint;
+
 /// The pages of `last`, the header that the head settled on.
 pub fn rebuild(
     manifest: &Manifest,
@@ -16,7 +18,16 @@ pub fn rebuild(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<Pages> {
-    reach(manifest, last, (data, archive), |it| it.other_owners == last.other_owners)
+    let mut pages = start(manifest, last, data)?;
+    let next = pages.header().number + 1;
+    if let Some(archive) = archive.filter(|_| next <= last.number)
+        && archive.snapshots().is_none_or(|all| *all.start() > next)
+        && let Some(state) = stored_checkpoint::newest_in(archive.folder(), manifest, last.number)
+            .context("cannot use the archive")?
+    {
+        pages = Pages::from(state);
+    }
+    reach(manifest, last, (pages, archive), |it| it.other_owners == last.other_owners)
 }
 
 /// Every entry and record under `last`, for reading only.
@@ -26,21 +37,25 @@ pub fn final_state(
     data: Option<&Path>,
     archive: Option<&Archive>,
 ) -> Result<State> {
-    let pages = reach(manifest, last, (data, archive), |it| it == last)?;
+    let pages = start(manifest, last, data)?;
+    let pages = reach(manifest, last, (pages, archive), |it| it == last)?;
     Ok(pages.into_final_state(manifest, rand::random()))
+}
+
+fn start(manifest: &Manifest, last: &Header, data: Option<&Path>) -> Result<Pages> {
+    match data {
+        Some(folder) => from_data(manifest, last, folder)
+            .with_context(|| format!("cannot use the data folder {}", folder.display())),
+        None => Ok(Pages::from(State::new(manifest, rand::random()))),
+    }
 }
 
 fn reach(
     manifest: &Manifest,
     last: &Header,
-    (data, archive): (Option<&Path>, Option<&Archive>),
+    (mut pages, archive): (Pages, Option<&Archive>),
     is_enough: impl Fn(&Header) -> bool,
 ) -> Result<Pages> {
-    let mut pages = match data {
-        Some(folder) => from_data(manifest, last, folder)
-            .with_context(|| format!("cannot use the data folder {}", folder.display()))?,
-        None => Pages::from(State::new(manifest, rand::random())),
-    };
     if let Some(archive) = archive {
         ensure!(
             archive.manifest().head_id() == manifest.head_id(),

@@ -86,6 +86,10 @@ impl Archive {
         Ok(())
     }
 
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
     }

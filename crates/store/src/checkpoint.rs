@@ -13,7 +13,7 @@ use crate::frame::checksum;
 use crate::index::LENGTH_BYTES;
 use crate::{Database, Disk, DiskFile, damaged, is_damage, misuse};
 
-const MAX_PIECE_BYTES: usize = 16 << 20;
+pub const MAX_PIECE_BYTES: usize = 16 << 20;
 /// The list's offset and checksum, which end a complete file.
 const FOOTER_BYTES: u64 = 16;
 /// A power cut costs a download no more than this.

@@ -31,6 +31,7 @@ mod skipped;
 mod sorting;
 mod spans;
 mod stand_ins;
+mod stored_checkpoint;
 mod topics;
 mod unread;
 mod unsure;
@@ -38,7 +39,7 @@ mod upkeep;
 mod verdict;
 
 pub use cache::old_reads_of_this_thread;
-pub use checkpoint::{checkpoint_digest, piece_hash};
+pub use checkpoint::{MAX_PIECE_BYTES, checkpoint_digest, piece_hash};
 pub use chosen::{Chosen, Verdicts};
 pub use database::Database;
 pub use disk::{Aligned, Disk, DiskFile, FakeDisk, ReadOnlyDisk, RealDisk, SlowDisk};
@@ -56,6 +57,9 @@ pub use record::{Postponement, Record, Stall, Summary, Vouched};
 pub use recover::{open, open_what_reads, read_log_alone, read_log_in_steps};
 pub use skipped::{Skipped, SkippedTransfer};
 pub use stand_ins::FetchedRound;
+pub use stored_checkpoint::{
+    CHECKPOINTS_FOLDER, CheckpointObject, decode_piece_list, encode_piece_list,
+};
 pub use topics::Topic;
 pub use upkeep::Usage;
 pub use verdict::{Horizon, LoggedAt};

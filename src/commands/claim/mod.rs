@@ -33,7 +33,7 @@ pub struct Args {
     /// Ask no node: use a member's data folder, or a copy of it. Nothing there is changed.
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
-    /// Ask no node: use an archive that starts at snapshot 1, or where --data ends.
+    /// Ask no node: use a member's folder in its object store, or an archive that starts at snapshot 1 or where --data ends.
     #[arg(long, value_name = "FOLDER")]
     archive: Option<PathBuf>,
     /// The head's manifest. [default: the archive's, or that of the data folder's exit kit]

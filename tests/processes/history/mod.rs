@@ -3,6 +3,8 @@
 mod ends;
 mod gaps;
 mod new_disks;
+mod s3;
+mod stored_checkpoints;
 mod stores;
 mod volumes;
 

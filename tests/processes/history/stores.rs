@@ -1,14 +1,7 @@
 //! Stores that go away, come late, lose objects, or are shared by a group.
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::sync::{Arc, Mutex};
 
-use axum::body::Bytes;
-use axum::extract::{DefaultBodyLimit, Query, State};
-use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::response::IntoResponse;
-use headwater_devnet::Signal;
 use headwater_files::{ExitKit, KIT_FILE};
 use headwater_format::Certificate;
 
@@ -112,7 +105,7 @@ fn has_first_in_a_segment(pair: &Pair) -> bool {
     segments.any(|it| fs::read(it).map_or(true, |it| it.windows(first.len()).any(|it| it == first)))
 }
 
-fn exit_on(net: &Net, old: &Certificate) {
+pub(super) fn exit_on(net: &Net, old: &Certificate) {
     net.members().for_each(|(_, process)| process.kill());
     let kit = ExitKit {
         certificate: old.clone(),
@@ -330,79 +323,4 @@ async fn a_command_reads_history_that_another_member_called_gone() {
     };
     assert_fails(&at, &pay(0), "history is gone that could show whether rent was paid");
     assert_eq!(run(&at, &pay(1))["resumed"], false);
-}
-
-/// The least of S3: it has no bulk delete, and checks only the access key's id. As with Object Lock, an
-/// upload needs a checksum.
-#[derive(Default)]
-struct PlainS3 {
-    key_id: &'static str,
-    objects: BTreeMap<String, Bytes>,
-}
-
-async fn answer_as_s3(
-    State(s3): State<Arc<Mutex<PlainS3>>>,
-    (method, uri, headers): (Method, Uri, HeaderMap),
-    Query(query): Query<BTreeMap<String, String>>,
-    body: Bytes,
-) -> impl IntoResponse {
-    let (mut s3, path) = (s3.lock().unwrap(), uri.path().trim_start_matches("/books/"));
-    let is_allowed = headers["authorization"].to_str().unwrap().contains(s3.key_id);
-    let found = match (method, query.get("prefix")) {
-        _ if !is_allowed => Err(StatusCode::FORBIDDEN),
-        (Method::PUT, _) if !headers.contains_key("x-amz-checksum-sha256") => {
-            Err(StatusCode::BAD_REQUEST)
-        }
-        (Method::GET, Some(prefix)) => {
-            let row = |(key, bytes): (&String, &Bytes)| {
-                let (size, time) =
-                    (bytes.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
-                format!("<Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents>")
-            };
-            let page = match query.get("continuation-token") {
-                // The first page has only what a stranger's script has left.
-                None => {
-                    let strays = ["/note.txt", "../x", "%01"].map(|it| format!("{prefix}{it}"));
-                    let rows = strays.map(|key| row((&key, &Bytes::new()))).concat();
-                    format!("{rows}<NextContinuationToken>a b+c</NextContinuationToken>")
-                }
-                Some(token) => {
-                    assert_eq!(token, "a b+c");
-                    s3.objects.iter().filter(|(key, _)| key.starts_with(prefix)).map(row).collect()
-                }
-            };
-            Ok(format!("<ListBucketResult>{page}</ListBucketResult>").into())
-        }
-        (Method::GET, None) => s3.objects.get(path).cloned().ok_or(StatusCode::NOT_FOUND),
-        (Method::PUT, _) => Ok(s3.objects.insert(path.into(), body)).map(|_| Bytes::new()),
-        (Method::DELETE, _) => Ok(s3.objects.remove(path)).map(|_| Bytes::new()),
-        _ => Err(StatusCode::NOT_IMPLEMENTED),
-    };
-    ([("etag", "\"1\""), ("last-modified", "Wed, 01 Jan 2020 00:00:00 GMT")], found)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_key_is_taken_at_a_hangup_and_objects_are_deleted_one_by_one() {
-    let s3 = Arc::new(Mutex::new(PlainS3 { key_id: "renewed", ..Default::default() }));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let port = listener.local_addr().unwrap().port();
-    let routes = axum::Router::new().fallback(answer_as_s3).layer(DefaultBodyLimit::disable());
-    tokio::spawn(axum::serve(listener, routes.with_state(s3.clone())).into_future());
-    let mut pair =
-        Pair::start(|at| format!("[history]\nkeep_days = 1e-8\n{}", s3_at(port, at))).await;
-    let has_first = || s3.lock().unwrap().objects.keys().any(|key| starts_at_1(Path::new(key)));
-
-    pair.wait_for_trouble("403").await;
-    for (key, trouble) in [("renewed", "old key stays"), ("renewed another-secret", "")] {
-        fs::write(pair.net.folder(member(0)).join("s3.key"), key).unwrap();
-        pair.net.member(member(0)).signal(Signal::HUP);
-        let is_so = |it: &HistoryStatus| match trouble {
-            "" => it.troubles.is_empty(),
-            _ => it.troubles.iter().any(|it| it.contains(trouble)),
-        };
-        wait_for_history(&pair.net, 0, is_so).await;
-    }
-    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
-    pair.until(has_first).await;
-    pair.trade_until(|_| !has_first()).await;
 }

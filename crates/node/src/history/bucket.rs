@@ -6,7 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use headwater_files::{Readers, SETTLEMENT_FILE, create_folder, read_secret};
 use headwater_format::Manifest;
-use headwater_store::{PartName, VolumeName};
+use headwater_http::retry::Backoff;
+use headwater_store::{CHECKPOINTS_FOLDER, PartName, VolumeName};
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
@@ -15,7 +16,7 @@ use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, Retry
 use tokio::{sync::watch, time::timeout};
 
 use super::config::{HistoryConfig, S3Config};
-use super::listing::{self, Object, S3Lister};
+use super::listing::{self, NoSuchBucket, Object, S3Lister};
 use crate::Config;
 
 pub const MANIFEST_FILE: &str = "manifest.json";
@@ -24,6 +25,9 @@ pub const MANIFEST_FILE: &str = "manifest.json";
 const PATIENCE: Duration = Duration::from_secs(5);
 /// For each next step of a listing.
 const LISTING_PATIENCE: Duration = Duration::from_secs(10);
+/// For each page. A long listing would seldom get through a busy store if it began again.
+const PAGE_TRIES: usize = 6;
+const LONGEST_PAGE_PAUSE: Duration = Duration::from_millis(500);
 const LISTED_AHEAD: usize = 1000;
 /// The parts that start in each so many rounds share a subfolder. The first ones need none.
 pub const FOLDER_ROUNDS: u64 = 1_000_000;
@@ -111,6 +115,26 @@ fn patience(bytes: u64) -> Duration {
     PATIENCE * (1 + (bytes >> 20) as u32)
 }
 
+async fn list_prefix(lister: &S3Lister, prefix: &str) -> Result<Vec<Object>> {
+    let (mut objects, mut token) = within(LISTING_PATIENCE, lister.page(prefix, None)).await?;
+    let (mut backoff, mut failures) = (Backoff::new(LONGEST_PAGE_PAUSE), 0);
+    while token.is_some() {
+        match within(LISTING_PATIENCE, lister.page(prefix, token.as_deref())).await {
+            Ok((page, next)) => {
+                objects.extend(page);
+                (token, failures) = (next, 0);
+                backoff.reset();
+            }
+            Err(error) if failures + 1 == PAGE_TRIES => return Err(error),
+            Err(_) => {
+                failures += 1;
+                backoff.wait().await;
+            }
+        }
+    }
+    Ok(objects)
+}
+
 /// An amendment can move a member to another place, but must not move its history.
 fn folder_of(manifest: &Manifest, member: usize) -> Path {
     let funds = manifest.members[member].keys.funds;
@@ -179,7 +203,7 @@ impl Bucket {
     }
 
     pub async fn put(&self, name: impl ToString, bytes: Vec<u8>) -> Result<()> {
-        self.write(self.own_path(name), bytes).await
+        self.write_and_compare(self.own_path(name), bytes).await
     }
 
     pub async fn put_part(&self, part: PartName, bytes: Vec<u8>) -> Result<()> {
@@ -207,8 +231,28 @@ impl Bucket {
         Ok(objects.iter().filter_map(|it| VolumeName::parse(&it.name)).collect())
     }
 
+    fn checkpoint_path(&self, name: &str) -> Path {
+        self.own_path(CHECKPOINTS_FOLDER).join(name)
+    }
+
+    pub async fn list_checkpoint_objects(&self) -> Result<Vec<Object>> {
+        self.objects_in(&self.own_path(CHECKPOINTS_FOLDER)).await
+    }
+
+    pub async fn put_checkpoint_object(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        self.write_and_compare(self.checkpoint_path(name), bytes).await
+    }
+
+    pub async fn get_checkpoint_object(&self, name: &str, bytes: u64) -> Result<Option<Vec<u8>>> {
+        self.read(self.checkpoint_path(name), None, bytes).await
+    }
+
+    pub async fn delete_checkpoint_object(&self, name: &str) -> Result<()> {
+        self.remove(self.checkpoint_path(name)).await
+    }
+
     pub async fn put_marker(&self, name: &str) -> Result<()> {
-        self.write(self.marker_path(name), Vec::new()).await
+        self.write_and_compare(self.marker_path(name), Vec::new()).await
     }
 
     pub async fn has_marker(&self, name: &str) -> Result<bool> {
@@ -221,7 +265,7 @@ impl Bucket {
             if self.folders[0] == *folder
                 || self.read(folder.clone().join(MANIFEST_FILE), None, 0).await?.is_some()
             {
-                self.write(folder.clone().join(SETTLEMENT_FILE), bytes.clone()).await?;
+                self.write_and_compare(folder.clone().join(SETTLEMENT_FILE), bytes.clone()).await?;
             }
         }
         Ok(())
@@ -265,16 +309,7 @@ impl Bucket {
                 return Ok(all);
             }
         };
-        let (mut objects, mut token) = (Vec::new(), None);
-        loop {
-            let page;
-            (page, token) =
-                within(LISTING_PATIENCE, lister.page(folder.as_ref(), token.as_deref())).await?;
-            objects.extend(page);
-            if token.is_none() {
-                return Ok(objects);
-            }
-        }
+        list_prefix(&lister, &format!("{folder}/")).await
     }
 
     /// None if there is no such part.
@@ -299,33 +334,74 @@ impl Bucket {
             .await
     }
 
-    /// It stops reading once it has more than `length`.
+    /// A gateway can report success for a write that it never passed on.
+    async fn write_and_compare(&self, path: Path, bytes: Vec<u8>) -> Result<()> {
+        self.write(path.clone(), bytes.clone()).await?;
+        let found = self.read(path.clone(), None, bytes.len() as u64).await?;
+        ensure!(found == Some(bytes), "it does not give back {path} as it was given");
+        Ok(())
+    }
+
+    /// None, or another size than `length`, only if the object really is so. Otherwise that reply
+    /// was a gateway's page, and is an error: the caller must try again, and conclude nothing.
     async fn read(
         &self,
         path: Path,
         range: Option<Range<u64>>,
         length: u64,
     ) -> Result<Option<Vec<u8>>> {
-        within(patience(length), async {
-            let (store, start) = (self.store().await?, range.as_ref().map(|it| it.start));
-            let mut chunks = match store.get_opts(&path, GetOptions::new().with_range(range)).await
-            {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                // An object that is cut short is damaged, which no further try would change.
-                Err(_) if start.is_some() && Some(store.head(&path).await?.size) <= start => {
-                    return Ok(Some(Vec::new()));
-                }
-                found => found?.into_stream(),
+        let fetching = timeout(patience(length), self.fetch(&path, range.clone(), length));
+        let fetched = match fetching.await.context("it did not answer in time")? {
+            Ok(Some(found)) if found.len() as u64 == length => return Ok(Some(found)),
+            Err(error) if range.is_none() => return Err(error),
+            unexpected => unexpected,
+        };
+        let Range { start, end } = range.unwrap_or(0..length + 1);
+        let due = self.size_of(&path).await?.map(|size| size.min(end).saturating_sub(start));
+        let found = match fetched {
+            // It ends before the range, so it is damaged, which no further try would change.
+            Err(_) if due == Some(0) => Some(Vec::new()),
+            fetched => fetched?,
+        };
+        let got = found.as_ref().map(|bytes| (bytes.len() as u64).min(length + 1));
+        ensure!(got == due, "its reply for {path} does not fit its listing");
+        Ok(found)
+    }
+
+    /// None if there is no such object. Of a server's replies, only a listing shows whose it is.
+    async fn size_of(&self, path: &Path) -> Result<Option<u64>> {
+        let Kind::S3(_, lister) = self.kind.borrow().clone() else {
+            let head = async { Ok(self.store().await?.head(path).await) };
+            return match within(PATIENCE, head).await? {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => Ok(Some(found?.size)),
             };
-            let mut found = Vec::new();
-            while found.len() as u64 <= length
-                && let Some(chunk) = chunks.try_next().await?
-            {
-                found.extend_from_slice(&chunk);
-            }
-            Ok(Some(found))
-        })
-        .await
+        };
+        match list_prefix(&lister, path.as_ref()).await {
+            Err(error) if error.is::<NoSuchBucket>() => Ok(None),
+            listed => Ok(listed?.iter().find(|it| it.name.is_empty()).map(|it| it.bytes)),
+        }
+    }
+
+    /// It stops reading once it has more than `length`.
+    async fn fetch(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        length: u64,
+    ) -> Result<Option<Vec<u8>>> {
+        let options = GetOptions::new().with_range(range);
+        let mut chunks = match self.store().await?.get_opts(path, options).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.into_stream(),
+        };
+        let mut found = Vec::new();
+        while found.len() as u64 <= length
+            && let Some(chunk) = chunks.try_next().await?
+        {
+            found.extend_from_slice(&chunk);
+        }
+        Ok(Some(found))
     }
 
     /// One subfolder's parts. Number 0 is the folder itself, which may have parts of any rounds.

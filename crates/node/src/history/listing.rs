@@ -7,14 +7,14 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use object_store::aws::{AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpClient, HttpRequest, HttpRequestBody};
 use serde::Deserialize;
 use url::Url;
 
 pub struct Object {
-    /// Within the folder.
+    /// What follows the folder or prefix that was listed.
     pub name: String,
     pub bytes: u64,
     pub written_ms: u64,
@@ -51,9 +51,24 @@ pub struct S3Lister {
     pub credential: AwsCredential,
 }
 
+/// The store's own word that the bucket is not there. Some make it only at the first write.
+#[derive(Debug, thiserror::Error)]
+#[error("it has no such bucket")]
+pub struct NoSuchBucket;
+
+/// By the root element's name, so that a gateway's page is neither.
+#[derive(Deserialize)]
+#[serde(rename_all_fields = "PascalCase")]
+enum Reply {
+    ListBucketResult(Page),
+    Error { code: String },
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Page {
+    #[serde(default)]
+    is_truncated: bool,
     #[serde(default)]
     contents: Vec<Row>,
     next_continuation_token: Option<String>,
@@ -71,13 +86,13 @@ impl S3Lister {
     /// Also returns the `token` of the next page, if there is one.
     pub async fn page(
         &self,
-        folder: &str,
+        prefix: &str,
         token: Option<&str>,
     ) -> Result<(Vec<Object>, Option<String>)> {
-        let (mut url, prefix) = (self.bucket.clone(), format!("{folder}/"));
+        let mut url = self.bucket.clone();
         // XML cannot hold every character of a key.
         let query =
-            [("list-type", "2"), ("prefix", &prefix), ("delimiter", "/"), ("encoding-type", "url")];
+            [("list-type", "2"), ("prefix", prefix), ("delimiter", "/"), ("encoding-type", "url")];
         url.query_pairs_mut()
             .extend_pairs(query)
             .extend_pairs(token.map(|it| ("continuation-token", it)));
@@ -86,16 +101,20 @@ impl S3Lister {
         AwsAuthorizer::new(&self.credential, "s3", &self.region)
             .try_authorize(&mut request, None)?;
         let reply = self.client.execute(request).await?;
-        ensure!(reply.status().is_success(), "it answers a listing with {}", reply.status());
+        let status = reply.status();
         let body = reply.into_body().bytes().await?;
-        let page: Page =
-            quick_xml::de::from_reader(&body[..]).context("its listing is malformed")?;
+        let page = match quick_xml::de::from_reader(&body[..]) {
+            Ok(Reply::ListBucketResult(page)) if status.is_success() => page,
+            Ok(Reply::Error { code }) if code == "NoSuchBucket" => bail!(NoSuchBucket),
+            _ => bail!("it answers a listing with {status}, and no list"),
+        };
         let object = |Row { key, size, last_modified }| {
             let key = percent_encoding::percent_decode_str(&key).decode_utf8_lossy();
             let written_ms = last_modified.timestamp_millis().max(0) as u64;
-            Some(Object { name: key.strip_prefix(&prefix)?.into(), bytes: size, written_ms })
+            Some(Object { name: key.strip_prefix(prefix)?.into(), bytes: size, written_ms })
         };
         let next = page.next_continuation_token.filter(|token| !token.is_empty());
+        ensure!(next.is_some() || !page.is_truncated, "its listing is cut short");
         Ok((page.contents.into_iter().filter_map(object).collect(), next))
     }
 }

@@ -12,6 +12,8 @@ pub struct LedgerHeader {
     number: u64,
     /// A checkpoint that stays until the ledger has reached it, however many follow meanwhile.
     awaited: Option<u64>,
+    /// A checkpoint that stays while the object store gets it.
+    uploading: Option<u64>,
 }
 
 impl Database {
@@ -40,7 +42,19 @@ impl Database {
         checkpoints.filter(|number| *number <= oldest).max().unwrap_or(0)
     }
 
-    /// Parts that end before this round can be deleted, here and in the object store.
+    /// Returns that checkpoint's number, and keeps it until [`Self::release_base`].
+    pub fn hold_base(&self) -> u64 {
+        let base = self.base();
+        self.history().ledger_header.lock().uploading = Some(base);
+        base
+    }
+
+    pub fn release_base(&self) {
+        self.history().ledger_header.lock().uploading = None;
+    }
+
+    /// Parts that end before this round can be deleted here, and in an object store that has a
+    /// checkpoint in their place.
     pub fn deletable_before(&self) -> u64 {
         self.expired_before().min(self.base() + 1)
     }
@@ -59,6 +73,6 @@ impl Database {
         let oldest = self.final_snapshot().unwrap_or(known.number);
         // Until the ledger has been heard, that is the one which the last run kept.
         let base = complete.clone().filter(|it| *it <= oldest).max().or(complete.min());
-        base.into_iter().chain(known.awaited).collect()
+        base.into_iter().chain(known.awaited).chain(known.uploading).collect()
     }
 }

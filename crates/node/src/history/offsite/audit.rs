@@ -16,6 +16,7 @@ use crate::clock;
 use crate::history::bucket::{FOLDER_ROUNDS, Listed, MANIFEST_FILE};
 
 const BETWEEN_AUDITS: Duration = Duration::from_secs(24 * 3600);
+const AFTER_FAILED_CHECKPOINT: Duration = Duration::from_secs(300);
 /// With a limit on history's age, so that objects outlive it by little.
 const AUDITS_PER_LIMIT: u64 = 100;
 
@@ -35,6 +36,7 @@ pub struct Findings {
     first_folder: u64,
     /// Rounds that the store lacks and must once have had. A new disk knows of no part for them.
     pub gap: Option<Range<u64>>,
+    pub checkpoint: Option<super::checkpoints::Checked>,
 }
 
 /// Or a node that is restarted often would never get to the end.
@@ -127,6 +129,8 @@ impl Offsite {
     async fn audit(&self) -> Result<()> {
         self.require_own_store().await?;
         self.audit_volumes().await?;
+        // Without a checkpoint nothing is deleted, and the rest of the audit goes on.
+        let first_kept = self.store_checkpoint().await;
         // In this order, as parts are stored meanwhile.
         let mut first = Some(self.relied_on(0).await?);
         let mut unnested = self.bucket.list(0).await?;
@@ -140,7 +144,9 @@ impl Offsite {
             let is_due = |it: &mut Listed| it.part.rounds().start / FOLDER_ROUNDS <= number;
             listed.extend(std::iter::from_fn(|| unnested.pop_if(is_due)));
             self.compare(stored, &listed);
-            self.delete_expired(number, &listed).await?;
+            if let Ok(first) = first_kept {
+                self.delete_expired(number, &listed, first).await?;
+            }
         }
 
         self.findings.borrow_mut().has_settlement = false;
@@ -153,6 +159,10 @@ impl Offsite {
             let listed = self.bucket.list_volumes().await?;
             self.on_disk(|db| listed.into_iter().try_for_each(|it| db.discard_if_expired(it)))
                 .await?;
+        }
+        self.report("keeping a checkpoint", first_kept.as_ref().err());
+        if first_kept.is_err() {
+            gap = gap.min(AFTER_FAILED_CHECKPOINT);
         }
         self.findings.borrow_mut().next_audit = Some(Instant::now() + gap);
         Ok(())
@@ -189,11 +199,10 @@ impl Offsite {
         findings.damaged.extend(cut.into_iter().map(|it| it.part));
     }
 
-    /// `listed` is all that belongs to that subfolder.
-    async fn delete_expired(&self, number: u64, listed: &[Listed]) -> Result<()> {
+    /// `listed` is all that belongs to that subfolder. Round `first` and all later ones stay.
+    async fn delete_expired(&self, number: u64, listed: &[Listed], first: u64) -> Result<()> {
         let Some(keep_ms) = self.bucket.keep_ms() else { return Ok(()) };
-        let (first, limit_ms) =
-            (self.db.deletable_before(), clock::now().wall_ms.saturating_sub(keep_ms));
+        let limit_ms = clock::now().wall_ms.saturating_sub(keep_ms);
         // A new disk has only the head's clock to go by, so the object must be old too.
         let (expired, kept): (Vec<_>, Vec<_>) = (listed.iter().filter(|it| it.is_own))
             .partition(|it| it.written_ms <= limit_ms && it.part.rounds().end <= first);

@@ -1,6 +1,7 @@
 //! Moves history to and from the object store, on threads that the head never waits for.
 
 mod audit;
+mod checkpoints;
 mod marker;
 mod restore;
 mod volumes;

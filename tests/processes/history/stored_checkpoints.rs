@@ -1,0 +1,57 @@
+//! A store whose first parts have expired still pays outside owners.
+
+use std::fs;
+
+use headwater_format::{Asset, SecretKey};
+
+use super::*;
+
+async fn with_first_part_expired(pair: &mut Pair) {
+    let stored = stored_folder(&pair.net);
+    let has_first = || files_in(&stored, ".part").iter().any(|path| starts_at_1(path));
+    pair.trade_until(|pair| pair.has_first(0, ".part")).await;
+    pair.until(has_first).await;
+    pair.trade_until(|_| !has_first()).await;
+}
+
+#[tokio::test]
+async fn a_store_with_a_limit_on_age_pays_outside_owners_with_no_disk() {
+    let mut pair = Pair::start(|folder| store_in(folder) + "keep_days = 1e-8\n").await;
+    let owner = Address::owner_only(SecretKey::generate().public());
+    pair.net.pay(member(1), Output::new(777, owner)).await.unwrap();
+    with_first_part_expired(&mut pair).await;
+    let last = pair.net.client(member(0)).unwrap().latest_snapshot().await.unwrap();
+    let (stored, kept) = (stored_folder(&pair.net), pair.net.folder(member(1)));
+    // With the limit lifted, the node sends the ledger no header past `last`.
+    let file = pair.net.folder(member(0)).join("node.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("1e-8", "30")).unwrap();
+    pair.restart();
+    pair.net.wait_until_all_saving().await.unwrap();
+    pair.trade(200).await;
+    pair.trade_until(|_| newest_in(&stored, ".part") > last.number() + 100).await;
+    stores::exit_on(&pair.net, &last);
+    fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
+
+    let ledger = pair.net.ledger_client();
+    assert_eq!(ledger.balance_in(&owner, Asset::COIN).await.unwrap(), 0);
+    let from = format!("--archive {} --ledger {}", stored.display(), pair.net.plan().ledger_url());
+    run(&kept, &format!("claim --all --key fuel.key {from}"));
+    assert_eq!(ledger.balance_in(&owner, Asset::COIN).await.unwrap(), 777);
+}
+
+#[tokio::test]
+async fn a_stored_checkpoint_that_is_damaged_or_lost_is_stored_again() {
+    let mut pair = Pair::start(|folder| store_in(folder) + "keep_days = 1e-8\n").await;
+    with_first_part_expired(&mut pair).await;
+    let folder = stored_folder(&pair.net).join("checkpoints");
+    let first_pieces = || files_in(&folder, ".piece-000000");
+    let is_sound = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| bytes[0] != 0);
+    let spoil = |path: &PathBuf| fs::write(path, vec![0; fs::read(path)?.len()]);
+    let remove = |path: &PathBuf| fs::remove_file(path);
+    for harm in [spoil, remove] {
+        pair.net.member(member(0)).kill();
+        first_pieces().iter().try_for_each(harm).unwrap();
+        pair.net.member(member(0)).start().unwrap();
+        pair.until(|| first_pieces().iter().any(is_sound)).await;
+    }
+}
