@@ -1543,6 +1543,9 @@ components:
         may_have_lost_records:
           type: boolean
           description: The log's end was broken at a start, and no later round has been certified.
+        are_figures_old:
+          type: boolean
+          description: These figures are from an earlier call, and the last of `troubles` says why.
     DiskSpace:
       type: object
       required: [free_bytes, total_bytes]

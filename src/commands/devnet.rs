@@ -82,7 +82,7 @@ async fn host(args: &Args, folder: &Path, out: Output) -> Result<()> {
         let spare = |&(id, _)| Entry { amount: SPARE_FUNDS, address: devnet.address(id), asset };
         devnet.ledger_admin()?.faucet(&deposits.iter().map(spare).collect::<Vec<_>>()).await?;
     }
-    devnet.ledger_admin()?.set_block_ms(args.block_ms).await?;
+    devnet.change_pace(args.block_ms).await?;
     let desks = devnet.plan().members().map(|member| set_up_wallet(&devnet, member));
     let desks = desks.collect::<Result<Vec<_>>>()?;
     out.result(&describe(&devnet, &desks), instructions(&devnet, desks[0])?);

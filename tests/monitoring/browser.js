@@ -14,7 +14,11 @@ import { chromium } from "playwright-core";
 export const PHONE = { viewport: { width: 360, height: 740 } };
 export const DESK = { viewport: { width: 1100, height: 600 } };
 
-export const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+export const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM,
+  // People's browsers keep pages for Back.
+  ignoreDefaultArgs: ["--disable-back-forward-cache"],
+});
 after(() => browser.close());
 
 /** Gives a function that runs a command as that member's operator. */

@@ -32,9 +32,8 @@ test("the page lists 400 heads, and moves the troubled ones to the top", async (
   process.kill(dead.pid, "SIGKILL");
   await sees(page, "#headline", "398 of 400 heads are saving");
   assert.equal(await page.locator(":focus").innerText(), "Pool 0");
-  const cells = (row) => page.locator(`tbody tr:nth-child(${row}) td`).allTextContents();
-  assert.deepEqual((await cells(1)).slice(0, 3), [MARKUP, "stalled", "member 1"]);
-  assert.deepEqual((await cells(2)).slice(0, 2), ["Gone", "no status"]);
+  await sees(page, "tbody tr:nth-child(1)", new RegExp(`^${MARKUP}\\s*stalled\\s*member 1`));
+  await sees(page, "tbody tr:nth-child(2)", /^Gone\s*no status/);
   await looksWhole(page, "all");
 });
 
@@ -51,6 +50,24 @@ test("each row opens its details, also on a phone", async (context) => {
   await page.getByRole("link", { name: "Gone" }).click();
   await sees(page, "#headline", "No status");
   await sees(page, "#explanation", "Gone: no answer from");
+});
+
+test("Back does not undo forgetting the token", async (context) => {
+  const page = await open(context, await serveOverview(context, pools.slice(0, 2)));
+  await sees(page, "#headline", "2 of 2 heads are saving");
+  await page.evaluate("globalThis.isKept = true");
+  await page.getByRole("link", { name: "Pool 0" }).click();
+  await sees(page, "#identity", "Pool 0");
+  await page.locator("#sign-out").click();
+  // Playwright loses track of a page that the browser kept, so this asks Chromium itself.
+  const chromium = await page.context().newCDPSession(page);
+  const ask = async (expression) =>
+    (await chromium.send("Runtime.evaluate", { expression }).catch(() => null))?.result.value;
+  await ask("history.back()");
+  while ((await ask("location.search + location.pathname + document.readyState")) !== "/complete");
+  assert.equal(await ask("document.querySelector('#sign-in').hidden"), false);
+  assert.doesNotMatch(await ask("document.body.textContent"), /Pool/);
+  context.diagnostic(`the browser kept the page: ${await ask("globalThis.isKept")}`);
 });
 
 test("long names leave the notes in view, and a silent node's URL is named", async (context) => {
@@ -77,9 +94,8 @@ test("long names leave the notes in view, and a silent node's URL is named", asy
 test("the command prints the same, and names a mistake in the list", async (context) => {
   const lines = (await headwater("overview", listHeads(context, heads))).trimEnd().split("\n");
   assert.equal(lines.length, HEADS + 1);
-  // On a busy machine, the sound node may rightly say that it could not measure its disk in time.
-  const timely = lines.filter((line) => !/^Pool \d+ +saving +\d+ +history is failing$/.test(line));
-  assert.match(timely[1], /Pool<\/b> +stalled +member 1 +\d+ +\d+ GiB/);
+  assert.match(lines[1], /Pool<\/b> +stalled +member 1 +\d+ +(\d+ GiB|.*its figures are old)/);
+  assert.doesNotMatch(lines.join("\n"), /history is failing/);
   const mistaken = [pools[0], ["Lost", { ...sound, token_file: "none" }]];
   await assert.rejects(headwater("overview", listHeads(context, mistaken)), /`heads\[1\]`.*none/);
 });

@@ -84,6 +84,9 @@ pub struct HistoryStatus {
     /// The log's end was broken at a start, and no later round has been certified.
     #[serde(default)]
     pub may_have_lost_records: bool,
+    /// These are from an earlier call, and the last of `troubles` says why.
+    #[serde(default)]
+    pub are_figures_old: bool,
 }
 
 impl HistoryStatus {

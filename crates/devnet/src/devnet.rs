@@ -102,6 +102,25 @@ impl Devnet {
         Ok(())
     }
 
+    /// A lease goes by the pace of the block that renewed it, and would lapse before the first slow
+    /// block. So that block is made at once.
+    pub async fn change_pace(&self, block_ms: u64) -> Result<()> {
+        let admin = self.ledger_admin()?;
+        admin.set_block_ms(block_ms).await?;
+        admin.mine(1).await?;
+        let height = self.ledger_client().info().await?.tip.height;
+        for (&id, process) in &self.members {
+            let client = self.machine_client(id)?;
+            let has_seen_it = || async {
+                let ledger = client.status().await?.member.ledger;
+                ensure!(ledger.is_some_and(|it| it.height >= height), "it lacks block {height}");
+                Ok(())
+            };
+            wait_for(Some(process), has_seen_it).await?;
+        }
+        self.wait_until_all_saving().await
+    }
+
     pub async fn wait_until_saving(&self, id: MemberId) -> Result<()> {
         self.wait_until_machine_saves(id.machine(0)).await
     }

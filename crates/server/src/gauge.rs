@@ -51,7 +51,7 @@ impl Gauge {
             Some((disk, Err(error))) => (disk, error.to_string()),
             None => (None, "the disk does not answer".to_owned()),
         };
-        let mut kept = last.clone();
+        let mut kept = HistoryStatus { are_figures_old: true, ..last.clone() };
         kept.troubles.push(format!("these figures are old, as {why}"));
         (disk, kept)
     }

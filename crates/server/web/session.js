@@ -46,11 +46,16 @@ function withStorage(use) {
   }
 }
 
-function signOut(error = "") {
+/** Leaves the page with no token, and none of what it showed. */
+function stopWatching(error = "") {
   currentWatch++;
   answeredAt = null;
-  withStorage((storage) => storage.removeItem(TOKEN_KEY));
   showSignIn(error);
+}
+
+function signOut(error = "") {
+  withStorage((storage) => storage.removeItem(TOKEN_KEY));
+  stopWatching(error);
 }
 
 async function poll(token) {
@@ -118,5 +123,8 @@ export function watch(which) {
   });
   find("#sign-out").addEventListener("click", () => signOut());
   addEventListener("hashchange", start);
+  // Back revives a page as it was left, although a later page may have forgotten the token.
+  addEventListener("pagehide", () => stopWatching());
+  addEventListener("pageshow", ({ persisted }) => persisted && start());
   start();
 }

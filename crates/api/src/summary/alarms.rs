@@ -39,6 +39,10 @@ impl NodeStatus {
                           Keep a reserve on it for each, and end one of them.";
             add(Tone::Bad, "the fuel key is shared", advice);
         }
+        let (troubles, why_old) = match troubles.split_last() {
+            Some((last, others)) if self.history.are_figures_old => (others, Some(last)),
+            _ => (&troubles[..], None),
+        };
         if !troubles.is_empty() {
             add(Tone::Bad, "history is failing", &format!("History: {}.", troubles.join("; ")));
         }
@@ -51,6 +55,9 @@ impl NodeStatus {
         }
         if let Some(advice) = self.history.possible_loss().filter(|_| !self.has_paid()) {
             add(Tone::Warn, "its last records may be lost", advice);
+        }
+        if let Some(why) = why_old {
+            add(Tone::Warn, "its figures are old", &format!("History: {why}."));
         }
         if group.is_some_and(|group| group.is_tower_out) {
             let advice = "The watchtower is not answering, or is not ready.";

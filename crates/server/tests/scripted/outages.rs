@@ -52,6 +52,8 @@ async fn a_hung_disk_takes_one_thread_however_often_the_status_is_asked() {
     for status in statuses {
         let status = status.unwrap();
         assert!(status.disk.is_none() && status.history.troubles[0].contains("does not answer"));
+        let is_raised = |brief| status.alarms().iter().any(|alarm| alarm.brief == brief);
+        assert!(is_raised("its figures are old") && !is_raised("history is failing"));
     }
 }
 

@@ -133,6 +133,7 @@ impl Database {
         });
         let will_fill = full_in_ms.is_finite() && !is_bounded;
         Ok(HistoryStatus {
+            are_figures_old: false,
             since_ms,
             written_through: self.written_through(),
             missing_snapshots,
