@@ -1,25 +1,27 @@
 //! What spares a start from replaying the whole journal: a snapshot of the ledger's memory, and
 //! tables of what has left it. The journal stays the record, so damage here costs only time.
 
-use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_files::{Draft, Readers, Replaces, create_folder};
 use headwater_format::encode;
-use headwater_ledger::{Archive, Config, Ledger, Rows, Shelf};
-use headwater_table::Table;
+use headwater_ledger::{Archive, Config, Ledger, Rows};
 use tokio::sync::watch;
 
 use crate::ServerOptions;
 use crate::journal::HEADER_BYTES;
 use crate::record::Replayed;
+use crate::tables::{Tables, is_from_the_disk, look_up};
 
-const FOLDER: &str = "headwater-cache";
+pub(crate) const FOLDER: &str = "headwater-cache";
+/// Endings of that folder's name, while it is set aside.
+const DAMAGED: &str = "damaged";
+const HALF_DONE: &str = "half-done";
 const SNAPSHOT_FILE: &str = "snapshot";
 /// Keys the snapshot's checksum. Change it in a release that encodes the ledger's memory or rows otherwise.
 const LAYOUT: &str = "headwater ledger cache 2";
@@ -31,7 +33,7 @@ const PRINT_BYTES: u64 = 64 << 10;
     "it is damaged, or is older than the folder {FOLDER} beside it, or another ledger's; restore \
      it from a copy, or remove that folder to go on from the journal as it is"
 )]
-struct OtherJournal;
+pub(crate) struct OtherJournal;
 
 /// What a snapshot holds besides the ledger.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -40,46 +42,6 @@ pub(crate) struct Preface {
     pub position: u64,
     pub launched_with: Config,
     pub leases_ms: u64,
-}
-
-struct Tables {
-    blocks: Table,
-    index: Table,
-    errors: watch::Sender<Option<String>>,
-}
-
-impl Tables {
-    fn of(&self, shelf: Shelf) -> &Table {
-        match shelf {
-            Shelf::Blocks => &self.blocks,
-            Shelf::Index => &self.index,
-        }
-    }
-
-    fn or_report<T>(&self, read: io::Result<T>) -> Option<T> {
-        read.map_err(|error| self.errors.send_replace(Some(format!("{FOLDER}: {error}")))).ok()
-    }
-}
-
-impl fmt::Debug for Tables {
-    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str(FOLDER)
-    }
-}
-
-impl Archive for Tables {
-    fn get(&self, shelf: Shelf, key: &[u8]) -> Option<Vec<u8>> {
-        self.or_report(self.of(shelf).get(key))?
-    }
-
-    fn scan(
-        &self,
-        shelf: Shelf,
-        keys: RangeInclusive<&[u8]>,
-        visit: &mut dyn FnMut(&[u8]) -> bool,
-    ) {
-        self.or_report(self.of(shelf).scan(keys, |_, value| visit(value)));
-    }
 }
 
 pub(crate) struct Cache {
@@ -105,21 +67,43 @@ impl Cache {
         if !self.folder.try_exists()? {
             return Ok(None);
         }
-        let error = match self.read_snapshot() {
+        // One error from the disk may pass. A second counts as damage.
+        let read = self.read_snapshot().or_else(|error| match refusal_in(&error) {
+            Some(_) => self.read_snapshot(),
+            None => Err(error),
+        });
+        let error = match read {
             Ok(replayed) => return Ok(Some(replayed)),
-            Err(error) if error.is::<OtherJournal>() => return Err(error),
             Err(error) => error,
         };
+        if error.is::<OtherJournal>() || refusal_in(&error).is_some_and(|it| !is_from_the_disk(it))
+        {
+            return Err(error);
+        }
         tracing::warn!("{} is made again from the journal: {error:#}", self.folder.display());
         self.tables = None;
         self.errors.send_replace(None);
-        // First, or a crash could leave it beside half of its tables.
-        let snapshot = self.folder.join(SNAPSHOT_FILE);
-        if snapshot.try_exists()? {
-            headwater_files::remove(&snapshot)?;
-        }
-        fs::remove_dir_all(&self.folder)?;
+        // If an earlier one is still aside, this one is only what a replay left half done.
+        let is_half_done = self.folder.with_extension(DAMAGED).try_exists()?;
+        let ending = if is_half_done { HALF_DONE } else { DAMAGED };
+        self.remove_aside(ending)?;
+        fs::rename(&self.folder, self.folder.with_extension(ending))?;
         Ok(None)
+    }
+
+    /// Call it once the journal has proved whole. Until then a damaged cache may have the only copy
+    /// of some blocks.
+    pub fn remove_replaced(&self) -> io::Result<()> {
+        [HALF_DONE, DAMAGED].into_iter().try_for_each(|ending| self.remove_aside(ending))
+    }
+
+    fn remove_aside(&self, ending: &str) -> io::Result<()> {
+        let aside = self.folder.with_extension(ending);
+        if aside.try_exists()? { fs::remove_dir_all(aside) } else { Ok(()) }
+    }
+
+    pub fn check_workers(&self) {
+        self.tables.iter().for_each(|tables| tables.check_workers());
     }
 
     fn read_snapshot(&mut self) -> Result<Replayed> {
@@ -128,8 +112,10 @@ impl Cache {
         ensure!(checksum(&[rest]) == *sum, "its snapshot is damaged, or of another release");
         let Preface { position, launched_with, leases_ms } = Preface::deserialize(&mut rest)?;
         let print = <[u8; 32]>::deserialize(&mut rest)?;
-        ensure!(self.print_of_journal(position).is_ok_and(|it| it == print), OtherJournal);
-        let ledger = Ledger::from_snapshot(rest, self.tables()?);
+        ensure!(self.journal.metadata()?.len() >= position, OtherJournal);
+        ensure!(self.print_of_journal(position)? == print, OtherJournal);
+        let tables = self.tables()?;
+        let ledger = look_up(|| Ledger::from_snapshot(rest, tables))?;
         let ledger = ledger.context("its snapshot does not fit its tables")?;
         (self.position, self.snapshot_bytes) = (position, file.len() as u64);
         Ok(Replayed { ledger, launched_with, leases_ms })
@@ -150,16 +136,14 @@ impl Cache {
             return Ok(tables.clone());
         }
         create_folder(&self.folder, Readers::Anyone)?;
-        let blocks = Table::open(&self.folder.join("tables"), "blocks")?;
-        let tables =
-            Tables { index: blocks.sibling("index")?, blocks, errors: self.errors.clone() };
+        let tables = Tables::open(&self.folder.join("tables"), self.errors.clone())?;
         Ok(self.tables.insert(Arc::new(tables)).clone())
     }
 
     /// Durably.
     pub fn store(&mut self, rows: Rows) -> Result<Arc<dyn Archive>> {
         let tables = self.tables()?;
-        rows.into_iter().try_for_each(|(shelf, rows)| tables.of(shelf).ingest(rows))?;
+        tables.store(rows)?;
         Ok(tables)
     }
 
@@ -181,6 +165,13 @@ impl Cache {
     pub fn is_due(&self, journal_bytes: u64, least_bytes: u64) -> bool {
         journal_bytes - self.position >= least_bytes.max(self.snapshot_bytes / 8)
     }
+}
+
+/// The system's error, unless it only says that a file is missing or of another kind.
+fn refusal_in(error: &anyhow::Error) -> Option<&io::Error> {
+    use io::ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    let error = error.downcast_ref::<io::Error>().filter(|it| it.raw_os_error().is_some());
+    error.filter(|it| !matches!(it.kind(), NotFound | NotADirectory | IsADirectory))
 }
 
 fn checksum(pieces: &[&[u8]]) -> [u8; 32] {

@@ -25,6 +25,7 @@ mod service;
 mod shared_fuel;
 mod stamp;
 mod start;
+mod tables;
 mod threads;
 mod tries;
 mod wire;

@@ -60,7 +60,9 @@ impl From<Failure> for Problem {
         match failure {
             Failure::Refused(_) => bad_request(failure),
             Failure::Busy(_) => Self(StatusCode::TOO_MANY_REQUESTS, failure.to_string()),
-            Failure::Disk(_) => Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string()),
+            Failure::Disk(_) | Failure::Unread(_) => {
+                Self(StatusCode::SERVICE_UNAVAILABLE, failure.to_string())
+            }
         }
     }
 }

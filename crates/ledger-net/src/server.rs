@@ -20,7 +20,7 @@ use crate::{Info, RandomRollbacks, routes};
 /// Several for each of thousands of subscribers.
 pub(crate) const MAX_CONNECTIONS: u16 = 30_000;
 /// Open files that are not connections.
-const OTHER_FILES: u64 = 64;
+const OTHER_FILES: u64 = 64 + headwater_table::OPEN_FILES as u64;
 const SNAPSHOT_PAUSE: Duration = Duration::from_millis(250);
 const FAILED_SNAPSHOT_PAUSE: Duration = Duration::from_secs(60);
 pub const DEFAULT_OFFERS_PER_S: NonZeroU32 = NonZeroU32::new(10_000).unwrap();

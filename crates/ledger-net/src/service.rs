@@ -24,6 +24,7 @@ use crate::journal::Journal;
 use crate::leases::{Leases, lease_ms};
 use crate::record::{Record, Replayed};
 use crate::start::restore;
+use crate::tables::look_up;
 use crate::wire::MAX_WAIT_MS;
 use crate::{ConfigChange, Info, RolledBack, ServerOptions, now};
 
@@ -39,6 +40,9 @@ pub(crate) enum Failure {
     Busy(String),
     #[error("the ledger has stopped, as it cannot use its disk: {0}")]
     Disk(String),
+    /// The ledger goes on, and the caller may try again.
+    #[error("the ledger could not read its disk just now: {0}")]
+    Unread(std::io::Error),
 }
 
 struct Durable {
@@ -60,7 +64,7 @@ pub(crate) struct Service {
     cache: Mutex<Cache>,
     durable: RwLock<Durable>,
     tip: watch::Sender<Hash>,
-    /// Set once memory may be ahead of the disk, or a read has failed. Nothing is served from then on.
+    /// Set once memory may be ahead of the disk, or the cache is damaged. Nothing is served from then on.
     disk_error: watch::Sender<Option<String>>,
     slowest_block_ms: AtomicU64,
     leases: Leases,
@@ -102,7 +106,7 @@ impl Service {
 
     pub fn read<T>(&self, query: impl FnOnce(&Ledger) -> T) -> Result<T, Failure> {
         let durable = self.durable.read();
-        let answer = query(&durable.ledger);
+        let answer = look_up(|| query(&durable.ledger)).map_err(Failure::Unread)?;
         self.check_disk().map(|()| answer)
     }
 
@@ -110,6 +114,7 @@ impl Service {
     /// added to it. The ledger is not locked while the cache is written.
     pub fn snapshot_if_due(&self) -> anyhow::Result<()> {
         let mut cache = self.cache.lock();
+        cache.check_workers();
         if !cache.is_due(self.durable.read().journal.len(), self.snapshot_bytes) {
             return Ok(());
         }
@@ -137,7 +142,8 @@ impl Service {
             self.record_time()?;
         }
         let durable = self.durable.read();
-        let (view, now) = (durable.ledger.view(query), now());
+        let view = look_up(|| durable.ledger.view(query)).map_err(Failure::Unread)?;
+        let now = now();
         self.check_disk()?;
         if durable.tip_made.is_some() && view.phase() == Some(&Phase::Open) {
             self.leases.give(query.head, view.block_ms);
@@ -184,7 +190,8 @@ impl Service {
         let Durable { ledger, journal, .. } = &mut *self.durable.write();
         self.check_disk()?;
         let turned_away_fee = ledger.turned_away_fee();
-        let outcome = ledger.check_tag(&verified).and_then(|()| ledger.admit(verified));
+        let is_unused = look_up(|| ledger.check_tag(&verified)).map_err(Failure::Unread)?;
+        let outcome = is_unused.and_then(|()| ledger.admit(verified));
         self.check_disk()?;
         if outcome == Ok(Offered::Queued) || ledger.turned_away_fee() != turned_away_fee {
             self.or_stop(journal.append(&record))?;

@@ -5,9 +5,10 @@ use headwater_format::{LedgerId, decode, encode};
 use headwater_ledger::Ledger;
 
 use crate::ServerOptions;
-use crate::cache::{Cache, Preface};
+use crate::cache::{Cache, OtherJournal, Preface};
 use crate::journal::Journal;
 use crate::record::{Record, Replayed};
+use crate::tables::look_up;
 
 /// A long replay takes snapshots this many times less often. They bound its memory, and let it resume.
 const REPLAY_STRETCH: u64 = 8;
@@ -22,16 +23,21 @@ pub(crate) fn restore(options: &ServerOptions, cache: &mut Cache) -> Result<(Rep
     }
     let mut journal = Journal::lock(&path)?;
     let mut replayed = cache.load()?;
+    let ahead = look_up(|| replayed.as_ref()?.ledger.archived_ahead())?;
+    let has_caught_up = |ledger: &Ledger| ahead.is_none_or(|block| ledger.has_final(block));
     journal.replay(cache.position, |record, synced| {
         let Some(replayed) = &mut replayed else {
             return Replayed::new(decode(record)?).map(|first| replayed = Some(first));
         };
         replayed.apply(decode(record)?)?;
         let stretch = options.snapshot_bytes.saturating_mul(REPLAY_STRETCH);
-        let due = synced.filter(|position| cache.is_due(*position, stretch));
+        // A snapshot would write over the rows that show the journal to be another.
+        let due = synced.filter(|at| cache.is_due(*at, stretch) && has_caught_up(&replayed.ledger));
         due.map_or(Ok(()), |position| take_snapshot(replayed, position, cache))
     })?;
     let mut replayed = replayed.context("it has no records")?;
+    ensure!(look_up(|| has_caught_up(&replayed.ledger))?, OtherJournal);
+    cache.remove_replaced()?;
     replayed.note_leases();
     let id = replayed.ledger.id();
     ensure!(options.id.is_none_or(|wanted| wanted == id), "it holds another ledger, {id}");

@@ -535,6 +535,59 @@ async fn a_journal_that_is_older_than_its_cache_is_refused() {
     assert!(refusal_to_start(options).await.contains("older than the folder headwater-cache"));
 }
 
+/// Returns what puts the files under `path` back as they are now, with none of the later ones.
+fn backup_of(path: std::path::PathBuf) -> impl FnOnce() {
+    let files = if path.is_dir() { files_under(&path) } else { vec![path.clone()] };
+    let kept: Vec<_> = files.into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect();
+    move || {
+        let _ = fs::remove_dir_all(path);
+        for (bytes, file) in kept {
+            fs::create_dir_all(file.parent().unwrap()).unwrap();
+            fs::write(file, bytes).unwrap();
+        }
+    }
+}
+
+/// Returns all blocks, once the cache has 30 more.
+async fn grow(options: &ServerOptions) -> Vec<Block> {
+    let ledger = start(options.clone()).await;
+    ledger.admin.mine(30).await.unwrap();
+    let blocks = ledger.client.blocks(0).await.unwrap();
+    ledger.stop().await;
+    start(options.clone()).await.stop().await;
+    blocks
+}
+
+#[tokio::test]
+async fn a_table_of_blocks_that_is_older_than_the_snapshot_or_lost_is_made_again() {
+    let folder = TempDir::new().unwrap();
+    let (options, ledger, _) = snapshotted(&folder).await;
+    ledger.stop().await;
+    let table = folder.path().join("headwater-cache/tables/keyspaces/1");
+    let put_back = backup_of(table.clone());
+    let blocks = grow(&options).await;
+    put_back();
+    let ledger = start(options.clone()).await;
+    assert_eq!(ledger.client.blocks(0).await.unwrap(), blocks);
+    ledger.stop().await;
+    fs::remove_file(table.join("current")).unwrap();
+    assert_eq!(start(options).await.client.blocks(0).await.unwrap(), blocks);
+    assert!(!folder.path().join("headwater-cache.damaged").exists());
+}
+
+#[tokio::test]
+async fn tables_that_are_newer_than_the_journal_and_the_snapshot_are_refused() {
+    let folder = TempDir::new().unwrap();
+    let (options, ledger, _) = snapshotted(&folder).await;
+    ledger.stop().await;
+    let old = [journal(&folder), folder.path().join("headwater-cache/snapshot")].map(backup_of);
+    grow(&options).await;
+    old.into_iter().for_each(|put_back| put_back());
+    for _ in 0..2 {
+        assert!(refusal_to_start(options.clone()).await.contains("older than the folder"));
+    }
+}
+
 /// Its lease is five of the blocks that it knows, and would end long before the next one.
 #[tokio::test]
 async fn a_follower_hears_of_a_longer_block_time_while_its_lease_lasts() {

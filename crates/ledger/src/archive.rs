@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{
-    DepositId, EventKind, Hash, HeadId, Operation, PublicKey, TransferId, decode, encode,
+    BlockRef, DepositId, EventKind, Hash, HeadId, Operation, PublicKey, TransferId, decode, encode,
 };
 
 use crate::state::{Change, DepositRecord, EventKey};
@@ -20,6 +20,8 @@ pub trait Archive: Debug + Send + Sync {
     fn get(&self, shelf: Shelf, key: &[u8]) -> Option<Vec<u8>>;
     /// Visits values in the order of their keys, until `visit` returns false.
     fn scan(&self, shelf: Shelf, keys: RangeInclusive<&[u8]>, visit: &mut dyn FnMut(&[u8]) -> bool);
+    /// A row that it was given was not found. Unless that read failed, it is damaged.
+    fn report_missing(&self);
 }
 
 /// Blocks are large and come in order. Apart from the index, they need never be sorted again.
@@ -77,6 +79,15 @@ fn decoded<T: BorshDeserialize>(value: &[u8]) -> T {
 impl Retired {
     pub fn get<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
         self.archive.as_ref()?.get(key.shelf(), &key.bytes()).map(|value| decoded(&value))
+    }
+
+    /// For a row that must be there.
+    fn require<T: BorshDeserialize>(&self, key: Key) -> Option<T> {
+        let found = self.get(key);
+        if found.is_none() {
+            self.archive.as_ref()?.report_missing();
+        }
+        found
     }
 
     fn scan<T: BorshDeserialize>(&self, first: Key, last: Key, mut visit: impl FnMut(T) -> bool) {
@@ -204,14 +215,37 @@ impl Ledger {
         ledger.state.rebuild_indexes();
         ledger.fees = ledger.count_fees();
         let first = &ledger.blocks[0];
-        let has_parent = |height| ledger.block_hash(height) == Some(first.parent);
-        first.height.checked_sub(1).is_none_or(has_parent).then_some(ledger)
+        let on_both_shelves = |height| {
+            ledger
+                .block_hash(height)
+                .filter(|it| Some(*it) == ledger.block(height).map(|it| it.hash))
+        };
+        let spans =
+            |last| on_both_shelves(0).is_some() && on_both_shelves(last) == Some(first.parent);
+        first.height.checked_sub(1).is_none_or(spans).then_some(ledger)
+    }
+
+    /// The newest block that the archive has beyond those that have left memory. A crash before a
+    /// snapshot leaves some. So does a copy of a running ledger's folder, whose journal may lack them.
+    pub fn archived_ahead(&self) -> Option<BlockRef> {
+        let at = |height| {
+            let block = || self.retired.get::<Block>(Key::Block(height)).map(|block| block.hash);
+            Some(BlockRef {
+                height,
+                hash: self.retired.get(Key::BlockHash(height)).or_else(block)?,
+            })
+        };
+        (self.retired.blocks..).map_while(at).last()
+    }
+
+    pub fn has_final(&self, BlockRef { height, hash }: BlockRef) -> bool {
+        height <= self.last_final().height && self.block_hash(height) == Some(hash)
     }
 
     pub fn block(&self, height: u64) -> Option<Arc<Block>> {
         match height.checked_sub(self.retired.blocks) {
             Some(at) => self.blocks.get(usize::try_from(at).ok()?).cloned(),
-            None => self.retired.get(Key::Block(height)),
+            None => self.retired.require(Key::Block(height)),
         }
     }
 
@@ -221,7 +255,7 @@ impl Ledger {
 
     pub(crate) fn block_hash(&self, height: u64) -> Option<Hash> {
         if height < self.retired.blocks {
-            return self.retired.get(Key::BlockHash(height));
+            return self.retired.require(Key::BlockHash(height));
         }
         self.block(height).map(|block| block.hash)
     }

@@ -20,6 +20,8 @@ const LOG_BYTES: u64 = 64 << 20;
 const SHORT_LOG_BYTES: u64 = 2 << 20;
 /// The first only flushes. With just one more, it spins for as long as that one compacts.
 const WORKERS: usize = 4;
+/// Those that the store keeps open for reading. A process must leave room for them.
+pub const OPEN_FILES: usize = 64;
 const FLUSH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A note of damage that a start would not come across, as in a filter.
@@ -81,7 +83,8 @@ impl Table {
         move_strays(folder).map_err(classified)?;
         check_manifests(&folder.join("keyspaces")).map_err(classified)?;
         let _opening = Opening::of(folder);
-        let builder = Database::builder(folder).cache_size(CACHE_BYTES);
+        let builder =
+            Database::builder(folder).cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_FILES));
         builder.max_journaling_size(LOG_BYTES).worker_threads(WORKERS).open().map_err(classified)
     }
 
@@ -135,10 +138,20 @@ impl Table {
         Ok(Self { table: database.keyspace(name, options).map_err(classified)?, database, folder })
     }
 
+    /// The folder then never opens again.
+    pub fn note_damage(&self, what: &str) {
+        let _ = fs::write(self.folder.join(DAMAGE_FILE), what);
+    }
+
+    /// Fails, as damage, once the store's own merging has. It never resumes.
+    pub fn check_workers(&self) -> io::Result<()> {
+        self.database.persist(PersistMode::Buffer).map_err(|error| self.noted(error))
+    }
+
     fn noted(&self, error: fjall::Error) -> io::Error {
         let error = classified(error);
         if error.kind() == ErrorKind::InvalidData {
-            let _ = fs::write(self.folder.join(DAMAGE_FILE), error.to_string());
+            self.note_damage(&error.to_string());
         }
         error
     }
@@ -185,8 +198,8 @@ fn classified(error: impl Error + Send + Sync + 'static) -> io::Error {
     let is_damage = |kind| {
         matches!(kind, ErrorKind::NotFound | ErrorKind::AlreadyExists | ErrorKind::InvalidInput)
     };
-    match system.find(|it| it.raw_os_error().is_some() && !is_damage(it.kind())) {
-        Some(refusal) => io::Error::new(refusal.kind(), refusal.to_string()),
+    match system.find_map(|it| it.raw_os_error().filter(|_| !is_damage(it.kind()))) {
+        Some(refusal) => io::Error::from_raw_os_error(refusal),
         None => io::Error::new(ErrorKind::InvalidData, error),
     }
 }

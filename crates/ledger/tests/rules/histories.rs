@@ -159,6 +159,10 @@ impl Archive for Shelves {
         let keys = keys.start().to_vec()..=keys.end().to_vec();
         self.0.lock().unwrap().entry(shelf).or_default().range(keys).all(|(_, it)| visit(it));
     }
+
+    fn report_missing(&self) {
+        panic!("the ledger misses a row that it never stored");
+    }
 }
 
 proptest! {
