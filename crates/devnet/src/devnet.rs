@@ -107,8 +107,7 @@ impl Devnet {
     pub async fn change_pace(&self, block_ms: u64) -> Result<()> {
         let admin = self.ledger_admin()?;
         admin.set_block_ms(block_ms).await?;
-        admin.mine(1).await?;
-        let height = self.ledger_client().info().await?.tip.height;
+        let height = admin.mine(1).await?.height;
         for (&id, process) in &self.members {
             let client = self.machine_client(id)?;
             let has_seen_it = || async {

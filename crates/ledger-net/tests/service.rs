@@ -580,7 +580,7 @@ async fn tables_that_are_newer_than_the_journal_and_the_snapshot_are_refused() {
     let folder = TempDir::new().unwrap();
     let (options, ledger, _) = snapshotted(&folder).await;
     ledger.stop().await;
-    let old = [journal(&folder), folder.path().join("headwater-cache/snapshot")].map(backup_of);
+    let old = ["journal", "headwater-cache/snapshot"].map(|it| backup_of(folder.path().join(it)));
     grow(&options).await;
     old.into_iter().for_each(|put_back| put_back());
     for _ in 0..2 {

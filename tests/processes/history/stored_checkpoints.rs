@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use headwater_format::{Asset, SecretKey};
+use headwater_format::SecretKey;
 
 use super::*;
 
@@ -32,11 +32,11 @@ async fn a_store_with_a_limit_on_age_pays_outside_owners_with_no_disk() {
     stores::exit_on(&pair.net, &last);
     fs::remove_dir_all(pair.net.data_folder(member(0))).unwrap();
 
-    let ledger = pair.net.ledger_client();
-    assert_eq!(ledger.balance_in(&owner, Asset::COIN).await.unwrap(), 0);
-    let from = format!("--archive {} --ledger {}", stored.display(), pair.net.plan().ledger_url());
-    run(&kept, &format!("claim --all --key fuel.key {from}"));
-    assert_eq!(ledger.balance_in(&owner, Asset::COIN).await.unwrap(), 777);
+    let ledger = format!("--ledger {}", pair.net.plan().ledger_url());
+    let paid = || run(&kept, &format!("balance --on-ledger {owner} {ledger}"))["amount"].clone();
+    assert_eq!(paid(), "0");
+    run(&kept, &format!("claim --all --key fuel.key --archive {} {ledger}", stored.display()));
+    assert_eq!(paid(), "777");
 }
 
 #[tokio::test]
