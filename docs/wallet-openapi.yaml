@@ -723,7 +723,7 @@ components:
         instance: { type: string, description: "New at every start. Of two standbys, the lower takes over." }
         term: { $ref: "#/components/schemas/Count", description: "Rises at each take-over. Of two partners that pay, the lower gives way." }
         book: { type: [string, "null"], description: The account whose book has this wallet's ids. }
-        ledger_height: { type: [integer, "null"], description: "The main ledger's height, for `valid_until`." }
+        ledger_height: { type: [integer, "null"], description: "The main ledger's final height, for `valid_until`. Null while neither the ledger nor the firm's own member gives it." }
         member: { type: [string, "null"], description: The URL of the member in use. }
         condition: { enum: [recovering, opening, saving, stalled, halted, closing, settled, null] }
         pending: { $ref: "#/components/schemas/Count" }

@@ -26,6 +26,25 @@ pub fn read_through(cursor: &str) -> Option<u64> {
     Some(cursor.split('.').next()?.parse::<u64>().ok()?.saturating_sub(1))
 }
 
+/// The snapshot that a member's cursor lies inside, if it has passed some of that one's movements.
+pub fn stopped_in(cursor: &str) -> Option<u64> {
+    let at: Cursor = HeadMark::take_off_cursor(cursor).1.parse().ok()?;
+    (at.position > 0).then_some(at.snapshot)
+}
+
+/// Whether it says which head it is from.
+pub fn is_marked(cursor: &str) -> bool {
+    HeadMark::take_off_cursor(cursor).0.is_some()
+}
+
+/// For a cursor that is past all that a member has saved.
+pub fn beyond_the_end(is_marked: bool) -> anyhow::Error {
+    match is_marked {
+        true => anyhow::anyhow!("it has saved less than this cursor has passed"),
+        false => headwater_client::Error::from(of_other_head()).into(),
+    }
+}
+
 /// Stands for an address in a cursor.
 pub fn tag(address: &Address) -> u32 {
     let [a, b, c, d, ..] = hash_of("feed address", address).0;

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use headwater_book::{Bar, LateSweep, Signer};
-use headwater_client::Error;
 use headwater_client::api::PaymentsQuery;
 use headwater_format::Address;
 use headwater_store::{Cursor, Lens, Party};
@@ -17,7 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Node;
-use crate::cursors::of_other_head;
+use crate::cursors::beyond_the_end;
 use crate::questions::api_error;
 use crate::report::explain_bar;
 use crate::state::ServiceState;
@@ -232,7 +231,7 @@ impl<'a> Feed<'a> {
             let depth = Depth { since, can_check: false, follows };
             let feed = members.verifier.feed(&node, (party, self.lens), from, depth).await?;
             if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
-                Err(Error::from(of_other_head()))?;
+                return Err(beyond_the_end(places.is_marked));
             }
             if feed.through < last {
                 through = through.min(feed.through);

@@ -19,7 +19,7 @@ use crate::sub_accounts::SubAccounts;
 use crate::succession::{Given, Records};
 use crate::verifier::Settlement;
 use crate::webhook::Delivered;
-use crate::{Journal, Node, Setup, Time, keys};
+use crate::{Journal, Node, Setup, Time, keys, learnt};
 
 /// Where the accounts' ids were used before.
 pub enum Past {
@@ -249,6 +249,9 @@ impl Setup {
             self.note_past(folder, &legacy)?;
             let mut tasks = cache.begin(self.head).map(|()| Vec::new())?;
             for OldJournal { folder: old_folder, contents: old, .. } in legacy.journals {
+                if let Err(why) = learnt::recall(&old_folder, &self.verifier) {
+                    warn!("the old journal's manifests are lost: {why:#}");
+                }
                 SubAccounts::inherit(&old_folder, folder, self.head)?;
                 tasks.extend(cache.inherit(self.head, &old.cache, old.tasks, legacy.settled)?);
             }
@@ -259,6 +262,7 @@ impl Setup {
                     cache.list_source(Source::Book(Scope { head, account }))?;
                 }
             }
+            learnt::save(folder, &self.verifier.learnt())?;
             archives::write(folder, &legacy.archived)?;
             Ok(tasks)
         })?;

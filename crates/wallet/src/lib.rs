@@ -17,6 +17,7 @@ mod init;
 mod journal;
 mod keys;
 mod lapses;
+mod learnt;
 mod link;
 mod mates;
 mod moving;

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod listings;
+mod present;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -59,6 +60,7 @@ impl Members {
         verifier: Arc<Verifier>,
         link: watch::Receiver<LinkState>,
     ) -> Self {
+        verifier.note_own(&remotes.borrow().nodes);
         let (head, caught) = (verifier.head(), Default::default());
         Self { remotes, head, verifier, caught, link }
     }
@@ -253,7 +255,8 @@ async fn answer(members: &Members, ahead: &Ahead, question: &Question) -> Result
     let verifier = &members.verifier;
     match *question {
         Question::Record(account) => {
-            let ask = |it: Node| async move { verifier.record(&it.client, account).await };
+            let ask =
+                |it: Node| async move { verifier.record_to_sign_on(&it.client, account).await };
             Ok(Event::Record(account, members.ask(ask).await?))
         }
         Question::Links { book: Scope { account: book, .. }, after, snapshot } => {

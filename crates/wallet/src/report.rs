@@ -6,7 +6,7 @@ use headwater_book::*;
 use headwater_client::api::{ApiError, ErrorCode, answer_code, explain};
 use headwater_client::service::Offer;
 use headwater_files::fingerprint;
-use headwater_format::{Address, EntryId, HeadId, Output, TransferId, Unit};
+use headwater_format::{Address, Asset, EntryId, HeadId, Output, TransferId, Unit};
 use serde::Serialize;
 use serde_with::{DeserializeFromStr, DisplayFromStr, serde_as, skip_serializing_none};
 
@@ -96,8 +96,8 @@ impl PaymentJson {
         id: Option<String>,
         Report { order, former, head: earlier, state }: &Report,
         verifier: &Verifier,
-    ) -> Self {
-        let (earlier_head, head, manifest) = (*earlier, verifier.head(), verifier.manifest());
+    ) -> Result<Self, ApiError> {
+        let (earlier_head, head) = (*earlier, verifier.head());
         let (status, code, message) = describe(state);
         let (transfer, snapshot, payout) = match *state {
             State::Ended { ending: Ending::Saved(transfer), snapshot, payout } => {
@@ -106,7 +106,18 @@ impl PaymentJson {
             _ => (None, None, None),
         };
         let output = order.as_ref().map(|order| &order.output);
-        Self {
+        let offered = order.as_ref().and_then(|it| it.offered(transfer));
+        let [paid, held, price] = [
+            output.map(|it| it.asset),
+            offered.map(|it| it.asset),
+            offered.and_then(|it| Some(it.offer.price?.asset)),
+        ];
+        let assets = [paid, held, price].map(|asset| asset.unwrap_or(Asset::COIN));
+        let manifest = verifier.naming(&assets).ok_or_else(|| {
+            let message = "the wallet has this id, and has yet to learn of its asset: ask again";
+            ApiError::new(ErrorCode::NotReady, message)
+        })?;
+        Ok(Self {
             id,
             head,
             earlier_head,
@@ -118,7 +129,7 @@ impl PaymentJson {
             to: output.map(|output| output.offer.as_ref().map_or(output.address, |it| it.taker)),
             amount: output.map(|output| output.amount),
             unit: output.filter(|it| !it.asset.is_coin()).map(|it| manifest.unit(it.asset)),
-            offer: order.as_ref().and_then(|it| Some(Offer::new(it.offered(transfer)?, &manifest))),
+            offer: offered.map(|it| Offer::new(it, &manifest)),
             reference: output.map(|output| String::from_utf8_lossy(&output.reference).into()),
             withdrawal: output.map(|output| output.to_main_ledger),
             transfer,
@@ -131,7 +142,7 @@ impl PaymentJson {
             }),
             code,
             message,
-        }
+        })
     }
 }
 

@@ -19,11 +19,12 @@ use crate::routes::router;
 use crate::state::ServiceState;
 use crate::sub_accounts::SubAccounts;
 use crate::webhook::{Delivered, deliver_all};
-use crate::{Journal, Setup, Verifier, keys, partner};
+use crate::{Journal, Setup, Verifier, keys, learnt, partner};
 
 /// Listening, with its journal locked, but not yet answering.
 pub struct Service {
     path: PathBuf,
+    folder: PathBuf,
     accounts: BTreeMap<String, Account>,
     named_payees: bool,
     verifier: Arc<Verifier>,
@@ -63,6 +64,9 @@ impl Service {
         delivered.upgrade(&by_name, contents.old_addresses.iter().copied())?;
         let sub_accounts = SubAccounts::read(&folder, head, &mut damage)?;
         keys::remember(&folder, &by_name)?;
+        if let Err(why) = learnt::recall(&folder, &verifier) {
+            damage.push(format!("its manifests are lost, and are proven again ({why:#})"));
+        }
         damage.iter().for_each(|what| error!("the journal was damaged: {what}"));
         let keeper = Box::new(move |kept: Option<&[Task]>, effects: &Effects| {
             kept.into_iter().try_for_each(|it| journal.keep_only(it))?;
@@ -79,6 +83,7 @@ impl Service {
         server.reload_tokens_from(&path)?;
         Ok(Self {
             path,
+            folder,
             accounts,
             named_payees,
             verifier,
@@ -121,12 +126,17 @@ impl Service {
                     posting,
                     crate::lapses::take_back_all(&service),
                     keys::follow_changes(&service, &path),
+                    service.core.members.verifier.keep_asking_ledger(),
                     pending::<()>()
                 )
             };
-            tokio::select! { () = server.serve(router, shutdown) => {}, _ = background => {} }
-            Ok(())
+            tokio::select! {
+                () = server.serve(router, shutdown) => Ok(()),
+                _ = background => Ok(()),
+                failed = learnt::keep_saving(&self.folder, &service.core.members.verifier) => failed,
+            }
         };
-        self.core.run(self.remotes, self.verifier, serving).await
+        self.core.run(self.remotes, self.verifier.clone(), serving).await?;
+        learnt::save(&self.folder, &self.verifier.learnt())
     }
 }

@@ -9,6 +9,7 @@ use headwater_format::{Address, Manifest};
 use crate::RemoteWallet;
 use crate::core::Handle;
 use crate::incoming::Account;
+use crate::link::LinkState;
 use crate::sub_accounts::SubAccounts;
 use crate::webhook::{Delivered, Webhook};
 
@@ -33,6 +34,14 @@ pub struct ServiceState {
 impl ServiceState {
     pub fn manifest(&self) -> Arc<Manifest> {
         self.core.members.verifier.manifest()
+    }
+
+    /// The main ledger's tip. Callers reckon deadlines from it, so another firm's word does not count.
+    pub fn ledger_height(&self) -> Option<u64> {
+        let members = &self.core.members;
+        let LinkState { member, ledger_height, .. } = *members.link.borrow();
+        let own = ledger_height.filter(|_| member.is_some_and(|index| members.node(index).is_own));
+        members.verifier.heard_height().max(own)
     }
 
     /// As of the last reload.

@@ -3,6 +3,7 @@
 mod book;
 mod commands;
 mod feeds;
+mod ledger_word;
 mod manifests;
 mod pace;
 mod payees;
@@ -12,7 +13,7 @@ mod withdrawals;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -20,16 +21,18 @@ use anyhow::{Context, Result, ensure};
 use headwater_client::Client;
 use headwater_client::api::Condition;
 use headwater_format::limits::MAX_OPEN_ROUNDS;
-use headwater_format::{BadReceipt, Certificate, HeadId, Header, Manifest, TransferId};
+use headwater_format::{BadReceipt, Certificate, HeadId, Header, Manifest, TransferId, Unit};
 use headwater_ledger_net::{LedgerClient, Stamp};
 use headwater_reconcile::{Chain, Lineage, fetch_rounds};
 use headwater_store::{Movement, MovementKind};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
+use crate::incoming::first_kept;
 use crate::report::NEEDS_LEDGER;
 pub(crate) use book::{links_in, place_after};
 pub(crate) use feeds::{Depth, address_of, feed_query};
-use manifests::Known;
+use ledger_word::LedgerWord;
 use pace::Pace;
 use recent::{Recent, Round};
 use scans::Scans;
@@ -54,14 +57,14 @@ pub(crate) struct Settlement {
 }
 
 pub struct Verifier {
-    manifest: Arc<Known>,
-    /// When the ledger was last asked for the manifest.
-    asked_at: tokio::sync::Mutex<Option<Instant>>,
+    /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
+    word: LedgerWord,
+    own_urls: Mutex<BTreeSet<String>>,
+    /// Of the heads that the wallet has been in before.
+    earlier_units: Mutex<Vec<Unit>>,
     /// For headers that not every present member has signed.
     lineage: Lineage,
     head: HeadId,
-    /// The main ledger signs nothing. Without a way to it, only what a certificate shows is final.
-    ledger: Option<LedgerClient>,
     /// Reads every round even at the firm's own member, and however long that takes.
     reads_all: bool,
     /// Proven. An honest member signs one header for each number, so a certified one up to here is saved.
@@ -69,6 +72,8 @@ pub struct Verifier {
     settled: OnceLock<Settlement>,
     /// The lowest snapshot whose certified header was seen to take links, or else the largest number.
     links_from: AtomicU64,
+    /// This process has asked for the head's first round, which could lower that.
+    has_sought_links: AtomicBool,
     recent: Recent,
     scans: Scans,
     pace: Pace,
@@ -81,15 +86,16 @@ impl Verifier {
             (manifest.head_id(), Default::default());
         let ledger = ledger.map(|ledger| ledger.expecting(Stamp::known_from(&manifest, None)));
         Self {
-            manifest: Known::new(manifest),
-            asked_at: None.into(),
+            word: LedgerWord::new(manifest, ledger),
+            own_urls: Mutex::default(),
+            earlier_units: Mutex::default(),
             lineage: Lineage::new(head),
             head,
-            ledger,
             reads_all,
             saved,
             settled,
             links_from: u64::MAX.into(),
+            has_sought_links: false.into(),
             recent,
             scans,
             pace,
@@ -180,6 +186,7 @@ impl Verifier {
 
     /// No member seals a round until the one `MAX_OPEN_ROUNDS` before it is saved.
     fn note_certified(&self, header: &Header) {
+        self.learn(|known| known.on_certified(header));
         self.saved.fetch_max(header.number.saturating_sub(MAX_OPEN_ROUNDS), Relaxed);
         if header.accounts_root().is_some() {
             self.links_from.fetch_min(header.number.max(1), Relaxed);
@@ -188,12 +195,24 @@ impl Verifier {
 
     /// Memos are older than that snapshot. So a head that has never had any is not read for them.
     pub(crate) async fn links_from(&self, client: &Client) -> Option<u64> {
-        let known = || Some(self.links_from.load(Relaxed)).filter(|it| *it < u64::MAX);
-        if known().is_none() && self.newest_header(client).await.is_ok() && known() > Some(1) {
-            // It may be gone.
-            let _ = self.rounds(client, 1..=1).await;
+        let known = || self.first_with_links();
+        if known() != Some(1) && !self.has_sought_links.load(Relaxed) {
+            let is_first_look = known().is_none();
+            // Signing must not wait for the ledger, if the journal knows enough.
+            if (is_first_look || self.is_confirmed_for(client))
+                && self.newest_header(client).await.is_ok()
+                && known() > Some(1)
+            {
+                let first = self.rounds(client, 1..=1).await;
+                let is_gone = |error: &anyhow::Error| first_kept(error).is_some();
+                self.has_sought_links.store(first.as_ref().err().is_none_or(is_gone), Relaxed);
+            }
         }
         known()
+    }
+
+    fn first_with_links(&self) -> Option<u64> {
+        Some(self.links_from.load(Relaxed)).filter(|first| *first < u64::MAX)
     }
 
     pub(crate) fn has_only_links_from(&self, snapshot: u64) -> bool {
@@ -204,6 +223,27 @@ impl Verifier {
     /// which has seen the round's header.
     pub(crate) fn has_memos(&self, movement: &Movement) -> bool {
         !self.has_only_links_from(movement.cursor.snapshot)
+    }
+
+    /// No member that is up to date has saved less.
+    pub(crate) fn proven_saved(&self) -> u64 {
+        self.settled().unwrap_or_else(|| self.saved.load(Relaxed))
+    }
+
+    /// The main ledger's tip, unless the ledger has not been heard lately.
+    pub(crate) fn heard_height(&self) -> Option<u64> {
+        self.word.refresh();
+        self.word.known.borrow().height()
+    }
+
+    /// Whether the main ledger answers now.
+    pub(crate) async fn ask_ledger(&self) -> bool {
+        self.word.is_renewed().await
+    }
+
+    /// For a service, whose callers ask for the height and must not wait for the ledger.
+    pub(crate) async fn keep_asking_ledger(&self) {
+        self.word.keep_asking().await
     }
 
     pub(crate) fn settled(&self) -> Option<u64> {
@@ -227,7 +267,8 @@ impl Verifier {
         Ok(Some(Settlement { header, time_ms: (time_ms > 0).then_some(time_ms) }))
     }
 
-    async fn certified(&self, client: &Client, certificate: Certificate) -> Result<Header> {
+    /// Its header, if all members of its time have signed it. It follows any amendment.
+    pub async fn certified(&self, client: &Client, certificate: Certificate) -> Result<Header> {
         let manifest = self.manifest_for(client, &certificate.header).await?;
         certificate.verify_in_its_edition(&manifest).map_err(lie)?;
         self.note_certified(&certificate.header);
@@ -248,6 +289,7 @@ impl Verifier {
             return Ok(());
         }
         let receipt = client.receipt(id).await?;
+        self.require_confirmed(client).await?;
         let saved =
             match self.check_proof(client, &receipt.snapshot, |it| receipt.verify(it, None)).await?
             {
@@ -275,11 +317,11 @@ impl Verifier {
     }
 
     pub fn ledger(&self) -> Result<&LedgerClient> {
-        self.ledger.as_ref().context(NEEDS_LEDGER)
+        self.word.ledger.as_ref().context(NEEDS_LEDGER)
     }
 
     pub fn has_ledger(&self) -> bool {
-        self.ledger.is_some()
+        self.word.ledger.is_some()
     }
 
     /// Call it when a member says so. With no ledger, only an end that all agreed to can be shown.

@@ -34,6 +34,8 @@ pub enum Lie {
     /// History before this snapshot is gone, and ended in 1970.
     Pruned(u64),
     Settled,
+    /// The main ledger is a billion blocks high.
+    RaisesHeight,
     PaysAtOnce,
     /// The same, and it gives this certificate of another chain for any that is asked for.
     Rival(Box<Certificate>),
@@ -50,6 +52,8 @@ pub enum Lie {
     IsCutOff,
     /// Its feeds start from the head's start, whatever is asked.
     Replays,
+    /// No lie: a page of its feeds ends after two movements, as others do after a thousand.
+    HasShortPages,
     /// It has saved nothing after this snapshot.
     StandsAt(u64),
     /// It gives old rounds one at a time, and two seconds late.
@@ -147,6 +151,9 @@ impl Liar {
         match self.lie() {
             Lie::Replays if path.ends_with("/payments") => {
                 format!("{path}?{}", without("from=")).parse().unwrap()
+            }
+            Lie::HasShortPages if path.ends_with("/payments") => {
+                format!("{path}?{}&limit=2", without("limit=")).parse().unwrap()
             }
             Lie::HangsOnEntries if path.ends_with("/entries") => std::future::pending().await,
             Lie::Dribbles if path == "/v1/rounds" => {
@@ -254,6 +261,7 @@ impl Liar {
                 said =
                     json!({ "payments": [], "next": format!("{}.0", last + 1), "caught_up": true })
             }
+            (Lie::RaisesHeight, "status") => said["ledger"]["height"] = json!(1_000_000_000),
             (Lie::Settled, "status") => said["condition"] = json!("settled"),
             (Lie::IsCutOff, "status") => said["condition"] = json!("stalled"),
             (Lie::Inflates, "entries") => {

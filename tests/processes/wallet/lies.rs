@@ -220,6 +220,7 @@ async fn a_withdrawal_is_not_final_because_a_rival_chain_has_paid_its_number() {
 async fn with_no_ledger_a_withdrawal_is_final_only_in_a_certificate() {
     let (mut firm, liar) = firm_with_liar().await;
     firm.config["ledger"] = json!(dead_url().await);
+    firm.config["members"][0]["own"] = json!(true);
     let ledger = firm.net.ledger_admin().unwrap();
     ledger.set_block_ms(60_000).await.unwrap();
     liar.tell(Lie::PaysAtOnce);
@@ -245,6 +246,7 @@ async fn with_no_ledger_no_id_fails_on_a_members_word() {
 
     firm.config["members"].as_array_mut().unwrap().pop();
     firm.config["ledger"] = json!(dead_url().await);
+    firm.config["members"][0]["own"] = json!(true);
     let firm = firm.started().await;
     assert_eq!(firm.submit("rent", 7).await["status"], "pending");
     wait_for_log(&firm.process, "cannot use this member").await;

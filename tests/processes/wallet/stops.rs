@@ -218,6 +218,7 @@ async fn cancellations_of_new_ids_count_towards_the_rate_limit() {
 async fn a_dead_ledger_hides_no_withdrawal_that_a_certificate_shows_paid() {
     let mut firm = Firm::prepare(FUNDS).await;
     firm.config["ledger"] = json!(dead_url().await);
+    firm.config["members"][0]["own"] = json!(true);
     let (desk, own) = (Desk::new(&firm.net, firm.folder.path()), firm.account);
     let withdraw =
         |rest| desk.run(&format!("withdraw 7 --key desk.key --from {own} {rest}")).unwrap();

@@ -8,7 +8,7 @@ use headwater_client::api::ApiError;
 use headwater_format::{Address, HeadId};
 use headwater_store::Cursor;
 
-use crate::cursors::{read_incoming, tag, unreadable, write_incoming};
+use crate::cursors::{is_marked, read_incoming, tag, unreadable, write_incoming};
 
 /// Each address in the feed, with its last snapshot there.
 pub type Sources = [(Address, u64)];
@@ -24,6 +24,8 @@ pub struct Places {
     /// Where the reader began, which is its place at an address that it has not met.
     start: Cursor,
     by_tag: BTreeMap<u32, Place>,
+    /// It is known to be of this head.
+    pub is_marked: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -37,13 +39,14 @@ struct Place {
 impl Places {
     pub fn new(start: Cursor, known: impl IntoIterator<Item = (Address, Cursor)>) -> Self {
         let place = |(address, at)| (tag(&address), Place { at, is_stranger: false });
-        Self { start, by_tag: known.into_iter().map(place).collect() }
+        Self { start, by_tag: known.into_iter().map(place).collect(), is_marked: true }
     }
 
     /// A snapshot number, or a cursor of 0.6.0, is a reader that begins there.
     pub fn read(text: &str, head: HeadId) -> Result<Self, ApiError> {
         let mut parts = text.split('-');
-        let least = read_incoming(parts.next().unwrap_or_default(), head)?;
+        let first = parts.next().unwrap_or_default();
+        let (least, is_marked) = (read_incoming(first, head)?, is_marked(first));
         let start = parts.next().map_or(Ok(least), |it| it.parse().map_err(|_| unreadable()))?;
         let read = |part: &str| {
             let plain = part.strip_prefix(STRANGER);
@@ -52,7 +55,8 @@ impl Places {
                 part.split_once('.').map_or((part, Ok(least)), |it| (it.0, it.1.parse()));
             Some((u32::from_str_radix(tag, 16).ok()?, Place { at: at.ok()?, is_stranger }))
         };
-        Ok(Self { start, by_tag: parts.map(read).collect::<Option<_>>().ok_or_else(unreadable)? })
+        let by_tag = parts.map(read).collect::<Option<_>>().ok_or_else(unreadable)?;
+        Ok(Self { start, by_tag, is_marked })
     }
 
     pub fn write(&self, sources: &Sources, head: HeadId) -> String {

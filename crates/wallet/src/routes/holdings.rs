@@ -47,7 +47,7 @@ async fn balances(
         let _turn = READS.acquire().await;
         service.balance(address, unit.asset).await.map(|it| unit.sum(it))
     };
-    let balances = try_join_all(service.manifest().units().into_iter().map(read)).await;
+    let balances = try_join_all(service.units().await?.into_iter().map(read)).await;
     Ok(Json(Balances { balances: balances.map_err(unanswered)? }))
 }
 

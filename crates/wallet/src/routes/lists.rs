@@ -14,10 +14,10 @@ use serde_with::skip_serializing_none;
 
 use super::{Caller, Routes, Shared, unreadable};
 use crate::ended::Reader;
+use crate::explain_refusal;
 use crate::incoming::{Feed, Incoming, Places, first_kept};
 use crate::questions::api_error;
 use crate::report::PaymentJson;
-use crate::{Node, explain_refusal};
 
 /// How long a list waits for the book to be read to its end.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
@@ -78,7 +78,7 @@ pub fn incoming_routes() -> Routes {
 
 async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<Json<List>> {
     let (limit, head) = (extract::limit(query.limit)?, service.core.members.head);
-    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers)?;
+    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers).await?;
     let verifier = &service.core.members.verifier;
     if query.pending {
         let found =
@@ -87,7 +87,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         let payments: Vec<_> = found
             .into_iter()
             .map(|(task, it)| PaymentJson::new(Some(task.id), &it, verifier))
-            .collect();
+            .collect::<std::result::Result<_, _>>()?;
         return Ok(Json(List { caught_up: payments.len() < limit, payments, next: None }));
     }
     let mut reader = Reader::read(query.from.as_deref().unwrap_or("0"), head)?;
@@ -105,7 +105,7 @@ async fn list(State(service): Shared, Query(query): Query<ListQuery>) -> Result<
         .into_iter()
         .filter(|it| it.2.order.as_ref().is_none_or(|it| shows(lens, it)))
         .map(|(_, id, it)| PaymentJson::new(id, &it, verifier))
-        .collect();
+        .collect::<std::result::Result<_, _>>()?;
     let next = Some(reader.write(head));
     Ok(Json(List { payments, next, caught_up }))
 }
@@ -121,14 +121,13 @@ async fn list_incoming(
     Query(query): Query<IncomingQuery>,
 ) -> Result<Json<IncomingPage>> {
     let (name, part) = service.part(&grant, query.account.as_deref(), query.sub.as_deref())?;
-    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers)?;
+    let lens = service.lens(query.asset.as_deref(), query.all_assets, query.offers).await?;
     let (limit, wait) = (extract::limit(query.limit)?, extract::wait(query.wait_ms.unwrap_or(0))?);
     let members = &service.core.members;
     let mut places = match query.from.as_deref() {
         None => Places::new(Cursor::default(), []),
         Some(FROM_NOW) => {
-            let latest = |it: Node| async move { members.verifier.latest_header(&it.client).await };
-            let now = members.ask(latest).await.map_err(no_feed)?.number;
+            let now = members.newest_saved().await.map_err(no_feed)?;
             Places::new(Cursor::start_of(now + 1), [])
         }
         Some(cursor) => Places::read(cursor, members.head)?,

@@ -1,5 +1,6 @@
 //! The wallet's HTTP API. `docs/wallet-openapi.yaml` describes it.
 
+mod assets;
 mod holdings;
 mod lists;
 mod metrics;
@@ -22,7 +23,6 @@ use headwater_format::Address;
 use headwater_http::Scope;
 use headwater_http::access::{Access, Grant};
 use headwater_http::problem::{self, Problem, Result};
-use headwater_store::Lens;
 use tokio::time::timeout;
 
 use crate::core::Wallet;
@@ -110,10 +110,6 @@ impl ServiceState {
             name,
             if address.is_sub_account() { Part::SubAccount(address.number) } else { Part::Own },
         ))
-    }
-
-    fn lens(&self, asset: Option<&str>, all_assets: bool, offers: bool) -> Result<Lens> {
-        Ok(Lens { asset: Some(self.unit(asset)?.asset).filter(|_| !all_assets), offers })
     }
 
     fn require_open(&self, address: Address) -> Result<()> {

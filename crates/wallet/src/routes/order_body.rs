@@ -1,12 +1,15 @@
 //! An order as a caller writes it.
 
 use std::num::{NonZeroU32, NonZeroU64};
+use std::sync::Arc;
 
-use headwater_book::{Action, Ending, Kind, Order, Report, Request, State, Task, Unpaid};
+use headwater_book::{
+    Action, Ending, Kind, Order, Refusal, Reply, Report, Request, State, Task, Unpaid,
+};
 use headwater_client::api::ErrorCode;
 use headwater_client::service::Offer as ShownOffer;
 use headwater_format::limits::{FINALITY_BLOCKS, MAX_REFERENCE_BYTES};
-use headwater_format::{Address, Asset, Entry, HeadAddress, Offer, Output, Price, Unit};
+use headwater_format::{Address, Asset, Entry, HeadAddress, Manifest, Offer, Output, Price, Unit};
 use headwater_http::access::Grant;
 use headwater_http::problem::{Problem, Result};
 use serde::{Deserialize, Serialize};
@@ -15,7 +18,7 @@ use tokio::time::{Duration, Instant};
 
 use super::{ServiceState, bad};
 use crate::report::PaymentId;
-use crate::{Node, Time};
+use crate::{Node, Time, explain_refusal};
 
 const LOOK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -53,6 +56,9 @@ pub struct OrderBody {
     valid_until: Option<u64>,
     created_at: Option<Time>,
     bulk: Option<bool>,
+    /// For an id that the wallet has, in an asset that this head lacks: a manifest that names it.
+    #[serde(skip)]
+    naming: Option<Arc<Manifest>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,7 +77,24 @@ struct PriceBody {
     asset: Option<AssetName>,
 }
 
+impl AssetName {
+    fn among(name: &Option<Self>, manifest: &Manifest) -> Result<Asset> {
+        let found = match name {
+            None => return Ok(Asset::COIN),
+            Some(Self::Code(code)) => Unit::find(&manifest.units(), code),
+            Some(Self::Number(number)) => Unit::find(&manifest.units(), &number.to_string()),
+        };
+        found.map(|unit| unit.asset).map_err(|why| bad(why.to_string()))
+    }
+}
+
 impl OrderBody {
+    fn fits(&self, manifest: &Manifest) -> bool {
+        let mut names = self.price.iter().map(|price| &price.asset).chain([&self.asset]);
+        names.all(|name| AssetName::among(name, manifest).is_ok())
+            && self.offer.as_ref().is_none_or(|offer| offer.terms(manifest).is_ok())
+    }
+
     /// A field that is ignored could be taken for a condition that holds.
     fn refuse_strays(&self, kind: Kind) -> Result<()> {
         let ends = kind.ends_an_offer();
@@ -93,24 +116,60 @@ impl OrderBody {
 }
 
 impl ServiceState {
+    /// Finds out what [`Self::order`] needs to judge these.
+    pub(super) async fn prepare(&self, grant: &Grant, orders: &mut [OrderBody]) -> Result<()> {
+        self.look_for_assets(grant, orders).await?;
+        self.look_for_moves(grant, orders).await
+    }
+
+    /// A mistake tells a caller that its id is unused. So an asset that the manifest lacks is one only
+    /// if the manifest is the newest, and the id has no order in an earlier head's asset.
+    async fn look_for_assets(&self, grant: &Grant, orders: &mut [OrderBody]) -> Result<()> {
+        let manifest = self.manifest();
+        if orders.iter().all(|order| order.fits(&manifest)) {
+            return Ok(());
+        }
+        self.confirm_manifest().await?;
+        let (manifest, deadline) = (self.manifest(), Instant::now() + LOOK_PATIENCE);
+        for order in orders.iter_mut().filter(|order| !order.fits(&manifest)) {
+            match self.look_up(grant, order, deadline).await? {
+                Ok(Report { order: Some(first), .. }) if grant.covers(&first.from) => {
+                    let taken = first.takes.as_deref();
+                    let offer = first.output.offer.as_deref().or(taken.map(|it| &it.offer));
+                    let price = offer.and_then(|it| Some(it.price?.asset));
+                    let assets = [Some(first.output.asset), taken.map(|it| it.asset), price];
+                    let assets = Vec::from_iter(assets.into_iter().flatten());
+                    order.naming = self.core.members.verifier.naming(&assets);
+                    if order.naming.is_none() {
+                        return Err(explain_refusal("", &Refusal::CatchingUp).into());
+                    }
+                }
+                Err(wait @ (Refusal::CatchingUp | Refusal::StandingBy | Refusal::LongRead)) => {
+                    return Err(explain_refusal(&order.id.0, &wait).into());
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    async fn look_up(&self, grant: &Grant, order: &OrderBody, deadline: Instant) -> Result<Reply> {
+        let created_at_ms = order.created_at.map(|it| it.0);
+        let look = [Request { created_at_ms, ..Request::new(order.id.0.clone(), Action::Look) }];
+        Ok(self.settle(grant, &look, deadline).await?.remove(0))
+    }
+
     /// Asks the head about payees that name another. It stops at one that has not moved here, which
     /// [`Self::order`] then refuses.
-    pub(super) async fn look_for_moves(
-        &self,
-        grant: &Grant,
-        orders: &mut [OrderBody],
-    ) -> Result<()> {
+    async fn look_for_moves(&self, grant: &Grant, orders: &mut [OrderBody]) -> Result<()> {
         let (members, deadline) = (&self.core.members, Instant::now() + LOOK_PATIENCE);
         for order in orders {
             let Some(to) = order.to.filter(|it| members.verifier.known_payee(*it).is_err()) else {
                 continue;
             };
             // An id that ended in an earlier head pays nothing more, so its resend gets its report.
-            let created_at_ms = order.created_at.map(|it| it.0);
-            let look =
-                [Request { created_at_ms, ..Request::new(order.id.0.clone(), Action::Look) }];
             if let Ok(Report { state: State::Ended { ending, .. }, head, .. }) =
-                self.settle(grant, &look, deadline).await?[0]
+                self.look_up(grant, order, deadline).await?
                 && (head.is_some() || ending == Ending::Unpaid(Unpaid::Settled))
             {
                 order.to = Some(to.plain().named(members.head));
@@ -163,13 +222,13 @@ impl ServiceState {
         let to_main_ledger = kind == Kind::Withdrawal;
         let address = self.payee(body.to, to_main_ledger.then_some(from))?;
         let amount = body.amount.ok_or_else(|| bad("missing field `amount`"))?.get();
-        let money = Entry { amount, address, asset: self.asset(&body.asset)? };
+        let money = Entry { amount, address, asset: self.asset(body, &body.asset)? };
         let price = match (kind, &body.price) {
             (Kind::Offer, None) => {
                 return Err(bad("an offer needs `price`, with its `amount` and `asset`"));
             }
             (Kind::Offer, Some(it)) => {
-                Some(Price { asset: self.asset(&it.asset)?, amount: it.amount.get() })
+                Some(Price { asset: self.asset(body, &it.asset)?, amount: it.amount.get() })
             }
             (Kind::Reservation, _) => None,
             _ => return Ok(Order::new(from, Output { reference, to_main_ledger, ..money.into() })),
@@ -208,11 +267,11 @@ impl ServiceState {
             bad("this order needs `offer`, just as a report, the feed or `GET /v1/offers` has it")
         })?;
         let offered =
-            shown.terms(&self.manifest()).map_err(|why| bad(format!("`offer`: {why}")))?;
+            shown.terms(&self.manifest_for(body)).map_err(|why| bad(format!("`offer`: {why}")))?;
         let part = body.amount.map(NonZeroU64::get);
         let order = Order::ending(offered, kind, part, reference).map_err(bad)?;
         // A maker can ask for anything.
-        self.asset(&Some(AssetName::Number(order.output.asset.0)))?;
+        self.asset(body, &Some(AssetName::Number(order.output.asset.0)))?;
         grant.require_account(&order.from)?;
         order.first_height().map_or(Ok(()), |first| self.require_lapsed(first))?;
         let side = if kind == Kind::Retract { "maker" } else { "taker" };
@@ -222,7 +281,7 @@ impl ServiceState {
 
     /// An order that waited for that would make the wallet look stuck to its partner.
     fn require_lapsed(&self, first_height: u64) -> Result<()> {
-        let code = match self.core.members.link.borrow().ledger_height {
+        let code = match self.ledger_height() {
             Some(tip) if first_height <= tip.saturating_sub(FINALITY_BLOCKS) => return Ok(()),
             Some(tip) if first_height > tip => ErrorCode::BadRequest,
             _ => ErrorCode::NotReady,
@@ -232,19 +291,12 @@ impl ServiceState {
         Err(Problem::new(code, message))
     }
 
-    fn asset(&self, name: &Option<AssetName>) -> Result<Asset> {
-        Ok(match name {
-            None => Asset::COIN,
-            Some(AssetName::Code(code)) => self.unit(Some(code))?.asset,
-            Some(AssetName::Number(number)) => self.unit(Some(&number.to_string()))?.asset,
-        })
+    fn manifest_for(&self, body: &OrderBody) -> Arc<Manifest> {
+        body.naming.clone().unwrap_or_else(|| self.manifest())
     }
 
-    /// By code or number. With none, the coin.
-    pub(super) fn unit(&self, name: Option<&str>) -> Result<Unit> {
-        let find =
-            |name| Unit::find(&self.manifest().units(), name).map_err(|why| bad(why.to_string()));
-        name.map_or(Ok(Unit::coin()), find)
+    fn asset(&self, body: &OrderBody, name: &Option<AssetName>) -> Result<Asset> {
+        AssetName::among(name, &self.manifest_for(body))
     }
 
     /// The path and body with which another wallet would take the same order.
@@ -271,6 +323,7 @@ impl ServiceState {
             valid_until: task.valid_until,
             created_at: task.created_at_ms.map(Time),
             bulk: task.is_bulk.then_some(true),
+            naming: None,
         };
         (PATHS.iter().find(|it| it.0 == kind).expect("each kind has a path").1, body)
     }

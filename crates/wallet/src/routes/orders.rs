@@ -65,7 +65,7 @@ pub fn routes() -> Routes {
                         Query(query): Query<WaitQuery>,
                         body: Body| {
                 let mut order = body.json()?;
-                service.look_for_moves(&grant, std::slice::from_mut(&mut order)).await?;
+                service.prepare(&grant, std::slice::from_mut(&mut order)).await?;
                 let request = service.order(&grant, order, kind)?;
                 service.take(&grant, request, query.wait_ms).await
             },
@@ -117,7 +117,7 @@ async fn batch(
     if payments.len() > MAX_BATCH {
         return Err(bad(format!("a batch has at most {MAX_BATCH} payments: split it")));
     }
-    service.look_for_moves(&grant, &mut payments).await?;
+    service.prepare(&grant, &mut payments).await?;
     let (mut requests, mut ids) = (Vec::new(), HashSet::new());
     for (index, body) in payments.into_iter().enumerate() {
         let at = |code, why: &str| Problem::new(code, format!("at `payments[{index}]`: {why}"));
@@ -293,7 +293,7 @@ impl ServiceState {
             None if !grant.may_create(id) => return Err(Problem::beyond_accounts()),
             None => {}
         }
-        Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier))
+        Ok(PaymentJson::new(Some(id.clone()), &report, &self.core.members.verifier)?)
     }
 
     /// Each request's reply, once all are final or `deadline` has passed.

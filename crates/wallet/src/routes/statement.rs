@@ -82,10 +82,10 @@ async fn statement(
     service.require_open(address)?;
     let (limit, members) = (extract::limit(query.limit)?, &service.core.members);
     let (unit, text) =
-        (service.unit(query.asset.as_deref())?, query.from.as_deref().unwrap_or("1"));
+        (service.unit(query.asset.as_deref()).await?, query.from.as_deref().unwrap_or("1"));
     let mark = format!("-{:x}.{}-", tag(&address), unit.asset.0);
     let (from, balance) = text.split_once(&mark).unwrap_or((text, ""));
-    let from = read_incoming(from, members.head)?;
+    let (from, is_marked) = (read_incoming(from, members.head)?, cursors::is_marked(from));
     let mut balance = match balance {
         "" => (from <= Cursor::start_of(1)).then_some(0),
         text => Some(text.parse::<u64>().map_err(|_| cursors::unreadable())?.into()),
@@ -96,11 +96,14 @@ async fn statement(
     let view = (Party::Address(address), Lens { asset: Some(unit.asset), offers: true });
     // A line depends on all of its transfer's movements, and `from` may be among them.
     let start = Cursor::start_of(from.snapshot);
-    let read = |it: Node| async move { members.verifier.feed(&it, view, start, depth).await };
+    let read = |it: Node| async move {
+        let feed = members.verifier.feed(&it, view, start, depth).await?;
+        match feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
+            true => Err(cursors::beyond_the_end(is_marked)),
+            false => Ok(feed),
+        }
+    };
     let feed = members.ask(read).await.map_err(no_feed)?;
-    if feed.end.is_some_and(|end| from.snapshot > end.saturating_add(1)) {
-        return Err(cursors::of_other_head().into());
-    }
     let mut lines: Vec<_> =
         feed.movements.chunk_by(|a, b| a.id == b.id).flat_map(lines_of).collect();
     let mut end = Cursor::start_of(feed.through.saturating_add(1));

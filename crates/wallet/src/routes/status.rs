@@ -8,6 +8,7 @@ use axum::{Json, extract::State, routing::get};
 use futures_util::{StreamExt, stream};
 use headwater_book::{Counts, Funds, Refusal, Standing, Summary};
 use headwater_client::api::{Condition, ErrorCode};
+use headwater_format::limits::FINALITY_BLOCKS;
 use headwater_format::{Address, HeadAddress, HeadId, PublicKey, TransferId};
 use headwater_http::extract::Query;
 use headwater_http::problem::{Problem, Result};
@@ -145,6 +146,9 @@ impl ServiceState {
     }
 
     pub(super) async fn status(&self, asks_balances: bool) -> Result<Status> {
+        if asks_balances && self.ledger_height().is_none() {
+            let _ = timeout(BALANCE_PATIENCE, self.core.members.verifier.ask_ledger()).await;
+        }
         let addresses: Vec<_> = self.accounts.values().map(|it| it.address).collect();
         let funds = self.funds(&addresses, BALANCE_PATIENCE * u32::from(asks_balances)).await?;
         let look = move |it: &mut Wallet| {
@@ -196,7 +200,8 @@ impl ServiceState {
             instance: self.instance.clone(),
             term: self.term.load(Relaxed),
             book,
-            ledger_height: link.ledger_height,
+            // Expiry goes by final blocks.
+            ledger_height: self.ledger_height().map(|tip| tip.saturating_sub(FINALITY_BLOCKS)),
             member: link.member.map(|index| members.client(index).url()),
             condition: link.condition,
             pending,

@@ -18,7 +18,19 @@ const UNNAMED_STRETCHES: usize = 10;
 impl Verifier {
     /// From behind the read barrier.
     pub async fn record(&self, client: &Client, account: Address) -> Result<Proven> {
+        self.require_confirmed(client).await?;
+        self.record_to_sign_on(client, account).await
+    }
+
+    /// The same with no word of the ledger, so that a wallet can sign without one: the
+    /// real head refuses a link that follows a forged record.
+    pub(crate) async fn record_to_sign_on(
+        &self,
+        client: &Client,
+        account: Address,
+    ) -> Result<Proven> {
         let receipt = client.account(&account).await?;
+        let is_confirmed = self.is_confirmed_for(client);
         let verify = |manifest: &_| {
             receipt.verify(manifest, &account, self.settled.get().map(|it| &it.header))
         };
@@ -30,7 +42,9 @@ impl Verifier {
             verdict => verdict,
         }
         .map_err(lie)?;
-        self.saved.fetch_max(snapshot, Relaxed);
+        if is_confirmed {
+            self.saved.fetch_max(snapshot, Relaxed);
+        }
         let record = record.unwrap_or(Account::initial(&account));
         let time_ms =
             receipt.snapshot.header().time_ms().ok_or_else(|| lie("its proof has no time"))?;
@@ -49,12 +63,13 @@ impl Verifier {
         book: Address,
         (after, snapshot): (TransferId, u64),
     ) -> Result<Links> {
-        let end = self.record(client, book).await;
+        let end = self.record_to_sign_on(client, book).await;
         match &end {
             Ok(end) if end.record.last == after => {
                 return Ok(Links { end: Some(*end), ..Links::default() });
             }
-            Ok(end) => ensure!(end.snapshot > snapshot, "it is behind the journal"),
+            // `after` need not be the last link of its snapshot.
+            Ok(end) => ensure!(end.snapshot >= snapshot, "it is behind the journal"),
             Err(error) if error.is::<Lie>() => return end.map(|_| Links::default()),
             // In a stall there is no record, and the links that are saved are still news.
             Err(_) => {}

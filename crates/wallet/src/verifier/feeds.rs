@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use headwater_client::Client;
 use headwater_client::api::{MAX_LIMIT, PaymentsQuery};
@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use super::recent::Round;
 use super::{NEAR_ROUNDS, Verifier, lie, stretches};
 use crate::Node;
-use crate::cursors::read_through;
+use crate::cursors::{read_through, stopped_in};
 
 /// A page ends with the round that gives it this many, so that a reader who is behind walks little twice.
 const PAGE_MOVEMENTS: usize = 2 * MAX_LIMIT;
@@ -65,6 +65,7 @@ impl Verifier {
         depth: Depth,
     ) -> Result<Feed> {
         let (start, is_own) = (from.snapshot.max(1), *is_own && !self.reads_all);
+        let proven = self.proven_saved();
         // Certified, as a number that is yet to come would move the cursor past rounds that nobody has read.
         let is_early = async || anyhow::Ok(depth.since <= self.newest_header(client).await?.number);
         let mut feed = if is_own || (depth.can_check && !self.reads_all) {
@@ -77,6 +78,10 @@ impl Verifier {
         feed.movements.retain_mut(|it| it.cursor >= from && lens.show(it));
         self.require_all_saved(client, &feed.movements).await?;
         feed.end = feed.end.filter(|end| Some(*end) >= self.settled());
+        ensure!(
+            feed.end.is_none_or(|end| end >= proven),
+            "it calls an old snapshot the newest, as snapshot {proven} is saved"
+        );
         Ok(feed)
     }
 
@@ -157,7 +162,10 @@ impl Verifier {
         let (from, limit) = (Some(next.to_string()), Some(MAX_LIMIT));
         let query = PaymentsQuery { from, limit, ..feed_query(party, lens) };
         let page = client.payments(&address_of(party), &query).await?;
-        let named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
+        let mut named: BTreeSet<_> = page.payments.iter().map(|it| it.snapshot).collect();
+        // Movements that the lens hides can fill a page. Rounds are read whole, so the next page
+        // begins after the one in which this one has stopped.
+        named.extend(stopped_in(&page.next));
         let said = read_through(&page.next).ok_or_else(|| lie("its cursor has no snapshot"))?;
         let said = named.last().map_or(said, |last| said.max(*last)).max(next - 1);
         let named = named.into_iter().filter(|it| (next..=last).contains(it));

@@ -2,77 +2,123 @@
 //! show it, or the known keys sign it. Former members could make up earlier history, so that
 //! must lead to a certificate of the present ones. See `journal/bugs/former-members.md`.
 
-use std::sync::{Arc, PoisonError, RwLock};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use headwater_client::{Client, ShownManifest, api::ErrorCode};
 use headwater_format::{
-    BadCertificate, BadReceipt, HeadId, Header, HeaderProof, HeaderRef, Manifest,
+    Asset, BadCertificate, BadReceipt, HeadAsset, HeadId, Header, HeaderProof, HeaderRef,
+    KnownManifest, Manifest, Unit,
 };
 use headwater_reconcile::recent_certificate;
-use tokio::time::timeout;
 
 use super::{Verifier, lie};
+use crate::Node;
+use crate::learnt::Learnt;
 
-/// Far less than the blocks in which old keys retire.
-const ASK_EVERY: Duration = Duration::from_secs(3);
-/// Payments go on while the ledger is away.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(1);
 const NOT_ON_LEDGER: &str = "it has a manifest that the main ledger does not show";
-
-/// The newest manifest that a wallet has reason to believe.
-pub struct Known(RwLock<Arc<Manifest>>);
-
-impl Known {
-    pub fn new(manifest: Manifest) -> Arc<Self> {
-        Arc::new(Self(Arc::new(manifest).into()))
-    }
-
-    fn learn(&self, found: Arc<Manifest>) {
-        let mut known = self.0.write().unwrap_or_else(PoisonError::into_inner);
-        if found.edition() > known.edition() && found.includes(&known) {
-            *known = found;
-        }
-    }
-}
+const UNCONFIRMED: &str = "the main ledger has not been heard lately, so the head's keys may have \
+                           been replaced: until it is, only the firm's own member is believed";
 
 impl Verifier {
-    /// The newest that it knows.
+    /// The newest that it knows to be in force. Ask again at each use.
     pub fn manifest(&self) -> Arc<Manifest> {
-        self.manifest.0.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.word.known.borrow().manifest.trusted().clone()
     }
 
-    /// Takes up the newest manifest, if the member has a later one.
+    /// The manifest with a unit for each of these, also one that only an earlier head had. None while
+    /// the first has no unit. The others are prices, and a maker can ask for anything.
+    pub(crate) fn naming(&self, assets: &[Asset]) -> Option<Arc<Manifest>> {
+        let known = self.word.known.borrow();
+        let mut manifest = known.manifest.newest().clone();
+        let has = |manifest: &Manifest, asset: Asset| {
+            asset.is_coin() || manifest.assets.iter().any(|it| it.unit.asset == asset)
+        };
+        for &asset in assets {
+            if !has(&manifest, asset) {
+                let earlier = self.earlier_units.lock();
+                let mut units = earlier.iter().chain(known.issued.iter().flatten());
+                let unit = units.find(|unit| unit.asset == asset).cloned();
+                let added = unit.map(|unit| HeadAsset { unit, min_deposit: 1 });
+                Arc::make_mut(&mut manifest).assets.extend(added);
+            }
+        }
+        assets.first().is_none_or(|first| has(&manifest, *first)).then_some(manifest)
+    }
+
+    fn known(&self) -> KnownManifest {
+        self.word.known.borrow().manifest.clone()
+    }
+
+    pub(super) fn learn(&self, learn: impl FnOnce(&mut KnownManifest) -> bool) {
+        self.word.known.send_if_modified(|known| learn(&mut known.manifest));
+    }
+
+    /// The firm's own among these follow the ledger themselves, and show no forged history.
+    pub fn note_own(&self, nodes: &[Node]) {
+        let own = nodes.iter().filter(|node| node.is_own).map(|node| node.client.url());
+        self.own_urls.lock().extend(own);
+    }
+
+    /// Whether what this member shows can be from no replaced keys. A command that was given no
+    /// ledger has its user's word for the manifest.
+    pub(super) fn is_confirmed_for(&self, client: &Client) -> bool {
+        self.heard_height().is_some()
+            || !self.has_ledger()
+            || self.own_urls.lock().contains(&client.url())
+    }
+
+    pub(super) async fn require_confirmed(&self, client: &Client) -> Result<()> {
+        ensure!(self.is_confirmed_for(client) || self.word.is_recent().await, UNCONFIRMED);
+        Ok(())
+    }
+
+    /// Takes up the member's newest manifest, which may only be announced, if that is a later one.
     pub async fn follow_amendments(&self, client: &Client) -> Result<Arc<Manifest>> {
         let shown = client.newest_manifest().await?;
-        if shown.edition() > self.manifest().edition() {
-            self.manifest.learn(Arc::new(match self.has_ledger() {
-                true => self.on_ledger(self.head, shown.edition()).await?,
-                false => self.certified_manifest(client, &shown).await?,
-            }));
+        let is_known = || shown.edition() <= self.known().newest().edition();
+        if !is_known() {
+            if self.word.is_renewed().await {
+                ensure!(is_known(), NOT_ON_LEDGER);
+            } else {
+                self.prove_by_keys(client, &shown).await?;
+            }
         }
-        Ok(self.manifest())
+        Ok(self.known().newest().clone())
     }
 
-    /// A member could keep quiet about an amendment. Only a wallet that has been idle waits here.
-    async fn follow_ledger(&self) {
-        let Some(ledger) = &self.ledger else { return };
-        let mut asked_at = self.asked_at.lock().await;
-        let age = asked_at.map_or(Duration::MAX, |at| at.elapsed());
-        if age < ASK_EVERY {
-            return;
+    /// It differs whenever [`Self::learnt`] has changed.
+    pub(crate) fn progress(&self) -> [u64; 3] {
+        let known = self.known();
+        let [proven, in_force] = [known.proven(), known.in_force()].map(|it| it.edition().into());
+        [proven, in_force, self.links_from.load(Relaxed)]
+    }
+
+    pub(crate) fn learnt(&self) -> Learnt {
+        let known = self.known();
+        Learnt {
+            editions: known.proven().editions().map(Manifest::alone).collect(),
+            in_force: known.in_force().edition(),
+            links_from: self.first_with_links(),
+            earlier_units: self.earlier_units.lock().clone(),
         }
-        let (ledger, head, known) = (ledger.clone(), self.head, self.manifest.clone());
-        let asking = tokio::spawn(async move {
-            if let Ok(Some(status)) = ledger.head(head).await {
-                known.learn(status.manifest);
-            }
-        });
-        if age > 2 * ASK_EVERY {
-            let _ = timeout(LEDGER_PATIENCE, asking).await;
+    }
+
+    pub(crate) fn recall(&self, Learnt { editions, in_force, links_from, earlier_units }: Learnt) {
+        self.note_earlier_units(earlier_units);
+        let Some(manifest) = Manifest::of_editions(editions) else { return };
+        if manifest.head_id() != self.head {
+            return self.note_earlier_units(manifest.units());
         }
-        *asked_at = Some(Instant::now());
+        self.learn(|known| known.prove(&manifest, in_force));
+        self.links_from.fetch_min(links_from.unwrap_or(u64::MAX), Relaxed);
+    }
+
+    pub(crate) fn note_earlier_units(&self, units: Vec<Unit>) {
+        let mut all = self.earlier_units.lock();
+        all.retain(|known| units.iter().all(|unit| unit.asset != known.asset));
+        all.extend(units);
     }
 
     /// Fails unless the head's id or the main ledger vouches for it. It may be another head's.
@@ -90,10 +136,10 @@ impl Verifier {
     }
 
     /// Without the ledger, only the keys that it knows can vouch for a later manifest.
-    async fn certified_manifest(&self, client: &Client, shown: &ShownManifest) -> Result<Manifest> {
+    async fn prove_by_keys(&self, client: &Client, shown: &ShownManifest) -> Result<()> {
         let certificate = match client.exit_kit().await {
             // A limited token sees no certificate, and can still pay in the assets that it knows.
-            Err(error) if error.code() == Some(ErrorCode::Forbidden) => return Ok(shown.first()),
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) => return Ok(()),
             kit => kit?.certificate,
         };
         let proven = shown.proven_by(&self.manifest(), [&certificate]);
@@ -102,15 +148,18 @@ impl Verifier {
             "the member shows a later manifest, which the head's known keys have not signed: give \
              the main ledger's URL, or the manifest that `headwater amend fetch` writes"
         );
-        Ok(proven)
+        self.learn(|known| known.prove(&proven, certificate.header.edition()));
+        Ok(())
     }
 
     /// One that has that header's edition, unless the member lies.
     async fn manifest_with(&self, client: &Client, header: &Header) -> Result<Arc<Manifest>> {
-        self.follow_ledger().await;
         match self.manifest() {
             known if header.edition() <= known.edition() => Ok(known),
-            _ => self.follow_amendments(client).await,
+            _ => {
+                let newest = self.follow_amendments(client).await?;
+                Ok(Arc::new(newest.through(header.edition().max(self.manifest().edition()))))
+            }
         }
     }
 
@@ -120,6 +169,7 @@ impl Verifier {
         client: &Client,
         header: &Header,
     ) -> Result<Arc<Manifest>> {
+        self.require_confirmed(client).await?;
         let manifest = self.manifest_with(client, header).await?;
         if !manifest.at(header.edition()).speaks_for(&manifest) {
             self.require_ancestor(client, header.reference()).await?;
@@ -127,15 +177,22 @@ impl Verifier {
         Ok(manifest)
     }
 
+    /// Call [`Self::require_confirmed`] first, if a forged proof could do harm.
     pub(super) async fn check_proof<T>(
         &self,
         client: &Client,
         proof: &HeaderProof,
         verify: impl Fn(&Manifest) -> Result<T, BadReceipt>,
     ) -> Result<Result<T, BadReceipt>> {
-        self.follow_ledger().await;
         let verdict = match verify(&self.manifest()) {
-            Err(BadReceipt::LaterManifest) => verify(&*self.follow_amendments(client).await?),
+            Err(BadReceipt::LaterManifest) => {
+                let newest = self.follow_amendments(client).await?;
+                let signers = proof.certificate.header.manifest_among(&newest).unwrap_or(&newest);
+                let manifest = newest.through(signers.edition().max(self.manifest().edition()));
+                let in_force =
+                    |known: &mut KnownManifest| known.prove(&manifest, signers.edition());
+                verify(&manifest).inspect(|_| self.learn(in_force))
+            }
             verdict => verdict,
         };
         // The way was too long for the proof to carry, or the proof was made just before the turn.
@@ -152,6 +209,7 @@ impl Verifier {
 
     async fn require_ancestor(&self, client: &Client, header: HeaderRef) -> Result<()> {
         if self.lineage.above(header.number).is_none() {
+            self.require_confirmed(client).await?;
             let later = recent_certificate(client, &self.manifest()).await?;
             let verdict = later.verify(&*self.manifest_with(client, &later.header).await?);
             ensure!(

@@ -50,7 +50,7 @@ impl Verifier {
     /// How many of these, numbered from `first` on, the ledger has paid for good. A head that has
     /// stopped takes in no news, so no header may show that.
     async fn count_paid(&self, first: u64, entries: &[Entry]) -> Result<u64> {
-        let Some(ledger) = self.ledger.as_ref().filter(|_| !entries.is_empty()) else {
+        let Some(ledger) = self.word.ledger.as_ref().filter(|_| !entries.is_empty()) else {
             return Ok(0);
         };
         let Some(head) = ledger.head(self.head).await? else { return Ok(0) };
