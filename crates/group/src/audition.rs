@@ -18,6 +18,7 @@ use headwater_head::{MAX_BALLAST_BYTES, Member};
 use headwater_mutants::mutant;
 
 use crate::Effect;
+use crate::bounds::Bounded;
 use crate::consensus::Seat;
 use crate::dispatch::Dispatch;
 use crate::interface::Body;
@@ -76,6 +77,12 @@ pub(crate) struct Work {
     bytes: u64,
     received_bytes: u64,
     is_toward_peers: bool,
+}
+
+impl Bounded for Work {
+    fn is_in_bounds(&self) -> bool {
+self.bytes.max(self.received_bytes) <= AUDITION_CALLS * MAX_BALLAST_BYTES
+    }
 }
 
 /// Periods in a row in which the leader's pings were late.
@@ -179,7 +186,7 @@ impl Lag {
             is_toward_peers: streak.is_toward_peers,
         };
         let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
-            && work.bytes.max(work.received_bytes) <= AUDITION_CALLS * MAX_BALLAST_BYTES;
+            && work.is_in_bounds();
         // Each audition adds to the load.
         let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
             now_us < at_us + AUDITION_AGAIN_US
@@ -236,8 +243,9 @@ impl Audition {
         self.has_worked = true;
     }
 
+    /// `due_us` may be a peer's word.
     pub fn on_pong(&mut self, due_us: u64, now_us: u64) {
-        if due_us >= self.began_us {
+        if (self.began_us..=now_us).contains(&due_us) {
             (self.answered, self.waited_us) = (self.answered + 1, self.waited_us + now_us - due_us);
         }
     }
@@ -280,6 +288,14 @@ mod tests {
         }
         assert!(asked.len() > 1);
         asked
+    }
+
+    #[test]
+    fn an_answer_to_a_ping_that_is_yet_to_be_sent_does_not_count() {
+        let work = Work { processor_us: 0, bytes: 0, received_bytes: 0, is_toward_peers: true };
+        let mut audition = Audition::begin(Seat::BOTH[0], work, true, &mut Dispatch::default());
+        [6, u64::MAX, 2].into_iter().for_each(|due_us| audition.on_pong(due_us, 5));
+        assert_eq!((audition.answered, audition.waited_us), (1, 3));
     }
 
     #[test]

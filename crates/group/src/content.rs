@@ -49,7 +49,7 @@ pub(crate) struct Batch<R = Record> {
 /// How far a log goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Reach {
-    certified: u64,
+    pub certified: u64,
     /// The last round and its header's hash, if that is above `certified`.
     uncertified: Option<(u64, Hash)>,
 }

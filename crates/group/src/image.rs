@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use headwater_format::{Chunk, Hash, Round, encoded_len};
 use headwater_store::Record;
 
+use crate::bounds::Bounded;
 use crate::content::{Batch, PORTION_BYTES};
 
 /// A part of an image that can be large.
@@ -67,6 +68,12 @@ impl Image {
     /// Its pieces, if they are too many for one message.
     pub fn too_large(&self) -> Option<Backlog> {
         (encoded_len(&self.pieces) > 2 * PORTION_BYTES).then(|| Backlog(self.pieces.clone().into()))
+    }
+}
+
+impl Bounded for Image {
+    fn is_in_bounds(&self) -> bool {
+self.outlines.iter().all(|it| !matches!(it, Outline::Whole(it) if !it.is_in_bounds()))
     }
 }
 

@@ -5,6 +5,7 @@
 //! `docs/groups.md` has the rules.
 
 mod audition;
+mod bounds;
 mod callers;
 mod calls;
 mod consensus;

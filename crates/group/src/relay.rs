@@ -11,6 +11,7 @@ use bytes::Bytes;
 use headwater_head::{Tuning, backed_off_us};
 use headwater_mutants::mutant;
 
+use crate::bounds::Bounded;
 use crate::consensus::{Consensus, Position, RaftMessage, Seat};
 use crate::dispatch::Dispatch;
 use crate::interface::Body;
@@ -40,6 +41,12 @@ pub(crate) enum Relayed {
 pub(crate) struct Absent {
     end: Position,
     bytes: u64,
+}
+
+impl Bounded for Absent {
+    fn is_in_bounds(&self) -> bool {
+self.end.is_in_bounds() && self.bytes.is_in_bounds()
+    }
 }
 
 /// A leader's side.

@@ -250,9 +250,9 @@ impl World {
                 Some(match incarnation {
                     Some(_) => AnyEvent::Member(Event::Message {
                         link,
-                        message: decode(&bytes).expect(why),
+                        message: self.as_from_peer(from, decode(&bytes).expect(why)),
                     }),
-                    None => AnyEvent::Message { link, message: decode(&bytes).expect(why) },
+                    None => AnyEvent::Message { link, message: self.as_from_mate(decode(&bytes).expect(why)) },
                 })
             }
             Packet::Closed => {

@@ -100,6 +100,7 @@ pub struct World {
     pub ledger_leap_ms: u64,
     pub(crate) outsiders: Outsiders,
     pub(crate) rollbacks: u64,
+    pub(crate) extremes: Option<crate::extremes::Extremes>,
 }
 
 impl World {
@@ -128,6 +129,7 @@ impl World {
             ledger_leap_ms: 0,
             outsiders: Outsiders::default(),
             rollbacks: 0,
+            extremes: None,
         };
         (0..world.setup.heads).for_each(|head| world.add_head(head));
         (0..world.nodes.len()).try_for_each(|node| world.start(node))?;

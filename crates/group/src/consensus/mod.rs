@@ -246,6 +246,12 @@ impl Consensus {
                 self.joined = self.joined.filter(|_| follows_on);
                 self.is_joined()
             }
+            // No follower has an entry that its leader lacks.
+            Kind::Appended
+                if message.term == self.term() && message.position.index > self.position().index =>
+            {
+                false
+            }
             // A follower never refuses entries of its own term, so this only tells of a later one.
             Kind::Appended => !message.is_refusal || message.term > self.term(),
             Kind::TakeOver => self.is_joined() && self.stance.will != Will::Never,

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 
+use crate::bounds::Bounded;
 use super::{ME, Position, Seat};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,6 +47,13 @@ pub struct RaftMessage {
     pub(super) entries: Vec<Bytes>,
 }
 
+impl Bounded for RaftMessage {
+    fn is_in_bounds(&self) -> bool {
+        // The library takes term 0 for a message of its own.
+        self.term > 0 && self.term.is_in_bounds() && self.position.is_in_bounds() && (self.is_append() || self.entries.is_empty())
+    }
+}
+
 impl RaftMessage {
     pub(super) fn bare(kind: Kind, term: u64, position: Position) -> Self {
         let (context, entries) = Default::default();
@@ -54,6 +62,10 @@ impl RaftMessage {
 
     pub fn is_from_leader(&self) -> bool {
         matches!(self.kind, Kind::Append | Kind::Heartbeat | Kind::TakeOver)
+    }
+
+    pub fn is_append(&self) -> bool {
+        self.kind == Kind::Append
     }
 
     pub fn entry_bytes(&self) -> usize {

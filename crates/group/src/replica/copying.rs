@@ -17,6 +17,7 @@ use headwater_mutants::mutant;
 use headwater_store::Record;
 
 use super::Replica;
+use crate::bounds::Bounded;
 use crate::consensus::{Consensus, Position, Seat};
 use crate::content::{Admitted, Batch, Carried, Reach};
 use crate::health::Health;
@@ -217,9 +218,10 @@ impl Replica {
             return;
         }
         self.copying.is_awaited = true;
-        self.log_batch::<Carried>(
-            decode(entry).expect("nodes of one version encode entries alike"),
-        );
+        match decode::<Batch<Carried>>(entry).ok().filter(Batch::is_in_bounds) {
+            Some(batch) => self.log_batch(batch),
+            None => self.on_log_lost(),
+        }
     }
 
     fn log_batch<R: Into<Carried>>(&mut self, batch: Batch<R>) {

@@ -21,6 +21,7 @@ use headwater_store::{Database, Record, Summary};
 
 use self::roles::Stage;
 use crate::audition::Audition;
+use crate::bounds::Bounded;
 use crate::callers::Callers;
 use crate::calls::{Calls, Route};
 use crate::consensus::{Consensus, Seat};
@@ -132,6 +133,10 @@ impl Replica {
                 self.mates.on_link_up(link, &node, standing, &mut self.out);
             }
             Event::LinkDown { link } => self.mates.on_link_down(link),
+            Event::Message { link, message } if !message.0.is_in_bounds() => {
+                self.out.disconnect(link, "it sent a number that no sound node can have");
+                self.mates.on_link_down(link);
+            }
             Event::Message { link, message } => match (self.mates.hear(link), message.0) {
                 (Some(seat), body) => self.on_message(seat, link, body),
                 (None, Body::Hello { roster, .. }) => {

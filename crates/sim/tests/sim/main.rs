@@ -11,6 +11,7 @@ mod disputes;
 mod endpoints;
 mod excuses;
 mod expiry;
+mod extremes;
 mod final_rounds;
 mod framing;
 mod funding;

@@ -1,0 +1,18 @@
+# A peer's number ended a follower
+
+Suspected by a model tester, reading the code. A new kind of simulated world then showed it.
+
+**How it showed.** In an audition a follower pings a peer, which echoes the time. A later time overflowed a subtraction, and an overflow aborts the process.
+
+**The search.** `sim/src/extremes.rs` runs the usual random worlds, and sets one number in some messages to an extreme value. It finds the fields by watching the encoder's writes, so new fields are
+covered with no change. Beats and parcels are signed again. In 800 worlds that was a peer's only such number. A mate had more: Raft's term 0, an acknowledgement past the log's end, three sums,
+and an audition's size, which was allocated.
+
+**Fix.** The echo counts only if it lies within the audition. `group/src/bounds.rs` checks each message of a mate as it arrives, and the link is dropped. An entry that does not decode makes the
+follower start again, where it had panicked.
+
+Saturating each sum was not taken, as the next sum would bring the bug back. A mate is still believed within those bounds: it has the member's key.
+
+**Cost.** None measured.
+
+**Tests.** `extremes` in the simulator, and `an_answer_to_a_ping_that_is_yet_to_be_sent_does_not_count`.
