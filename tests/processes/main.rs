@@ -32,6 +32,7 @@ mod plain_payments;
 mod reconcile;
 mod relay;
 mod restarts;
+mod reused_keys;
 mod revoking;
 mod room;
 mod saved_balances;

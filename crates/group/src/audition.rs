@@ -81,7 +81,7 @@ pub(crate) struct Work {
 
 impl Bounded for Work {
     fn is_in_bounds(&self) -> bool {
-self.bytes.max(self.received_bytes) <= AUDITION_CALLS * MAX_BALLAST_BYTES
+        self.bytes.max(self.received_bytes) <= AUDITION_CALLS * MAX_BALLAST_BYTES
     }
 }
 
@@ -185,8 +185,7 @@ impl Lag {
             received_bytes: if streak.is_toward_peers { scaled(|it| it.received_bytes) } else { 0 },
             is_toward_peers: streak.is_toward_peers,
         };
-        let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US
-            && work.is_in_bounds();
+        let is_possible = scaled(|it| it.voting_thread_us) < AUDITION_US && work.is_in_bounds();
         // Each audition adds to the load.
         let is_repeat = self.asked.is_some_and(|(last, at_us, _)| {
             now_us < at_us + AUDITION_AGAIN_US

@@ -73,7 +73,7 @@ impl Image {
 
 impl Bounded for Image {
     fn is_in_bounds(&self) -> bool {
-self.outlines.iter().all(|it| !matches!(it, Outline::Whole(it) if !it.is_in_bounds()))
+        self.outlines.iter().all(|it| !matches!(it, Outline::Whole(it) if !it.is_in_bounds()))
     }
 }
 

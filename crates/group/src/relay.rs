@@ -45,7 +45,7 @@ pub(crate) struct Absent {
 
 impl Bounded for Absent {
     fn is_in_bounds(&self) -> bool {
-self.end.is_in_bounds() && self.bytes.is_in_bounds()
+        self.end.is_in_bounds() && self.bytes.is_in_bounds()
     }
 }
 

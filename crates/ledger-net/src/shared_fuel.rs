@@ -14,16 +14,20 @@ use crate::LedgerClient;
 /// How often it looks whether a question is due, as the block time may change.
 const TICK: Duration = Duration::from_secs(2);
 
-/// Whether a head other than `own` has `key`, as of some blocks ago. `client` must be a clone of one
+/// Whether a head other than `own` has the present `key`, as of some blocks ago. `client` must be a clone of one
 /// that follows the ledger.
-pub fn watch_fuel_key(client: &LedgerClient, own: HeadId, key: PublicKey) -> watch::Receiver<bool> {
+pub fn watch_fuel_key(
+    client: &LedgerClient,
+    own: HeadId,
+    key: impl Fn() -> PublicKey + Send + Sync + 'static,
+) -> watch::Receiver<bool> {
     let (client, (is_shared, receiver)) = (client.clone(), watch::channel(false));
     tokio::spawn(async move {
         let mut asked: Option<Instant> = None;
         while !is_shared.is_closed() {
             let interval = client.block_time().map(|block| block * FINALITY_BLOCKS as u32);
             if interval.is_some_and(|interval| asked.is_none_or(|at| at.elapsed() >= interval))
-                && let Ok(heads) = client.heads_served_by(key).await
+                && let Ok(heads) = client.heads_served_by(key()).await
             {
                 asked = Some(Instant::now());
                 let other = heads.into_iter().find(|&head| head != own);

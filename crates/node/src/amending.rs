@@ -137,6 +137,7 @@ impl Preparer {
         next.check_alone().context("the manifest is wrong")?;
         next.may_replace(&present).context("the manifest cannot replace the head's")?;
         let setup = spawn_blocking(move || Setup::load(&path)).await??;
+        crate::require_new_keys_unused(&self.ledger, &next).await?;
         let issued = self.ledger.units().await.context("the main ledger")?;
         for HeadAsset { unit, .. } in &next.assets {
             ensure!(issued.contains(unit), "the main ledger has no such asset as {}", unit.code);

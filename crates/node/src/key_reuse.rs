@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use headwater_files::fingerprint;
 use headwater_format::{HeadId, Manifest};
+use headwater_http::failover::REPLY_TIMEOUT;
 use headwater_ledger_net::{LedgerClient, LedgerError, Stamp};
 
-/// For each question.
+/// For each question, where no answer is only a warning.
 const PATIENCE: Duration = Duration::from_secs(2);
+const CANNOT_CHECK: &str = "cannot check that the keys serve no other head";
 
 struct Reuse {
     member: usize,
@@ -19,47 +21,66 @@ struct Reuse {
     other: HeadId,
 }
 
-/// Fails if one of `members` has a key that serves another head. A head that has opened passes, as
-/// its members must be able to guard it. Returns a warning if the ledger cannot be asked.
+impl Reuse {
+    fn refusal(self) -> anyhow::Error {
+        anyhow!(
+            "member {}'s {} key already serves head {}: that firm must make a new head key and \
+             fuel key, and a new card for a new manifest",
+            self.member,
+            self.role,
+            fingerprint(self.other)
+        )
+    }
+}
+
+/// Fails if one of `members` has a key that serves another head. One that the ledger has for this
+/// head too passes, as its member must be able to guard. Returns a warning if the ledger cannot be asked.
 pub async fn check_keys_unused(
     ledger: &LedgerClient,
     manifest: &Manifest,
     members: impl IntoIterator<Item = usize>,
 ) -> Result<Option<String>> {
-    let ledger = ledger.expecting(Stamp { ledger: manifest.ledger, final_height: 0 });
-    match find_reuse(&ledger, manifest, members).await {
+    match find_reuse(ledger, manifest, members, PATIENCE).await {
         Ok(None) => Ok(None),
-        Ok(Some(Reuse { member, role, other })) => bail!(
-            "member {member}'s {role} key already serves head {}: that firm must make a new head \
-             key and fuel key, and a new card for a new manifest",
-            fingerprint(other)
-        ),
-        Err(why) => Ok(Some(format!("cannot check that the keys serve no other head: {why}"))),
+        Ok(Some(reuse)) => Err(reuse.refusal()),
+        Err(why) => Ok(Some(format!("{CANNOT_CHECK}: {why}"))),
     }
+}
+
+/// Fails unless the ledger shows that no key which this amendment brings serves another head.
+pub async fn require_new_keys_unused(ledger: &LedgerClient, next: &Manifest) -> Result<()> {
+    let found = find_reuse(ledger, next, 0..next.members.len(), REPLY_TIMEOUT).await;
+    found.context(CANNOT_CHECK)?.map_or(Ok(()), |reuse| Err(reuse.refusal()))
 }
 
 async fn find_reuse(
     ledger: &LedgerClient,
     manifest: &Manifest,
     members: impl IntoIterator<Item = usize>,
+    patience: Duration,
 ) -> Result<Option<Reuse>> {
+    let ledger = ledger.expecting(Stamp { ledger: manifest.ledger, final_height: 0 });
     let own = manifest.head_id();
     for member in members {
         let keys = manifest.members[member].keys;
-
         for (role, key) in [("head", keys.head), ("fuel", keys.fuel)] {
-            let heads = soon(ledger.heads_served_by(key)).await?;
-            if let Some(&other) = heads.iter().find(|&&head| head != own) {
-                let has_opened = soon(ledger.head(own)).await?.is_some();
-                return Ok((!has_opened).then_some(Reuse { member, role, other }));
+            let heads = soon(patience, ledger.heads_served_by(key)).await?;
+            let Some(&other) = heads.iter().find(|&&head| head != own) else { continue };
+            let on_ledger = soon(patience, ledger.head(own)).await?.map(|it| it.newest_manifest());
+            let mut cards = on_ledger.iter().flat_map(|it| &it.at(manifest.edition()).members);
+            if !cards.any(|card| [card.keys.head, card.keys.fuel].contains(&key)) {
+                return Ok(Some(Reuse { member, role, other }));
             }
         }
     }
     Ok(None)
 }
 
-async fn soon<T>(question: impl Future<Output = Result<T, LedgerError>>) -> Result<T> {
-    match tokio::time::timeout(PATIENCE, question).await {
+async fn soon<T>(
+    patience: Duration,
+    question: impl Future<Output = Result<T, LedgerError>>,
+) -> Result<T> {
+    match tokio::time::timeout(patience, question).await {
         Ok(answer) => Ok(answer?),
         Err(_) => bail!("the main ledger does not answer"),
     }

@@ -32,7 +32,7 @@ pub use config::*;
 pub use exit_kit::read_log;
 pub use group::{GroupConfig, check_node_name};
 pub use headwater_group::GROUP_SIZE;
-pub use key_reuse::check_keys_unused;
+pub use key_reuse::{check_keys_unused, require_new_keys_unused};
 pub use link::{LINK_VERSION, MAGIC as LINK_MAGIC, Securer};
 pub use node::{check, check_start, check_with_data, run};
 pub use upgrading::release;

@@ -265,7 +265,11 @@ async fn start(
     let (last_kit, kit_stopped) = oneshot::channel();
     let kit = tokio::spawn(kit_file.keep_fresh(calls.clone(), kit_stopped));
     let (saved, db) = (outlets.saved.subscribe(), stored.db);
-    let shares_fuel_key = watch_fuel_key(&ledger, head, seat.members[member].keys.fuel);
+    let (seats, first) = (membership.clone(), seat.members[member].keys);
+    let shares_fuel_key = watch_fuel_key(&ledger, head, move || {
+        let seat = seats.seat();
+        seat.member_funded_by(&first.funds).map_or(first, |it| seat.members[it].keys).fuel
+    });
     let backend = Backend {
         calls,
         names: membership.names.subscribe(),

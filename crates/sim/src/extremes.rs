@@ -48,7 +48,9 @@ impl World {
         let key = &head.cast.firms[self.nodes[from].member].head;
         match &mut changed {
             Message::Beat(beat) => **beat = beat.clone().signed_by(head.id, key),
-            Message::Parcel { parcel, .. } => parcel.signature = parcel.seal.signed_by(head.id, key),
+            Message::Parcel { parcel, .. } => {
+                parcel.signature = parcel.seal.signed_by(head.id, key)
+            }
             _ => {}
         }
         changed
@@ -78,7 +80,11 @@ impl World {
         let value = dice.one_of(&[0, 1, far, most / 2, most / 2 + 1, most - 1, most, most]);
         fields.bytes[field.clone()].copy_from_slice(&value.to_le_bytes()[..field.len()]);
         let changed = decode(&fields.bytes).ok()?;
-        self.paths.reach(if is_inside_group { "extreme: from a mate" } else { "extreme: from a peer" });
+        self.paths.reach(if is_inside_group {
+            "extreme: from a mate"
+        } else {
+            "extreme: from a peer"
+        });
         Some(changed)
     }
 }

@@ -252,7 +252,10 @@ impl World {
                         link,
                         message: self.as_from_peer(from, decode(&bytes).expect(why)),
                     }),
-                    None => AnyEvent::Message { link, message: self.as_from_mate(decode(&bytes).expect(why)) },
+                    None => AnyEvent::Message {
+                        link,
+                        message: self.as_from_mate(decode(&bytes).expect(why)),
+                    },
                 })
             }
             Packet::Closed => {

@@ -58,7 +58,8 @@ impl Tower {
     pub async fn bind(config: TowerConfig) -> Result<Self> {
         let TowerConfig { manifest, fuel_key, ledger, data, release, listen, tls, token } = config;
         let views = Views::new(&ledger, &manifest, fuel_key.public());
-        let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), fuel_key.public());
+        let fuel = fuel_key.public();
+        let shares_fuel_key = watch_fuel_key(views.client(), manifest.head_id(), move || fuel);
         let sentry = Arc::new(Sentry::new(
             manifest.clone(),
             fuel_key.public(),

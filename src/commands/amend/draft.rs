@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use headwater_format::Manifest;
 use headwater_ledger_net::LedgerClient;
-use headwater_node::check_keys_unused;
+use headwater_node::require_new_keys_unused;
 
 use crate::commands::card::read_card;
 use crate::commands::manifest::head_asset;
@@ -52,8 +52,7 @@ impl Changes {
         self.term.iter().try_for_each(|text| set_term(&mut next, text)).context("--term")?;
         next.check()?;
         next.may_replace(present).context("that cannot replace the head's manifest")?;
-        let is_new = |&member: &usize| !present.members.contains(&next.members[member]);
-        check_keys_unused(ledger, &next, (0..next.members.len()).filter(is_new)).await?;
+        require_new_keys_unused(ledger, &next).await?;
         Ok(next)
     }
 }

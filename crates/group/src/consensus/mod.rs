@@ -248,7 +248,8 @@ impl Consensus {
             }
             // No follower has an entry that its leader lacks.
             Kind::Appended
-                if message.term == self.term() && message.position.index > self.position().index =>
+                if message.term == self.term()
+                    && message.position.index > self.position().index =>
             {
                 false
             }

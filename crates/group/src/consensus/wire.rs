@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 
-use crate::bounds::Bounded;
 use super::{ME, Position, Seat};
+use crate::bounds::Bounded;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Kind {
@@ -50,7 +50,10 @@ pub struct RaftMessage {
 impl Bounded for RaftMessage {
     fn is_in_bounds(&self) -> bool {
         // The library takes term 0 for a message of its own.
-        self.term > 0 && self.term.is_in_bounds() && self.position.is_in_bounds() && (self.is_append() || self.entries.is_empty())
+        self.term > 0
+            && self.term.is_in_bounds()
+            && self.position.is_in_bounds()
+            && (self.is_append() || self.entries.is_empty())
     }
 }
 

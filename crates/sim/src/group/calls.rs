@@ -56,7 +56,8 @@ impl World {
         }
         self.paths
             .reach_if(matches!(answer, Message::Served { .. }), "group: a follower asked a peer");
-        let (answer, message) = (self.as_from_peer(far, answer), message.map(|it| self.as_from_peer(caller, it)));
+        let (answer, message) =
+            (self.as_from_peer(far, answer), message.map(|it| self.as_from_peer(caller, it)));
         let arrives_us = delay_us + self.carry_to_peer(far, caller, encoded_len(&answer)).end;
         let called = AnyEvent::Called { peer: self.nodes[far].member, message: answer };
         self.schedule(caller, arrives_us, Task::Group(called));

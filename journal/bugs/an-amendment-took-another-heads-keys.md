@@ -1,0 +1,16 @@
+# An amendment took keys that serve another head
+
+Found by a model tester, on real processes.
+
+**How it showed.** A firm joined a second head with the card of its first. The proposal, its node's start and all approvals passed, so two heads counted on one reserve.
+
+**Cause.** The check excused every head that had opened, so that its members could always start. A head that is amended has always opened.
+
+**Fix.** Only a key that the ledger has for this very head is excused. Every approver now checks every new key, and not only its own. A proposal or an approval fails if the ledger does not answer:
+both had dropped the warning. The ledger also counts the keys of an announced manifest. The running alarm follows a new fuel key, where it had watched the old one until a restart.
+
+Two amendments that are both approved before either is announced can still share a key. The running alarm shows that.
+
+**Cost.** Two questions to the ledger for each member, at each proposal and approval.
+
+**Test.** `tests/processes/reused_keys.rs`.
